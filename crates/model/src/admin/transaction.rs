@@ -1,0 +1,76 @@
+//! Operator requests about the timelines that the receiving node leads.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, ObjectId, Reference, TimelineId, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransactionRequest {
+    /// Answered with a list of [`PreparedAttempt`], oldest first.
+    ListPrepared { limit: u32 },
+    /// Answered with a list of [`DeadLetter`] from `timeline`, or from every timeline that the node leads.
+    ListDeadLetters { timeline: Option<TimelineId>, limit: u32 },
+    /// Sends the message again, or only deletes it if `is_discarded`. Sent to the leader of `timeline`.
+    ResolveDeadLetter { timeline: TimelineId, id: String, is_discarded: bool },
+    /// Answered with `QueryResult`: the value of an [`crate::InvocationKind::Inspect`], with tokens. Sent to the
+    /// leader of the target's timeline.
+    Inspect { target: Reference },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PreparedAttempt {
+    pub timeline: TimelineId,
+    pub start: Timestamp,
+    pub age_ms: u64,
+    pub participants: Vec<TimelineId>,
+    pub acceptors: Vec<TimelineId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeadLetter {
+    pub timeline: TimelineId,
+    pub id: String,
+    pub source: TimelineId,
+    pub object: ObjectId,
+    pub method: String,
+    pub failure: Failure,
+    pub wall_time_ms: u64,
+}
+
+/// A cell on which transactions have recently conflicted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ContendedCell {
+    pub timeline: TimelineId,
+    /// The object's id in hexadecimal.
+    pub object: String,
+    pub field: String,
+    /// Transactions that conflicted on the cell or were batched for it.
+    pub transaction_count: u64,
+}
+
+/// The transaction layer's part of a node report. Fields that end in `_total` count from the start of the process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TransactionReport {
+    pub prepared_count: u64,
+    pub oldest_prepare_age_ms: u64,
+    pub acceptor_record_count: u64,
+    pub running_transaction_count: u64,
+    pub undelivered_message_count: u64,
+    pub contended_cells: Vec<ContendedCell>,
+    pub single_timeline_commits_total: u64,
+    pub cross_timeline_commits_total: u64,
+    pub aborts_total: u64,
+    pub queries_total: u64,
+    pub query_restarts_total: u64,
+    pub executions_total: u64,
+    pub background_executions_total: u64,
+    /// Counts a transaction once for each cross-timeline attempt that it was part of.
+    pub attempts_total: u64,
+    pub batches_total: u64,
+    pub batch_members_total: u64,
+    pub recoveries_total: u64,
+    pub messages_delivered_total: u64,
+    pub dead_letters_total: u64,
+    pub overloaded_total: u64,
+}

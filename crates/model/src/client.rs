@@ -1,0 +1,119 @@
+//! The binary client protocol.
+//!
+//! Over TLS, each frame is a 32-bit little-endian length and a postcard-encoded body. The client sends [`Hello`] and
+//! receives [`Welcome`]; then it sends [`Request`] frames and receives one [`Response`] for each, in any order. The
+//! order of enum variants and of fields is part of the format.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, NodeId, SessionId, TimelineId, Token, TransactionId};
+
+pub const PROTOCOL_VERSION: u32 = 1;
+/// The maximum length of a frame's body, in bytes.
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub protocol_version: u32,
+    /// Required for [`RequestBody::Admin`] and for [`CallKind::CreateRoot`].
+    pub operator_credential: Option<String>,
+}
+
+/// The id of the node, or the reason why it closes the connection.
+pub type Welcome = Result<NodeId, Failure>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Chosen by the client and repeated in the response.
+    pub request_id: u64,
+    pub body: RequestBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestBody {
+    /// Sent to the leader of the target's timeline, as are `Query`, `Outcome` and `Acknowledge`. A repeat is harmless.
+    Call(Call),
+    /// `arguments` is an encoded array, with tokens. Answered with [`ResponseBody::QueryResult`].
+    Query { target: Token, method: String, arguments: Bytes, timeout_ms: u32 },
+    /// Answered with [`ResponseBody::Outcome`]. An id without an outcome is aborted durably.
+    Outcome { target: Token, id: TransactionId },
+    /// Like [`Call::acknowledged`], when there is no call to carry it. Answered with [`ResponseBody::Done`].
+    Acknowledge { timeline: TimelineId, session: SessionId, numbers: Vec<u64> },
+    /// Asks any node for the placement of the timelines from `first_timeline` on.
+    Topology { first_timeline: TimelineId, timeline_count: u32 },
+    /// Answered with [`ResponseBody::Done`] by the protocol thread, so it also detects a stalled node.
+    Ping,
+    /// An [`crate::admin::AdminRequest`] in JSON. Answered with [`ResponseBody::Admin`].
+    Admin(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CallKind {
+    /// The client acknowledges the results that it receives. A result of `undefined` is not stored.
+    Acknowledging,
+    /// The result is stored for 24 hours with a digest of the request, so that anyone can repeat the call. A
+    /// [`TransactionId::Keyed`] call always behaves in this way.
+    Retained,
+    /// Creates the root object after the first deploy.
+    CreateRoot,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub kind: CallKind,
+    pub id: TransactionId,
+    pub target: Token,
+    pub method: String,
+    /// An encoded array, with tokens.
+    pub arguments: Bytes,
+    /// Numbers of the same session and root whose responses had `is_retained` set, and which will not be repeated.
+    pub acknowledged: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    pub request_id: u64,
+    pub body: ResponseBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResponseBody {
+    /// `result` is encoded with tokens, or `None` if it has expired. `is_retained` asks for an acknowledgement.
+    Committed {
+        result: Option<Bytes>,
+        is_retained: bool,
+    },
+    /// Final for the id of a call. For a query, the error of its execution.
+    Aborted {
+        failure: Failure,
+        is_retained: bool,
+    },
+    QueryResult(Bytes),
+    Outcome {
+        is_committed: bool,
+    },
+    /// This request started nothing. After `overloaded` or `timeline_unavailable`, the same id can be sent again.
+    Refused(Failure),
+    /// This request started nothing. Send it to `leader`, or if that is `None`, to another replica after a delay.
+    NotLeader {
+        leader: Option<NodeId>,
+    },
+    /// The node lost leadership, and the request may still commit. Send it again with the same id.
+    Interrupted {
+        leader: Option<NodeId>,
+    },
+    Topology(Topology),
+    Done,
+    /// A JSON document.
+    Admin(String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// Each node with its `host:port` for the binary protocol.
+    pub nodes: Vec<(NodeId, String)>,
+    pub first_timeline: TimelineId,
+    /// The replicas of consecutive timelines, with the preferred leader first.
+    pub replicas: Vec<Vec<NodeId>>,
+}

@@ -1,0 +1,165 @@
+//! The boundary between application code and transactions.
+//!
+//! An [`Engine`] is a function of an [`Invocation`] and of the cells that it reads through a [`Turn`]. It keeps no
+//! state between executions. When a cell has not been fetched, the engine runs whatever else can run and then calls
+//! [`Turn::wait_for_fetches`]. That either blocks until the cells are there, or ends the execution, which the
+//! transaction layer then repeats from the start.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{DeployNumber, Failure, Key, ObjectId, Reference, Row, RowAddress, Scan, TimelineId};
+
+/// The encoding of `undefined` in the value format. Every other value is opaque below the engine.
+pub const ENCODED_UNDEFINED: &[u8] = &[0];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum InvocationKind {
+    /// A client's call or a delivered message.
+    Call,
+    /// Fails with `read_only` at the first write. Migrations happen in memory only.
+    Query,
+    /// Constructs the application's root class as `target`, unless that object exists.
+    CreateRoot,
+    /// A query that returns the class and the fields of `target` to an operator, without calling a method.
+    Inspect,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Invocation {
+    pub kind: InvocationKind,
+    pub target: Reference,
+    pub method: String,
+    /// An encoded array, with references and no tokens.
+    pub arguments: Bytes,
+    /// The value of `Date.now()`. It is the same in every execution of one transaction.
+    pub wall_time_ms: u64,
+    /// The seed of `Math.random()` and of new object and facet ids. It is unpredictable, and the same in every
+    /// execution of one transaction, so that a repeated execution asks for the same cells.
+    pub seed: [u8; 16],
+}
+
+/// A one-way message.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message {
+    pub target: Reference,
+    pub method: String,
+    pub arguments: Bytes,
+    /// The deploy of the sender. An executor with older code waits.
+    pub deploy: DeployNumber,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Execution {
+    /// The encoded result. All writes have been passed to the [`Turn`].
+    Returned(Bytes),
+    /// The transaction layer discards the writes, and reports the failure once the reads are validated.
+    Failed(Failure),
+    /// Like `Failed`, for a method that this deploy lacks. The transaction layer checks for a newer deploy first.
+    MethodMissing(Failure),
+    /// [`Turn::wait_for_fetches`] returned false.
+    Incomplete,
+    /// An object was written by a deploy that this engine does not have.
+    DeployMissing(DeployNumber),
+    /// Only in [`Lane::Inline`]: the execution needs more time or memory than that lane allows.
+    OverBudget,
+}
+
+/// Where an engine runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// On the protocol thread, with a budget small enough that replication does not notice.
+    Inline,
+    /// On a thread of its own, with the documented limits. Exceeding one fails with `limit_exceeded`.
+    Background,
+}
+
+impl Lane {
+    pub const INLINE_CPU_BUDGET: Duration = Duration::from_millis(5);
+}
+
+/// Runs application code. An engine is created for one [`Lane`] and stays on one thread.
+pub trait Engine {
+    /// Replaces the code with `bundle`, the output of the compiler.
+    fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure>;
+
+    /// Returns the number of the installed deploy, or 0.
+    fn get_deploy(&self) -> DeployNumber;
+
+    fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution;
+}
+
+/// The data is not here. The turn has noted the request; repeat it after [`Turn::wait_for_fetches`] returns true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NotFetched;
+
+/// The inclusive bounds of a counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Bounds {
+    pub min: i64,
+    pub max: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AddError {
+    NotFetched,
+    /// Adding the delta to `value` violates the bounds. The cell now counts as read.
+    OutOfBounds {
+        value: i64,
+    },
+}
+
+/// The cells of one transaction. Reads see the transaction's own writes, and every read is validated at commit.
+///
+/// Rows are fetched whole: once a read of a row has succeeded, or the row has been created, no operation on it returns
+/// [`NotFetched`].
+pub trait Turn {
+    /// Reads one cell. It conflicts only with writes of that cell.
+    fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<Bytes>, NotFetched>;
+
+    /// Reads all cells of a row. It conflicts with every write of the row.
+    fn read_row(&mut self, row: &RowAddress) -> Result<Row, NotFetched>;
+
+    /// Returns a row without reading it, to find references to prefetch. It must not influence the execution.
+    fn peek_row(&mut self, row: &RowAddress) -> Option<Row>;
+
+    /// Reads a range of rows. It conflicts with every write in the part of the range that the result covers.
+    fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, NotFetched>;
+
+    /// Declares that `row` is absent because its key contains a new random id, so that it is never fetched.
+    fn create_row(&mut self, row: &RowAddress);
+
+    /// Sets a cell, or removes it if `value` is `None`. The row need not be fetched.
+    fn write_cell(&mut self, row: &RowAddress, column: &[u8], value: Option<Bytes>);
+
+    /// Removes all cells of a row. The row need not be fetched.
+    fn delete_row(&mut self, row: &RowAddress);
+
+    /// Adds to a counter cell (see [`crate::encode_counter`]), commuting with other transactions. With `bounds`, the
+    /// row must be fetched. Without, it need not be, and the call cannot fail.
+    fn add_to_cell(
+        &mut self,
+        row: &RowAddress,
+        column: &[u8],
+        delta: i64,
+        bounds: Option<Bounds>,
+    ) -> Result<(), AddError>;
+
+    /// Deletes the rows that start with `prefix.key` in the background after commit. They must be unreachable.
+    fn purge_rows(&mut self, prefix: &RowAddress);
+
+    /// Queues `message` in the outbox of the sending object's timeline, or as a timer if `delay_ms` is not 0.
+    fn send_message(&mut self, timeline: TimelineId, sender: ObjectId, message: Message, delay_ms: u64);
+
+    /// Claims an empty timeline for this transaction. Each successful call returns another.
+    fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched>;
+
+    /// Hints that `row` is likely to be read. It is fetched along with the next rows that are needed.
+    fn prefetch_row(&mut self, row: &RowAddress);
+
+    /// Returns true when the requests that returned [`NotFetched`] should be repeated. After false, the engine
+    /// returns [`Execution::Incomplete`]. Time spent here does not count as the execution's CPU time.
+    fn wait_for_fetches(&mut self) -> bool;
+}

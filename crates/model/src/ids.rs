@@ -1,0 +1,96 @@
+//! Identifiers.
+
+use std::{fmt, num::NonZeroU64};
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_integer_id {
+    ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_integer_id!(
+    /// A node of the cluster. Ids start at 1.
+    NodeId(u32)
+);
+define_integer_id!(
+    /// A timeline. Ids are dense, and 0 is the directory.
+    TimelineId(u32)
+);
+define_integer_id!(
+    /// A client connection to this node. Never reused within one process.
+    ConnectionId(u64)
+);
+define_integer_id!(
+    /// The ordinal of a deploy. The first is 1, and 0 means that no code is deployed.
+    DeployNumber(u32)
+);
+define_integer_id!(
+    /// A hash of a class name. The compiler refuses an application in which two classes collide.
+    ClassId(u32)
+);
+
+impl TimelineId {
+    pub const DIRECTORY: Self = Self(0);
+}
+
+/// An object within its timeline: 96 random bits, so that an id is never reused after `destroy`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId(pub [u8; 12]);
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
+/// A facet of one object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FacetId(pub NonZeroU64);
+
+/// The right to use an object, in the form that exists inside the cluster. It is not a credential.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Reference {
+    pub timeline: TimelineId,
+    pub object: ObjectId,
+    /// Lets an argument guard check `Ref<Class>` without reading the object.
+    pub class: ClassId,
+    /// `None` allows every public method.
+    pub facet: Option<FacetId>,
+}
+
+/// A [`Reference`] with its authentication code: the credential that exists outside the cluster.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Token {
+    pub reference: Reference,
+    pub mac: [u8; 16],
+}
+
+/// Omits `mac`, so that a token cannot reach a log.
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Token(timeline={}, object={})", self.reference.timeline, self.reference.object)
+    }
+}
+
+/// A client session: 128 bits from a cryptographic random number generator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub [u8; 16]);
+
+/// Names a transaction at its root timeline.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TransactionId {
+    /// `number` counts from 0, without gaps, per session and root timeline, so that outcomes compress into runs.
+    Numbered { session: SessionId, number: u64 },
+    /// The caller's idempotency key, scoped to the reference.
+    Keyed(String),
+}

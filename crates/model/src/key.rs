@@ -1,0 +1,152 @@
+//! The ordered key space of a timeline.
+
+use std::{fmt, ops::Deref};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
+
+use crate::{ObjectId, TimelineId};
+
+/// The maximum length of a row key, in bytes.
+pub const MAX_KEY_BYTES: usize = 4096;
+
+/// The first byte of every key in a vat's timeline. The values are part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum KeySpace {
+    /// Attempts that this timeline has prepared and not decided.
+    Prepared = 0x01,
+    /// Paxos acceptor state.
+    Acceptor = 0x02,
+    /// One row per destination with undelivered messages.
+    Channel = 0x03,
+    /// Key prefixes whose rows are being deleted in the background.
+    Purge = 0x04,
+    Timer = 0x05,
+    Outbox = 0x06,
+    Inbox = 0x07,
+    DeadLetter = 0x08,
+    /// Permanent outcomes, by session or by idempotency key.
+    Outcome = 0x09,
+    /// Return values and errors, until they are acknowledged or expire.
+    Result = 0x0a,
+    /// One row, whose key is this byte alone. It exists once a transaction has claimed the timeline as a vat.
+    VatClaim = 0x0b,
+    /// One row per object, with one column per field. This space and those above it belong to the [`crate::Engine`].
+    Object = 0x10,
+    /// Entries of collections.
+    Entry = 0x11,
+    Facet = 0x12,
+    /// The number of objects of each class.
+    ClassCount = 0x13,
+}
+
+/// A short byte string, stored inline up to 32 bytes: a row key or a column name.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(SmallVec<[u8; 32]>);
+
+impl Key {
+    pub fn new(space: KeySpace) -> Self {
+        Self::from(&[space as u8][..])
+    }
+
+    pub fn from_object(object: ObjectId) -> Self {
+        Self::new(KeySpace::Object).with_suffix(&object.0)
+    }
+
+    #[must_use]
+    pub fn with_suffix(mut self, suffix: &[u8]) -> Self {
+        self.0.extend_from_slice(suffix);
+        self
+    }
+
+    pub fn is_in(&self, space: KeySpace) -> bool {
+        self.first() == Some(&(space as u8))
+    }
+
+    /// Returns the smallest key that is greater than this one.
+    pub fn get_successor(&self) -> Self {
+        self.clone().with_suffix(&[0])
+    }
+}
+
+impl From<&[u8]> for Key {
+    fn from(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "\"{}\"", self.escape_ascii())
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8] as de::Deserialize>::deserialize(deserializer).map(Self::from)
+    }
+}
+
+/// The keys from `start` (inclusive) to `end` (exclusive). It is empty unless `start < end`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyRange {
+    pub start: Key,
+    pub end: Key,
+}
+
+impl KeyRange {
+    /// Returns the range of the keys that start with `prefix`, whose first byte must be below 0xff.
+    pub fn from_prefix(prefix: &Key) -> Self {
+        let last_index = prefix.iter().rposition(|&byte| byte != 0xff).expect("prefix starts with a byte below 0xff");
+        let end = Key::from(&prefix[..last_index]).with_suffix(&[prefix[last_index] + 1]);
+        Self { start: prefix.clone(), end }
+    }
+
+    pub fn from_space(space: KeySpace) -> Self {
+        Self::from_prefix(&Key::new(space))
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.start <= *key && *key < self.end
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+}
+
+/// A request for the first `limit` rows of `range`, or for the last ones in descending order if `is_reverse`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Scan {
+    pub range: KeyRange,
+    pub limit: u32,
+    pub is_reverse: bool,
+}
+
+impl Scan {
+    pub fn forward(range: KeyRange, limit: u32) -> Self {
+        Self { range, limit, is_reverse: false }
+    }
+}
+
+/// A row anywhere in the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowAddress {
+    pub timeline: TimelineId,
+    pub key: Key,
+}

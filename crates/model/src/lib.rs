@@ -1,0 +1,26 @@
+//! The vocabulary that Vatline's layers share, and the traits between them. No I/O and no protocol logic.
+//!
+//! - [`Timelines`] is what replication offers to the transaction and directory layers.
+//! - [`Placement`] is what the directory offers to the transaction layer.
+//! - [`Engine`] runs application code against a [`Turn`], which the transaction layer implements.
+//! - [`client`] and [`admin`] are the messages of the binary protocol.
+
+pub mod admin;
+pub mod client;
+mod execution;
+mod failure;
+mod ids;
+mod key;
+mod placement;
+mod row;
+mod time;
+mod timelines;
+
+pub use execution::*;
+pub use failure::*;
+pub use ids::*;
+pub use key::*;
+pub use placement::*;
+pub use row::*;
+pub use time::*;
+pub use timelines::*;

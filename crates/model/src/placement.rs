@@ -1,0 +1,22 @@
+//! What the directory offers to the transaction layer. Every answer comes from the node's cache and may be stale.
+
+use crate::{NodeId, TimelineId};
+
+pub trait Placement {
+    /// Returns the nodes that host `timeline`, with the preferred leader first. Empty if the timeline is unknown.
+    fn get_replicas(&self, timeline: TimelineId) -> &[NodeId];
+
+    /// Returns one more than the highest known timeline id. A cluster has at least 3 timelines beside the directory.
+    fn get_timeline_count(&self) -> u32;
+
+    /// Reports that the cache seems stale: a timeline is unknown or not hosted where expected, or code is missing.
+    /// The directory limits the rate of the resulting requests.
+    fn request_refresh(&mut self);
+
+    /// Takes a running timeline that is probably unclaimed, with `replica_count` replicas (`None` is the cluster's
+    /// default). Returns `None`, and asks the directory for more, if this node has no spare; the caller polls.
+    fn take_spare_vat(&mut self, replica_count: Option<u8>) -> Option<TimelineId>;
+
+    /// Gives back a timeline from [`Self::take_spare_vat`] that was not claimed.
+    fn return_spare_vat(&mut self, timeline: TimelineId);
+}

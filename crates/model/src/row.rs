@@ -1,0 +1,148 @@
+//! Rows: the unit of storage and transfer. A cell, the unit of conflict, is one column of a row.
+//!
+//! The encoding is a sequence of `name_length name value_length value`, sorted by name, with LEB128 lengths. A row
+//! without columns is the same as an absent row.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// The maximum encoded size of a row, in bytes.
+pub const MAX_ROW_BYTES: usize = 16 << 20;
+
+/// An immutable set of columns. Cloning does not copy them. The default is the empty, or absent, row.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Row(Bytes);
+
+#[derive(Debug, thiserror::Error)]
+#[error("row of {byte_count} bytes has a truncated or unsorted column")]
+pub struct MalformedRow {
+    pub byte_count: usize,
+}
+
+impl Row {
+    /// Validates `encoded` and copies it, so that the row does not keep a larger buffer alive.
+    pub fn decode(encoded: &[u8]) -> Result<Self, MalformedRow> {
+        let mut remaining = encoded;
+        let mut previous_name = None;
+        while !remaining.is_empty() {
+            match split_column(&mut remaining) {
+                Some((name, _)) if previous_name < Some(name) => previous_name = Some(name),
+                _ => return Err(MalformedRow { byte_count: encoded.len() }),
+            }
+        }
+        Ok(Self(Bytes::copy_from_slice(encoded)))
+    }
+
+    /// Returns a row whose only column has the empty name.
+    pub fn from_value(value: &[u8]) -> Self {
+        Self::default().with_changes([(&[][..], Some(value))])
+    }
+
+    /// Returns the column with the empty name.
+    pub fn get_value(&self) -> Option<&[u8]> {
+        self.get_column(&[])
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Iterates over `(name, value)` in ascending order of name.
+    pub fn columns(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut remaining = self.as_bytes();
+        std::iter::from_fn(move || split_column(&mut remaining))
+    }
+
+    pub fn get_column(&self, name: &[u8]) -> Option<&[u8]> {
+        self.columns().find(|column| column.0 == name).map(|column| column.1)
+    }
+
+    /// Like [`Self::get_column`], but the result shares ownership of the row's buffer.
+    pub fn share_column(&self, name: &[u8]) -> Option<Bytes> {
+        self.get_column(name).map(|value| self.0.slice_ref(value))
+    }
+
+    /// Returns this row with columns set (`Some`) or removed (`None`). `changes` must ascend strictly by name.
+    #[must_use]
+    pub fn with_changes<'a>(&self, changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Self {
+        let mut encoded = smallvec::SmallVec::<[u8; 512]>::new();
+        let mut append_column = |name: &[u8], value: &[u8]| {
+            for part in [name, value] {
+                let mut length = part.len();
+                while length >= 0x80 {
+                    encoded.push(length as u8 | 0x80);
+                    length >>= 7;
+                }
+                encoded.push(length as u8);
+                encoded.extend_from_slice(part);
+            }
+        };
+        let mut existing = self.columns().peekable();
+        let mut previous_name = None;
+        for (name, value) in changes {
+            assert!(previous_name < Some(name), "column name={name:?} does not follow previous_name={previous_name:?}");
+            previous_name = Some(name);
+            while let Some(column) = existing.next_if(|column| column.0 <= name) {
+                if column.0 != name {
+                    append_column(column.0, column.1);
+                }
+            }
+            if let Some(value) = value {
+                append_column(name, value);
+            }
+        }
+        existing.for_each(|(name, value)| append_column(name, value));
+        Self(Bytes::copy_from_slice(&encoded))
+    }
+}
+
+fn split_column<'a>(remaining: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    Some((split_part(remaining)?, split_part(remaining)?))
+}
+
+fn split_part<'a>(remaining: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let mut length = 0;
+    for shift in [0, 7, 14, 21, 28] {
+        let byte = *remaining.split_off_first()?;
+        length |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return remaining.split_off(..length);
+        }
+    }
+    None
+}
+
+/// Encodes the value of a counter cell.
+pub fn encode_counter(value: i64) -> [u8; 8] {
+    value.to_le_bytes()
+}
+
+/// Decodes the value of a counter cell. An absent cell is 0, and so is a cell of another length.
+pub fn decode_counter(cell: Option<&[u8]>) -> i64 {
+    cell.and_then(|bytes| bytes.try_into().ok()).map_or(0, i64::from_le_bytes)
+}
+
+impl fmt::Debug for Row {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let escape = |bytes: &[u8]| bytes.escape_ascii().to_string();
+        formatter.debug_map().entries(self.columns().map(|(name, value)| (escape(name), escape(value)))).finish()
+    }
+}
+
+impl Serialize for Row {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Row {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::decode(<&[u8]>::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,97 @@
+//! What replication offers to the layers above it: on each timeline that this node leads, an ordered row store whose
+//! writes are visible at once and durable later.
+//!
+//! Followers know nothing of transactions. Everything that must survive a leader is a row.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ErrorCode, Key, NodeId, ObjectId, Row, Scan, TimelineId, Timestamp};
+
+/// Identifies one period of leadership. It is unique and increasing within a timeline: the log index of an entry that
+/// the leader committed before it began to serve.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+/// Numbers the write batches of a timeline, increasing within one [`Epoch`]. A batch is one log entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BatchNumber(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Propose the open batch at the next flush.
+    Immediate,
+    /// Nobody waits for the open batch, so it stays open for a bounded time, to share an entry with later writes.
+    Deferred,
+}
+
+/// Describes a turn for observers. It has no effect on the rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TurnRecord {
+    pub timestamp: Timestamp,
+    /// The timeline of `object`. It differs from the recording timeline when that is only a participant.
+    pub root: TimelineId,
+    pub object: ObjectId,
+    /// The name of the method, in UTF-8.
+    pub method: Key,
+    /// `None` if the turn committed.
+    pub error: Option<ErrorCode>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimelineEvent {
+    /// This node has applied every entry of earlier epochs, and now serves `timeline`. `clock` is the maximum that was
+    /// passed to [`Timelines::request_commit`] for any committed batch.
+    LeadershipGained { timeline: TimelineId, epoch: Epoch, clock: Timestamp },
+    /// Batches that were not reported as committed may or may not commit. Their writes are no longer visible.
+    LeadershipLost { timeline: TimelineId },
+    /// Every batch of the current epoch up to and including `batch` is durable on a majority.
+    Committed { timeline: TimelineId, batch: BatchNumber },
+}
+
+/// What the local replica of a timeline knows of its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LeaderStatus {
+    /// This node hosts no replica of the timeline.
+    NotHosted,
+    /// The leader is not suspected. If it is this node, it may not have begun to serve.
+    Known(NodeId),
+    /// There is no leader, and a majority appears to be reachable.
+    Electing,
+    /// No majority is reachable from this node.
+    NoQuorum,
+}
+
+/// The row methods may be called only between `LeadershipGained` and `LeadershipLost`. The node delivers all pending
+/// events after each input to replication and before any other call into an upper layer. No method here raises one.
+pub trait Timelines {
+    /// Returns the latest row, including writes that are not committed. An absent row is empty.
+    fn read_row(&mut self, timeline: TimelineId, key: &Key) -> Row;
+
+    /// Returns the latest non-empty rows of `scan`, including writes that are not committed.
+    fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Vec<(Key, Row)>;
+
+    /// Adds a write to the open batch. An empty `row` deletes. All writes between two flushes commit atomically. The
+    /// caller must call [`Self::request_commit`] before it returns to the node.
+    fn write_row(&mut self, timeline: TimelineId, key: Key, row: Row);
+
+    /// Like [`Self::write_row`], for a key that the caller knows to be absent. If the row is deleted before the next
+    /// checkpoint, it never reaches the state store.
+    fn insert_row(&mut self, timeline: TimelineId, key: Key, row: Row) {
+        self.write_row(timeline, key, row);
+    }
+
+    /// Adds `record` to the open batch, and thereby to the timeline's digest chain.
+    fn record_turn(&mut self, timeline: TimelineId, record: TurnRecord);
+
+    /// Returns the number of the open batch, and opens an empty one if there is none. Because the batch is proposed
+    /// after this call, its commit also proves that this node was still the leader at the time of the call.
+    fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> BatchNumber;
+
+    fn get_leader_status(&self, timeline: TimelineId) -> LeaderStatus;
+
+    /// Returns true if so many bytes wait for the disk or for followers that new work on `timeline` must be refused.
+    fn is_backlogged(&self, timeline: TimelineId) -> bool;
+
+    /// Returns true if the failure detector watches `node` and currently suspects it.
+    fn is_suspected(&self, node: NodeId) -> bool;
+}
