@@ -1,0 +1,118 @@
+//! Argument guards: the part of a TypeScript type that can be checked on a value.
+//!
+//! Guards form a graph, because types can be recursive. Every cycle passes through a guard of a container, and no
+//! member of a union is a union, so checking a finite value terminates.
+
+use serde::{Deserialize, Serialize};
+use vatline_model::ClassId;
+
+use crate::Bundle;
+
+/// The nesting depth below which [`Bundle::describe_guard`] prints `...`.
+const MAX_DESCRIPTION_DEPTH: usize = 3;
+
+/// An index into [`Bundle::guards`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GuardId(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Guard {
+    Any,
+    Undefined,
+    Null,
+    Boolean,
+    Number,
+    BigInt,
+    String,
+    /// A `Uint8Array`.
+    Bytes,
+    Date,
+    BooleanLiteral(bool),
+    NumberLiteral(f64),
+    StringLiteral(String),
+    /// Accepts what any member accepts. Without members, it is `never`.
+    Union(Vec<GuardId>),
+    Array(GuardId),
+    /// An array. A missing element is checked as `undefined`. Each element after `elements` must satisfy `rest`, and
+    /// there must be none if `rest` is `None`.
+    Tuple {
+        elements: Vec<GuardId>,
+        rest: Option<GuardId>,
+    },
+    /// A plain object. A missing property is checked as `undefined`. The value of each other property must satisfy
+    /// `rest`, and there must be none if `rest` is `None`.
+    Object {
+        properties: Vec<(String, GuardId)>,
+        rest: Option<GuardId>,
+    },
+    Map {
+        key: GuardId,
+        value: GuardId,
+    },
+    Set(GuardId),
+    /// A reference to an object of any class.
+    AnyReference,
+    /// A reference whose class is in `classes`: the class named `class_name` and its subclasses.
+    Reference {
+        class_name: String,
+        classes: Vec<ClassId>,
+    },
+}
+
+impl Guard {
+    /// Returns the guards that this one refers to.
+    pub fn list_children(&self) -> Vec<GuardId> {
+        match self {
+            Self::Union(members) => members.clone(),
+            Self::Array(element) | Self::Set(element) => vec![*element],
+            Self::Tuple { elements, rest } => elements.iter().chain(rest).copied().collect(),
+            Self::Object { properties, rest } => properties.iter().map(|property| property.1).chain(*rest).collect(),
+            Self::Map { key, value } => vec![*key, *value],
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Bundle {
+    /// Returns the guard in TypeScript syntax, for an error message.
+    pub fn describe_guard(&self, id: GuardId) -> String {
+        self.describe_nested_guard(id, 0)
+    }
+
+    fn describe_nested_guard(&self, id: GuardId, depth: usize) -> String {
+        if depth > MAX_DESCRIPTION_DEPTH {
+            return "...".into();
+        }
+        let describe = |id: &GuardId| self.describe_nested_guard(*id, depth + 1);
+        match self.get_guard(id) {
+            Guard::Any => "unknown".into(),
+            Guard::Undefined => "undefined".into(),
+            Guard::Null => "null".into(),
+            Guard::Boolean => "boolean".into(),
+            Guard::Number => "number".into(),
+            Guard::BigInt => "bigint".into(),
+            Guard::String => "string".into(),
+            Guard::Bytes => "Uint8Array".into(),
+            Guard::Date => "Date".into(),
+            Guard::BooleanLiteral(value) => value.to_string(),
+            Guard::NumberLiteral(value) => value.to_string(),
+            Guard::StringLiteral(value) => format!("{value:?}"),
+            Guard::Union(members) if members.is_empty() => "never".into(),
+            Guard::Union(members) => members.iter().map(describe).collect::<Vec<_>>().join(" | "),
+            Guard::Array(element) => format!("Array<{}>", describe(element)),
+            Guard::Tuple { elements, rest } => {
+                let rest = rest.iter().map(|rest| format!("...Array<{}>", describe(rest)));
+                format!("[{}]", elements.iter().map(describe).chain(rest).collect::<Vec<_>>().join(", "))
+            }
+            Guard::Object { properties, rest } => {
+                let properties = properties.iter().map(|(name, guard)| format!("{name}: {}", describe(guard)));
+                let rest = rest.iter().map(|rest| format!("[key: string]: {}", describe(rest)));
+                format!("{{ {} }}", properties.chain(rest).collect::<Vec<_>>().join("; "))
+            }
+            Guard::Map { key, value } => format!("Map<{}, {}>", describe(key), describe(value)),
+            Guard::Set(element) => format!("Set<{}>", describe(element)),
+            Guard::AnyReference => "Ref".into(),
+            Guard::Reference { class_name, .. } => format!("Ref<{class_name}>"),
+        }
+    }
+}

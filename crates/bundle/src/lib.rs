@@ -1,0 +1,172 @@
+//! A compiled application: what the compiler produces, the directory stores and the engine loads.
+//!
+//! The encoding is `VATB`, a 32-bit little-endian format version, and the [`Bundle`] in postcard. The order of enum
+//! variants and of fields is part of the format.
+//!
+//! # Invariants
+//! - Every import specifier in [`Module::code`] is [`RUNTIME_MODULE`] or the exact [`Module::name`] of another module.
+//! - No module has mutable state, a top-level `await` or a dynamic import.
+//! - `#x` in class `C` is the ordinary property `#C.x`. Every name that the compiler generates starts with `#`.
+//! - Every index in a bundle is in range. [`Bundle::decode`] checks this.
+
+mod guard;
+mod source_map;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vatline_model::ClassId;
+
+pub use guard::*;
+pub use source_map::*;
+
+const MAGIC: &[u8; 4] = b"VATB";
+pub const FORMAT_VERSION: u32 = 1;
+/// The specifier of the application API, which the engine provides.
+pub const RUNTIME_MODULE: &str = "vatline";
+/// The values that [`RUNTIME_MODULE`] exports.
+pub const RUNTIME_EXPORTS: &[&str] = &[
+    "Counter",
+    "Persistent",
+    "PersistentList",
+    "PersistentMap",
+    "create",
+    "destroy",
+    "facet",
+    "getRef",
+    "isSameObject",
+    "revoke",
+    "send",
+];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bundle {
+    /// ES modules. The first is the entry module, which imports all others directly or indirectly.
+    pub modules: Vec<Module>,
+    /// The subclasses of `Persistent`, each after its parent.
+    pub classes: Vec<Class>,
+    /// The default export of the entry module.
+    pub root_class: ClassId,
+    /// The guards of all classes. A [`GuardId`] is an index into this table.
+    pub guards: Vec<Guard>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Module {
+    /// The path of the source file relative to the entry file's directory, with `/` separators.
+    pub name: String,
+    pub code: String,
+    pub source_map: SourceMap,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Class {
+    pub name: String,
+    /// Equal to [`compute_class_id`] of `name`.
+    pub id: ClassId,
+    /// `None` for a direct subclass of `Persistent`.
+    pub parent: Option<ClassId>,
+    /// The index in [`Bundle::modules`] of the module that declares the class.
+    pub module_index: u32,
+    /// The name under which that module exports the constructor, whether or not the source exports it.
+    pub export_name: String,
+    /// The methods that are callable through a reference, including inherited ones, in ascending order of name.
+    pub methods: Vec<Method>,
+    /// The declared instance fields, including inherited ones and parameter properties, in initialization order.
+    pub fields: Vec<Field>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Method {
+    pub name: String,
+    pub parameters: Vec<Parameter>,
+    /// Checks the arguments after `parameters`, as one array. `None` means that there is no rest parameter.
+    pub rest: Option<Parameter>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    pub name: String,
+    /// A missing argument is checked as `undefined`, which the guard of an optional parameter accepts.
+    pub guard: GuardId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    pub name: String,
+    /// The name of a generated prototype method without parameters that evaluates the field's initializer and returns
+    /// the value. It assigns nothing.
+    pub initializer: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("data of {byte_count} bytes is not a Vatline bundle")]
+    NotBundle { byte_count: usize },
+    #[error("bundle has format_version={format_version}, expected {FORMAT_VERSION}; deploy with the cluster's release")]
+    UnsupportedVersion { format_version: u32 },
+    #[error("bundle is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("bundle refers to a {kind} that it does not contain")]
+    DanglingIndex { kind: &'static str },
+}
+
+/// Returns the id of the class named `class_name`: the first four bytes of the name's BLAKE3 hash, little-endian.
+pub fn compute_class_id(class_name: &str) -> ClassId {
+    let [first, second, third, fourth, ..] = *blake3::hash(class_name.as_bytes()).as_bytes();
+    ClassId(u32::from_le_bytes([first, second, third, fourth]))
+}
+
+impl Bundle {
+    pub fn encode(&self) -> Bytes {
+        let header = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
+        postcard::to_extend(self, header).expect("writing to a vector cannot fail").into()
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        let (version, body) = encoded
+            .strip_prefix(MAGIC)
+            .and_then(|remaining| remaining.split_first_chunk())
+            .ok_or(DecodeError::NotBundle { byte_count: encoded.len() })?;
+        let format_version = u32::from_le_bytes(*version);
+        if format_version != FORMAT_VERSION {
+            return Err(DecodeError::UnsupportedVersion { format_version });
+        }
+        let bundle: Self = postcard::from_bytes(body)?;
+        bundle.check_indexes()?;
+        Ok(bundle)
+    }
+
+    pub fn get_class(&self, id: ClassId) -> Option<&Class> {
+        self.classes.iter().find(|class| class.id == id)
+    }
+
+    pub fn get_module(&self, name: &str) -> Option<&Module> {
+        self.modules.iter().find(|module| module.name == name)
+    }
+
+    pub fn get_guard(&self, id: GuardId) -> &Guard {
+        &self.guards[id.0 as usize]
+    }
+
+    fn check_indexes(&self) -> Result<(), DecodeError> {
+        let require = |is_valid: bool, kind| is_valid.then_some(()).ok_or(DecodeError::DanglingIndex { kind });
+        let parameter_guards = self
+            .classes
+            .iter()
+            .flat_map(|class| &class.methods)
+            .flat_map(|method| method.parameters.iter().chain(&method.rest))
+            .map(|parameter| parameter.guard);
+        let mut guard_ids = self.guards.iter().flat_map(Guard::list_children).chain(parameter_guards);
+        require(guard_ids.all(|id| (id.0 as usize) < self.guards.len()), "guard")?;
+        require(self.classes.iter().all(|class| (class.module_index as usize) < self.modules.len()), "module")?;
+        let mut class_ids = self.classes.iter().filter_map(|class| class.parent).chain([self.root_class]);
+        require(class_ids.all(|id| self.get_class(id).is_some()), "class")
+    }
+}
+
+impl Class {
+    pub fn get_method(&self, name: &str) -> Option<&Method> {
+        let index = self.methods.binary_search_by(|method| method.name.as_str().cmp(name)).ok()?;
+        Some(&self.methods[index])
+    }
+}
