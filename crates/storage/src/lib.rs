@@ -1,0 +1,22 @@
+//! What a node keeps on disk: one write-ahead log and one state store. Log records and metadata are opaque here.
+//!
+//! - The protocol thread appends records to a [`LogBatch`], and reads rows through [`StateReader`].
+//! - The sync thread passes batches to [`LogWriter::commit_batches`], and reports the durable [`LogSequence`].
+//! - The checkpoint thread calls [`StateStore::apply_checkpoint`], and then [`LogHandle::truncate_below`].
+//! - At startup, [`DataDirectory::open`] verifies both, and [`LogHandle::read_records`] replays the log's tail.
+//!
+//! The simulator runs the same log code through [`open_log`] on a [`SimulatedDisk`], with a [`MemoryStore`].
+//!
+//! After any error from a write, the node must stop: what reached the disk is unknown until the next recovery.
+
+mod data_directory;
+mod disk;
+mod error;
+mod log;
+mod state;
+
+pub use data_directory::{DataDirectory, DataDirectoryOptions, DiskCondition};
+pub use disk::{Disk, DiskFile, SimulatedDisk};
+pub use error::StorageError;
+pub use log::{LogBatch, LogHandle, LogOptions, LogSequence, LogWriter, MAX_RECORD_BYTES, open_log};
+pub use state::{Checkpoint, MemoryStore, StateReader, StateStore};

@@ -1,0 +1,56 @@
+//! A set of changes that the state store applies atomically.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use vatline_model::{Key, Row, TimelineId};
+
+use crate::LogSequence;
+
+/// Wipes take effect first, whatever the order of the calls. Of several writes to one key, the last takes effect.
+/// Rows may come in any order, because the store sorts them on the checkpoint thread.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// The first log record that recovery needs on top of this checkpoint. **Every earlier record must be durable
+    /// before the checkpoint is applied**: recovery takes a log that ends before it for damaged.
+    pub log_start: LogSequence,
+    /// Timelines whose stored rows are all deleted. Their metadata is not affected.
+    pub wiped_timelines: BTreeSet<TimelineId>,
+    /// An empty row deletes.
+    pub rows: Vec<(TimelineId, Key, Row)>,
+    /// `None` deletes. Timelines that are not listed keep their metadata.
+    pub replica_metadata: BTreeMap<TimelineId, Option<Bytes>>,
+    /// `None` keeps the stored value.
+    pub node_metadata: Option<Bytes>,
+}
+
+impl Checkpoint {
+    pub fn new(log_start: LogSequence) -> Self {
+        Self {
+            log_start,
+            wiped_timelines: BTreeSet::new(),
+            rows: Vec::new(),
+            replica_metadata: BTreeMap::new(),
+            node_metadata: None,
+        }
+    }
+
+    /// Stores `row`, or deletes the stored row if `row` is empty.
+    pub fn write_row(&mut self, timeline: TimelineId, key: Key, row: Row) {
+        self.rows.push((timeline, key, row));
+    }
+
+    /// Deletes the stored rows of `timeline`. Rows that this checkpoint writes are not affected.
+    pub fn wipe_rows(&mut self, timeline: TimelineId) {
+        self.wiped_timelines.insert(timeline);
+    }
+
+    /// Stores the metadata of a replica, or deletes it if `metadata` is `None`.
+    pub fn set_replica_metadata(&mut self, timeline: TimelineId, metadata: Option<Bytes>) {
+        self.replica_metadata.insert(timeline, metadata);
+    }
+
+    pub fn set_node_metadata(&mut self, metadata: Bytes) {
+        self.node_metadata = Some(metadata);
+    }
+}

@@ -1,0 +1,39 @@
+//! The state store: the rows of every hosted timeline as of the last checkpoint. It doubles as the Raft snapshot.
+
+mod checkpoint;
+mod memory;
+
+use bytes::Bytes;
+use vatline_model::{Key, Row, Scan, TimelineId};
+
+pub use checkpoint::Checkpoint;
+pub use memory::MemoryStore;
+
+use crate::{LogSequence, StorageError};
+
+/// Reads of checkpointed state. Each call sees a checkpoint entirely or not at all.
+pub trait StateReader: Send + Sync {
+    /// Returns the row, which is empty if it is absent.
+    fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError>;
+
+    fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError>;
+
+    fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError>;
+
+    /// Returns the metadata of every replica, in ascending order of timeline.
+    fn list_replica_metadata(&self) -> Result<Vec<(TimelineId, Bytes)>, StorageError>;
+
+    fn get_node_metadata(&self) -> Result<Option<Bytes>, StorageError>;
+
+    /// Returns the [`Checkpoint::log_start`] of the last checkpoint, or [`LogSequence::FIRST`] if there is none.
+    fn get_log_start(&self) -> Result<LogSequence, StorageError>;
+}
+
+/// Shared between threads as `Arc<dyn StateStore>`.
+pub trait StateStore: StateReader {
+    /// Returns a reader of the current state that later checkpoints do not affect. It keeps disk space in use.
+    fn open_view(&self) -> Box<dyn StateReader>;
+
+    /// Applies `checkpoint` atomically. Readers can see it before the call returns; it is durable when it returns.
+    fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError>;
+}
