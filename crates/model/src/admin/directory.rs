@@ -1,11 +1,165 @@
-//! Operator requests about the whole cluster. Any node accepts them.
+//! Operator requests about the whole cluster. Any node accepts them, and every one can be repeated safely.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::TimelineId;
+use super::transaction::{ContendedCell, TransactionReport};
+use crate::{ClassId, DeployNumber, NodeId, TimelineId, Token};
+
+/// The maximum size of a compiled application, in bytes.
+pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DirectoryRequest {
+    /// Answered with a [`Location`].
     Locate { timeline: TimelineId },
+    /// Answered with a [`ClusterStatus`].
+    GetStatus,
+    /// Answered with a [`DeployReply`] when every reachable node has the code.
+    Deploy(Application),
+    /// Starts to move `timeline` to `replicas`, the first of which is its preferred leader, unless it is there or on
+    /// its way. Answered with a [`Progress`]; repeat the request until that is complete.
+    MoveTimeline { timeline: TimelineId, replicas: Vec<NodeId> },
+    /// Adds a member. Answered with a [`Progress`], which is complete.
+    AddNode(Member),
+    /// Starts to move all replicas off `node`, which is removed from the cluster when it has none. Answered with a
+    /// [`Progress`]; repeat the request until that is complete.
+    DrainNode { node: NodeId },
+    /// Answered with a list of [`Membership`] from the receiving node's cache, including removed nodes.
+    ListMembers,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    /// `host:port` for other nodes.
+    pub peer_address: String,
+    /// `host:port` for the binary client protocol.
+    pub client_address: String,
+    /// Nodes with the same label can fail together. An empty label is a domain of its own.
+    pub failure_domain: String,
+}
+
+/// The order of the variants is part of the wire and disk formats: append only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    Active,
+    /// Unreachable for so long that its replicas are rebuilt elsewhere. It becomes active again when it returns.
+    Dead,
+    Draining,
+    /// Drained. Its id is never used again.
+    Removed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub member: Member,
+    pub state: MemberState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Class {
+    pub name: String,
+    pub id: ClassId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    /// The output of the compiler. Base64 in JSON.
+    #[serde(with = "bundle_encoding")]
+    pub bundle: Bytes,
+    /// Every persistent class, including the root class.
+    pub classes: Vec<Class>,
+    /// The name of the default export.
+    pub root_class: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeployReply {
+    /// The target of the [`crate::client::CallKind::CreateRoot`] call that completes a deploy.
+    pub root: Token,
+    pub version: DeployNumber,
+    /// Nodes that did not confirm. They install the code when they return.
+    pub unreachable_nodes: Vec<NodeId>,
+    /// Dropped classes whose first objects were created while the deploy was in progress. Those objects are intact,
+    /// and unusable until their class is deployed again.
+    pub orphaned_classes: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    pub timeline: TimelineId,
+    /// The preferred leader is first.
+    pub replicas: Vec<NodeId>,
+    /// The leader that a majority of the replicas confirmed, or `None` during an election.
+    pub leader: Option<NodeId>,
+    /// The destination of a move in progress.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moving_to: Option<Vec<NodeId>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub is_complete: bool,
+    /// The number of timelines that have yet to move.
+    pub remaining_timeline_count: u32,
+}
+
+/// The cluster as seen from the node that answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Every member that is not removed.
+    pub nodes: Vec<NodeStatus>,
+    /// Includes the directory and spare vats.
+    pub timeline_count: u32,
+    /// Timelines without a majority of working replicas.
+    pub unavailable_timelines: Vec<TimelineId>,
+    /// Timelines with fewer working replicas than they should have, including the unavailable ones.
+    pub under_replicated_timelines: Vec<TimelineId>,
+    pub prepared_count: u64,
+    pub oldest_prepare_age_ms: u64,
+    /// Timelines that no reachable node leads, whether or not they have a majority.
+    pub leaderless_timeline_count: u32,
+    pub moving_timeline_count: u32,
+    pub deploy: DeployNumber,
+    /// The most contended cells of the cluster, in descending order.
+    pub contended_cells: Vec<ContendedCell>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    #[serde(flatten)]
+    pub member: Member,
+    pub state: MemberState,
+    pub is_reachable: bool,
+    /// The number of replicas that are placed on the node.
+    pub replica_count: u32,
+    /// The remaining fields are `None` if the node is unreachable.
+    pub leader_count: Option<u32>,
+    pub deploy: Option<DeployNumber>,
+    pub transactions: Option<TransactionReport>,
+}
+
+mod bundle_encoding {
+    use base64::prelude::*;
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+    pub fn serialize<S: Serializer>(bundle: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            BASE64_STANDARD.encode(bundle).serialize(serializer)
+        } else {
+            bundle.serialize(serializer)
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        if deserializer.is_human_readable() {
+            BASE64_STANDARD.decode(String::deserialize(deserializer)?).map(Bytes::from).map_err(de::Error::custom)
+        } else {
+            Bytes::deserialize(deserializer)
+        }
+    }
 }
