@@ -1,0 +1,54 @@
+//! The binary format of application values, its JSON form, and tokens. No I/O.
+//!
+//! - [`Reader`] and [`Writer`] stream the format without copying, for the engine.
+//! - [`Value`] is an owned tree, for clients and tools. It converts to and from tagged JSON.
+//! - [`ClusterKey`] converts between the tokens outside the cluster and the references inside it.
+//!
+//! ```
+//! use vatline_value::Value;
+//!
+//! let value = Value::from_object([("title", Value::from("Amen")), ("price", 500.into())]);
+//! let decoded = Value::decode(&value.encode()?)?;
+//! assert_eq!(decoded["price"].as_i64(), Some(500));
+//! # Ok::<(), vatline_value::ValueError>(())
+//! ```
+//!
+//! # Format
+//! A value is a sequence of items in prefix order. Each item starts with a tag byte; see `tag.rs`. The format is
+//! versioned with the protocol and the log that carry it, and new tags are only ever added.
+//!
+//! # Invariants
+//! - The format is canonical: each item has one encoding, and [`Reader`] refuses every other. The order of the entries
+//!   of an object, a `Map` or a `Set` is part of the value, as it is in JavaScript.
+//! - Outside the cluster a value holds tokens and no references. Inside, it holds references and no tokens.
+//! - No error message contains a token or any other part of a value.
+
+mod error;
+mod json;
+mod reader;
+mod tag;
+mod text;
+mod token;
+mod transaction_id;
+mod value;
+mod writer;
+
+pub use error::ValueError;
+pub use num_bigint::{BigInt, Sign};
+pub use reader::{Item, Reader, validate_value, visit_references};
+pub use text::Text;
+pub use token::{ClusterKey, format_token, parse_token};
+pub use transaction_id::{MAX_KEY_BYTES, format_transaction_id, parse_transaction_id, validate_transaction_id};
+pub use value::Value;
+pub use writer::Writer;
+
+/// The maximum number of containers that enclose an item.
+pub const MAX_DEPTH: usize = 100;
+/// The maximum encoded size of a value that holds references. Its form with tokens is less than twice as large.
+pub const MAX_VALUE_BYTES: usize = 16 << 20;
+/// The maximum size of the magnitude of a `bigint`: 32,768 bits.
+pub const MAX_BIGINT_BYTES: usize = 4096;
+/// `Number.MAX_SAFE_INTEGER`.
+pub const MAX_SAFE_INTEGER: i64 = (1 << 53) - 1;
+/// The maximum distance of a valid `Date` from the Unix epoch.
+pub const MAX_DATE_MS: i64 = 8_640_000_000_000_000;

@@ -1,0 +1,116 @@
+//! Tokens: references that are authenticated with the cluster's key.
+
+use std::fmt;
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use bytes::Bytes;
+use vatline_model::{Reference, Token};
+
+use crate::{Item, MAX_VALUE_BYTES, Reader, ValueError, Writer};
+
+const TOKEN_PREFIX: &str = "vt1_";
+
+/// Returns the text of a token: `vt1_` and the unpadded base64url of its encoding as a value. It is a credential.
+pub fn format_token(token: &Token) -> String {
+    let mut writer = Writer::with_capacity(48);
+    writer.write_token(token);
+    let mut text = TOKEN_PREFIX.to_owned();
+    URL_SAFE_NO_PAD.encode_string(writer.as_slice(), &mut text);
+    text
+}
+
+/// Reverses [`format_token`]. Only [`ClusterKey::verify_token`] shows that the token is authentic.
+pub fn parse_token(text: &str) -> Result<Token, ValueError> {
+    let base64 = text.strip_prefix(TOKEN_PREFIX).ok_or(ValueError::MalformedToken)?;
+    let encoded = URL_SAFE_NO_PAD.decode(base64).map_err(|_| ValueError::MalformedToken)?;
+    let mut reader = Reader::new(&encoded);
+    match (reader.read_item(), reader.finish()) {
+        (Ok(Item::Token(token)), Ok(())) => Ok(token),
+        _ => Err(ValueError::MalformedToken),
+    }
+}
+
+/// The secret that all nodes share. A token's code is the first 128 bits of the keyed BLAKE3 of its reference.
+#[derive(Clone)]
+pub struct ClusterKey([u8; 32]);
+
+impl ClusterKey {
+    /// `secret` must come from a cryptographic random number generator.
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self(secret)
+    }
+
+    pub fn issue_token(&self, reference: Reference) -> Token {
+        let mut message = [0; 28];
+        message[..4].copy_from_slice(&reference.timeline.0.to_le_bytes());
+        message[4..16].copy_from_slice(&reference.object.0);
+        message[16..20].copy_from_slice(&reference.class.0.to_le_bytes());
+        message[20..].copy_from_slice(&reference.facet.map_or(0, |facet| facet.0.get()).to_le_bytes());
+        let hash = blake3::keyed_hash(&self.0, &message);
+        Token { reference, mac: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes") }
+    }
+
+    /// Checks the token's code in constant time.
+    pub fn verify_token(&self, token: &Token) -> Result<Reference, ValueError> {
+        let is_authentic = constant_time_eq::constant_time_eq_16(&self.issue_token(token.reference).mac, &token.mac);
+        if is_authentic { Ok(token.reference) } else { Err(ValueError::ForgedToken) }
+    }
+
+    /// Validates a value from outside the cluster and replaces its tokens with references. A bare reference is
+    /// refused. A value without tokens is returned as it is, without allocating.
+    pub fn import_value(&self, encoded: Bytes) -> Result<Bytes, ValueError> {
+        let imported = replace_scalars(encoded, Writer::write_reference, |item| match item {
+            Item::Token(token) => self.verify_token(&token).map(Some),
+            Item::Reference(_) => Err(ValueError::BareReference),
+            _ => Ok(None),
+        })?;
+        let byte_count = imported.len();
+        if byte_count > MAX_VALUE_BYTES { Err(ValueError::TooLarge { byte_count }) } else { Ok(imported) }
+    }
+
+    /// Like [`Self::import_value`], and requires an array.
+    pub fn import_arguments(&self, encoded: Bytes) -> Result<Bytes, ValueError> {
+        match Reader::new(&encoded).read_item()? {
+            Item::Array(_) => self.import_value(encoded),
+            _ => Err(ValueError::ArgumentsNotArray),
+        }
+    }
+
+    /// Replaces the references of a value with tokens. A value without references is returned as it is.
+    pub fn export_value(&self, encoded: Bytes) -> Result<Bytes, ValueError> {
+        replace_scalars(encoded, Writer::write_token, |item| match item {
+            Item::Reference(reference) => Ok(Some(self.issue_token(reference))),
+            _ => Ok(None),
+        })
+    }
+}
+
+impl fmt::Debug for ClusterKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ClusterKey")
+    }
+}
+
+/// Validates `encoded` in one pass, and copies it only if `find_replacement` returns something.
+fn replace_scalars<Replacement>(
+    encoded: Bytes,
+    write_replacement: impl Fn(&mut Writer, &Replacement),
+    find_replacement: impl Fn(Item<'_>) -> Result<Option<Replacement>, ValueError>,
+) -> Result<Bytes, ValueError> {
+    let mut output = None;
+    let mut copied_length = 0;
+    let mut reader = Reader::new(&encoded);
+    reader.visit_scalars(0, &mut |item, range| {
+        if let Some(replacement) = find_replacement(item)? {
+            let writer = output.get_or_insert_with(|| Writer::with_capacity(encoded.len() + 32));
+            writer.write_encoded(&encoded[copied_length..range.start]);
+            write_replacement(writer, &replacement);
+            copied_length = range.end;
+        }
+        Ok(())
+    })?;
+    reader.finish()?;
+    let Some(mut writer) = output else { return Ok(encoded) };
+    writer.write_encoded(&encoded[copied_length..]);
+    Ok(writer.finish())
+}

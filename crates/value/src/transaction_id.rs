@@ -1,0 +1,44 @@
+//! The text form of a transaction id: a caller's key as it is, or `vts1_<session in hexadecimal>_<number>`.
+//!
+//! No key can start with that prefix, so each text names at most one id, and each valid id has one text.
+
+use vatline_model::{SessionId, TransactionId};
+
+use crate::ValueError;
+
+/// The maximum length of a caller's idempotency key.
+pub const MAX_KEY_BYTES: usize = 512;
+const NUMBERED_PREFIX: &str = "vts1_";
+
+pub fn format_transaction_id(id: &TransactionId) -> String {
+    match id {
+        TransactionId::Numbered { session, number } => format!("{NUMBERED_PREFIX}{}_{number}", hex::encode(session.0)),
+        TransactionId::Keyed(key) => key.clone(),
+    }
+}
+
+/// Parses the `id` of an HTTP request or a command line.
+pub fn parse_transaction_id(text: &str) -> Result<TransactionId, ValueError> {
+    let id = parse_numbered_id(text).unwrap_or_else(|| TransactionId::Keyed(text.to_owned()));
+    validate_transaction_id(&id).map(|()| id)
+}
+
+/// Checks the length and the prefix of a key.
+pub fn validate_transaction_id(id: &TransactionId) -> Result<(), ValueError> {
+    match id {
+        TransactionId::Keyed(key) if !(1..=MAX_KEY_BYTES).contains(&key.len()) => {
+            Err(ValueError::InvalidKeyLength { byte_count: key.len() })
+        }
+        TransactionId::Keyed(key) if key.starts_with(NUMBERED_PREFIX) => {
+            Err(ValueError::ReservedKey { prefix: NUMBERED_PREFIX })
+        }
+        _ => Ok(()),
+    }
+}
+
+fn parse_numbered_id(text: &str) -> Option<TransactionId> {
+    let (session, number) = text.strip_prefix(NUMBERED_PREFIX)?.split_once('_')?;
+    let session = SessionId(hex::FromHex::from_hex(session).ok()?);
+    let id = TransactionId::Numbered { session, number: number.parse().ok()? };
+    (format_transaction_id(&id) == text).then_some(id)
+}
