@@ -89,6 +89,11 @@ pub trait Engine {
     fn get_deploy(&self) -> DeployNumber;
 
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution;
+
+    /// Returns the total elapsed time in `execute`, so that the caller can yield to replication between executions.
+    fn get_busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The data is not here. The turn has noted the request; repeat it after [`Turn::wait_for_fetches`] returns true.

@@ -1,0 +1,135 @@
+//! The types that cross the boundary between this layer and the node.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use vatline_model::{
+    ConnectionId, Engine, NodeId, Now, Placement, Reference, SessionId, TimelineId, Timelines, TransactionId,
+    admin::transaction::TransactionRequest,
+    client::{CallKind, ResponseBody},
+};
+
+use crate::{BackgroundJob, Fetched, JobId, PeerMessage};
+
+/// The time and the other layers of the node, borrowed for one call.
+pub struct Host<'a> {
+    pub now: Now,
+    pub timelines: &'a mut dyn Timelines,
+    pub placement: &'a mut dyn Placement,
+    /// An engine of [`vatline_model::Lane::Inline`].
+    pub engine: &'a mut dyn Engine,
+}
+
+/// Where a response goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Requester {
+    pub connection: ConnectionId,
+    pub request_id: u64,
+}
+
+/// A client's request after the node has checked its tokens and credential. `arguments` hold references, not tokens.
+#[derive(Clone, Debug)]
+pub enum ClientRequest {
+    Call {
+        kind: CallKind,
+        id: TransactionId,
+        target: Reference,
+        method: String,
+        arguments: Bytes,
+        acknowledged: Vec<u64>,
+    },
+    Query {
+        target: Reference,
+        method: String,
+        arguments: Bytes,
+        timeout: Duration,
+    },
+    Outcome {
+        target: Reference,
+        id: TransactionId,
+    },
+    Acknowledge {
+        timeline: TimelineId,
+        session: SessionId,
+        numbers: Vec<u64>,
+    },
+    Admin(TransactionRequest),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// `node` is never this node. Messages to one node should keep their order, except that one with `is_deferrable`
+    /// may wait up to 3 s for another frame to that node.
+    Send { node: NodeId, message: PeerMessage, is_deferrable: bool },
+    /// The values in `Committed` and `QueryResult` hold references, which the node converts to tokens.
+    Respond { requester: Requester, body: ResponseBody },
+    /// Call [`BackgroundJob::run`] on another thread, and pass its result to [`crate::Transactions::handle_job_result`].
+    StartJob(Box<BackgroundJob>),
+    /// The value to return from the `fetch` callback of [`BackgroundJob::run`].
+    ResumeJob { job: JobId, fetched: Option<Fetched> },
+    /// Ask the directory for a newer deploy, install it if there is one, and then call
+    /// [`crate::Transactions::handle_deploy_check`] with `ticket`. Call it also if the directory does not answer.
+    CheckDeploy { ticket: u64 },
+}
+
+/// Timeouts and limits. None affects safety, so the simulator sets them to extremes.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How long a request may go unanswered before the leader of its timeline is probed.
+    pub probe_delay: Duration,
+    /// How long probes may fail before attempts stop waiting for a timeline.
+    pub suspicion_timeout: Duration,
+    /// How long probes may fail before a timeline counts as unavailable.
+    pub unavailability_timeout: Duration,
+    /// How long a participant stays prepared before it recovers the attempt.
+    pub recovery_timeout: Duration,
+    /// How long an acceptor keeps a record before it asks the participants.
+    pub inquiry_timeout: Duration,
+    /// How far the horizon is behind the clock. A prepare that takes longer to arrive is refused.
+    pub horizon_lag: Duration,
+    /// How long an in-memory lock lasts.
+    pub reservation_timeout: Duration,
+    /// How long row history is kept while no long query runs.
+    pub history_retention: Duration,
+    /// How long a result is kept if it is not acknowledged.
+    pub result_retention: Duration,
+    /// How long a new request may wait for its first execution before later ones are refused as `overloaded`.
+    pub max_queue_delay: Duration,
+    pub max_running_transactions: usize,
+    /// The number of conflicts on a row, each within 100 ms of the last, that turns group commit on for it.
+    pub hot_conflict_count: u32,
+    pub max_batch_members: usize,
+    pub max_queued_members: usize,
+    /// The number of fetch rounds after which a transaction moves to the background lane.
+    pub max_inline_rounds: u32,
+    /// The number of undelivered messages to one timeline at which senders are refused.
+    pub max_outbox_messages: i64,
+    pub max_delivery_messages: u32,
+    /// The number of runs in a session's outcome record above which the oldest move to an archive row.
+    pub max_outcome_runs: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            probe_delay: Duration::from_millis(100),
+            suspicion_timeout: Duration::from_millis(200),
+            unavailability_timeout: Duration::from_millis(1600),
+            recovery_timeout: Duration::from_millis(600),
+            inquiry_timeout: Duration::from_secs(10),
+            horizon_lag: Duration::from_secs(3),
+            reservation_timeout: Duration::from_millis(500),
+            history_retention: Duration::from_secs(2),
+            result_retention: Duration::from_secs(24 * 3600),
+            max_queue_delay: Duration::from_millis(150),
+            max_running_transactions: 20_000,
+            hot_conflict_count: 4,
+            max_batch_members: 512,
+            max_queued_members: 2048,
+            max_inline_rounds: 8,
+            max_outbox_messages: 10_000_000,
+            max_delivery_messages: 2048,
+            max_outcome_runs: 48,
+        }
+    }
+}
