@@ -2,6 +2,7 @@
 
 pub mod directory;
 pub mod replication;
+pub mod server;
 pub mod transaction;
 
 use serde::{Deserialize, Serialize};
@@ -14,4 +15,6 @@ pub enum AdminRequest {
     Transaction(transaction::TransactionRequest),
     /// Answered with the counters and gauges of every layer of the receiving node.
     GetNodeReport,
+    /// Answered by the server, which does not pass it to the node.
+    Server(server::ServerRequest),
 }

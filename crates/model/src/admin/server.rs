@@ -1,0 +1,66 @@
+//! Operator requests that the process around a node answers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::TimelineId;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerRequest {
+    /// Answered with the node's retained [`ConsoleRecord`]s from `first_sequence` on, oldest first.
+    ReadConsole { first_sequence: u64 },
+}
+
+/// One call of a `console` method by application code.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConsoleRecord {
+    /// Increases by 1 per record within a process, and starts at the process's start time in microseconds.
+    pub sequence: u64,
+    pub wall_time_ms: u64,
+    /// `debug`, `info`, `warn` or `error`.
+    pub level: String,
+    pub timeline: TimelineId,
+    /// The object's id in hexadecimal.
+    pub object: String,
+    pub class_name: String,
+    pub text: String,
+}
+
+/// The `server` field of a node report. Fields that end in `_total` count from the start of the process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServerReport {
+    pub is_ready: bool,
+    pub uptime_seconds: f64,
+    /// User and system time of all threads.
+    pub cpu_seconds_total: f64,
+    pub protocol_thread_cpu_seconds_total: f64,
+    /// 0 if the operating system does not report it.
+    pub resident_memory_bytes: u64,
+    pub log_syncs_total: u64,
+    pub log_sync_seconds_total: f64,
+    pub log_written_bytes_total: u64,
+    pub log_retained_bytes: u64,
+    pub checkpoints_total: u64,
+    pub checkpoint_seconds_total: f64,
+    pub background_thread_count: u64,
+    pub stuck_executions_total: u64,
+    #[serde(flatten)]
+    pub transport: TransportReport,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TransportReport {
+    pub peer_connection_count: u64,
+    pub client_connection_count: u64,
+    pub peer_frames_sent_total: u64,
+    pub peer_frames_received_total: u64,
+    pub peer_frames_dropped_total: u64,
+    pub client_requests_total: u64,
+    pub socket_reads_total: u64,
+    pub socket_writes_total: u64,
+    pub received_bytes_total: u64,
+    pub sent_bytes_total: u64,
+    pub connections_established_total: u64,
+    pub connection_errors_total: u64,
+    pub loop_iterations_total: u64,
+}
