@@ -1,6 +1,9 @@
 //! The errors of this crate.
 
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use vatline_model::NodeId;
 
@@ -35,4 +38,15 @@ pub enum StorageError {
         expected_cluster: String,
         expected_node: NodeId,
     },
+}
+
+impl StorageError {
+    /// Returns an argument for `map_err` that adds `operation` and `path` to an I/O error.
+    pub(crate) fn wrap_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::Io { operation, path: path.to_owned(), source }
+    }
+
+    pub(crate) fn from_damage(path: &Path, reason: impl Into<String>) -> Self {
+        Self::Damaged { path: path.to_owned(), reason: reason.into() }
+    }
 }

@@ -16,7 +16,7 @@ mod log;
 mod state;
 
 pub use data_directory::{DataDirectory, DataDirectoryOptions, DiskCondition};
-pub use disk::{Disk, DiskFile, SimulatedDisk};
+pub use disk::{BLOCK_BYTES, Disk, DiskFile, FileDisk, SimulatedDisk};
 pub use error::StorageError;
 pub use log::{LogBatch, LogHandle, LogOptions, LogSequence, LogWriter, MAX_RECORD_BYTES, open_log};
 pub use state::{Checkpoint, MemoryStore, StateReader, StateStore};

@@ -1,10 +1,17 @@
 //! One directory of files, with explicit durability: all that the log needs from a file system.
 
+mod buffer;
+mod file;
 mod simulated;
 
 use std::{io, path::Path};
 
+pub(crate) use buffer::BlockBuffer;
+pub use file::FileDisk;
 pub use simulated::SimulatedDisk;
+
+/// The unit of file I/O. A power loss during a write can garble the blocks that it covers, and no others.
+pub const BLOCK_BYTES: usize = 4096;
 
 /// A flat directory. Creations, renames and removals are durable only after [`Self::sync_directory`].
 pub trait Disk: Send + Sync {
@@ -25,7 +32,7 @@ pub trait Disk: Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
 }
 
-/// An open file. Offsets, lengths and buffer addresses must be multiples of 4096.
+/// An open file. Offsets, lengths and buffer addresses must be multiples of [`BLOCK_BYTES`].
 pub trait DiskFile: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
 

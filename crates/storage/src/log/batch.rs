@@ -21,6 +21,11 @@ impl LogSequence {
     pub fn next(self) -> Self {
         Self(self.0 + 1)
     }
+
+    #[must_use]
+    pub(super) fn previous(self) -> Self {
+        Self(self.0 - 1)
+    }
 }
 
 impl fmt::Display for LogSequence {
@@ -92,7 +97,7 @@ impl LogBatch {
 
     /// Returns the sequence of the latest record, which is in an earlier batch if this one is empty.
     pub fn last_sequence(&self) -> LogSequence {
-        LogSequence(self.next_sequence().0 - 1)
+        self.next_sequence().previous()
     }
 
     /// Returns the sequence that the next appended record gets.

@@ -1,0 +1,94 @@
+//! The bytes of a segment file, format version 1. Integers are little-endian, and checksums are CRC-32 (IEEE).
+//!
+//! ```text
+//! segment = segment_header padding frame*        the header has the first block to itself, and never changes
+//! frame   = frame_header record* padding         zero padding up to the next block
+//! record  = length:u32 bytes
+//!
+//! segment_header = "VATLNLOG" format_version:u32 log_id:u64 checksum:u32
+//! frame_header   = log_id:u64 segment_number:u64 first_sequence:u64 record_count:u64 payload_bytes:u64
+//!                  payload_checksum:u32 checksum:u32
+//! ```
+//!
+//! Recycling gives a segment a new number, which invalidates the frames that it holds.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::LogSequence;
+use crate::BLOCK_BYTES;
+
+pub(super) const FORMAT_VERSION: u32 = 1;
+pub(super) const MAGIC: [u8; 8] = *b"VATLNLOG";
+pub(super) const FIRST_FRAME_OFFSET: u64 = BLOCK_BYTES as u64;
+const CHECKSUM_BYTES: usize = size_of::<u32>();
+
+/// A fixed-size structure that is stored with a checksum.
+pub(super) trait Header: Serialize + DeserializeOwned {
+    /// Includes the checksum.
+    const ENCODED_BYTES: usize;
+
+    fn encode_into(&self, block: &mut [u8]) {
+        let (fields, checksum) = block[..Self::ENCODED_BYTES].split_at_mut(Self::ENCODED_BYTES - CHECKSUM_BYTES);
+        postcard::to_slice(self, fields).expect("ENCODED_BYTES covers the fields");
+        checksum.copy_from_slice(&crc32fast::hash(fields).to_le_bytes());
+    }
+
+    /// Returns `None` if the checksum is wrong.
+    fn decode_from(block: &[u8]) -> Option<Self> {
+        let (fields, checksum) = block.get(..Self::ENCODED_BYTES)?.split_last_chunk::<CHECKSUM_BYTES>()?;
+        (crc32fast::hash(fields).to_le_bytes() == *checksum).then(|| postcard::from_bytes(fields).ok())?
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SegmentHeader {
+    pub magic: [u8; 8],
+    #[serde(with = "postcard::fixint::le")]
+    pub format_version: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub log_id: u64,
+}
+
+impl Header for SegmentHeader {
+    const ENCODED_BYTES: usize = 24;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct FrameHeader {
+    #[serde(with = "postcard::fixint::le")]
+    pub log_id: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub segment_number: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub first_sequence: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub record_count: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub payload_bytes: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub payload_checksum: u32,
+}
+
+impl Header for FrameHeader {
+    const ENCODED_BYTES: usize = 48;
+}
+
+impl FrameHeader {
+    /// Returns the sequence that follows the frame's last record.
+    pub(super) fn get_next_sequence(&self) -> LogSequence {
+        LogSequence(self.first_sequence + self.record_count)
+    }
+}
+
+/// Returns the size of a frame with its header and padding.
+pub(super) fn compute_frame_bytes(payload_bytes: usize) -> usize {
+    (FrameHeader::ENCODED_BYTES + payload_bytes).next_multiple_of(BLOCK_BYTES)
+}
+
+pub(super) fn format_segment_name(number: u64) -> String {
+    format!("{number:012}.log")
+}
+
+pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
+    name.strip_suffix(".log")?.parse().ok().filter(|&number| format_segment_name(number) == name)
+}

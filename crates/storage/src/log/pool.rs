@@ -1,0 +1,204 @@
+//! The list of segments, and their preparation and recycling off the commit path.
+//!
+//! The list's lock is never held during I/O. The writer only takes prepared spares; if there is none, it extends its
+//! current file instead of waiting. Spare space follows the recent size of the log, so a busy log writes no zeros and
+//! an idle one shrinks.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use super::{
+    LogOptions, LogSequence,
+    format::format_segment_name,
+    segment::{Segment, remove_durably, rename_durably},
+};
+use crate::{Disk, StorageError};
+
+const MIN_SPARE_COUNT: usize = 2;
+/// Segments are sized so that a log of the recent size has about this many.
+const TARGET_SEGMENT_COUNT: u64 = 8;
+
+/// A segment that holds records, or is about to.
+#[derive(Clone, Copy)]
+pub(super) struct UsedSegment {
+    pub number: u64,
+    pub first_sequence: LogSequence,
+    pub length: u64,
+}
+
+pub(super) struct SegmentPool {
+    pub disk: Arc<dyn Disk>,
+    pub options: LogOptions,
+    durable_sequence: AtomicU64,
+    state: Mutex<PoolState>,
+    state_changed: Condvar,
+}
+
+pub(super) struct PoolState {
+    /// Oldest first, and never empty. The writer owns the last.
+    pub used: VecDeque<UsedSegment>,
+    /// Numbered consecutively after `used`.
+    spares: VecDeque<Segment>,
+    truncation_point: LogSequence,
+    /// The size of `used` at recent truncations: a decaying maximum.
+    recent_bytes: u64,
+    /// The error that ended maintenance, until the writer reports it.
+    error: Option<StorageError>,
+    is_closed: bool,
+}
+
+enum Task {
+    Create { number: u64, length: u64 },
+    Recycle { old_number: u64, new_number: u64 },
+    Remove { number: u64 },
+}
+
+impl SegmentPool {
+    pub(super) fn new(
+        disk: Arc<dyn Disk>,
+        options: LogOptions,
+        used: VecDeque<UsedSegment>,
+        spares: VecDeque<Segment>,
+        durable_sequence: LogSequence,
+    ) -> Self {
+        let truncation_point = LogSequence::FIRST;
+        let mut state = PoolState { used, spares, truncation_point, recent_bytes: 0, error: None, is_closed: false };
+        state.recent_bytes = state.get_spare_bytes();
+        let durable_sequence = AtomicU64::new(durable_sequence.0);
+        Self { disk, options, durable_sequence, state: Mutex::new(state), state_changed: Condvar::new() }
+    }
+
+    pub(super) fn lock_state(&self) -> MutexGuard<'_, PoolState> {
+        self.state.lock().expect("no thread panicked while it held the segment list")
+    }
+
+    pub(super) fn get_durable_sequence(&self) -> LogSequence {
+        LogSequence(self.durable_sequence.load(Ordering::Acquire))
+    }
+
+    pub(super) fn set_durable_sequence(&self, sequence: LogSequence) {
+        self.durable_sequence.store(sequence.0, Ordering::Release);
+    }
+
+    /// Returns the next segment, for records from `first_sequence` on, if it is prepared. `current_length` is that of
+    /// the segment that it follows.
+    pub(super) fn take_spare(&self, current_length: u64, first_sequence: LogSequence) -> Option<Segment> {
+        let mut state = self.lock_state();
+        state.used.back_mut().expect("used is never empty").length = current_length;
+        let spare = state.spares.pop_front()?;
+        state.used.push_back(UsedSegment { number: spare.number, first_sequence, length: spare.length });
+        self.request_maintenance(state);
+        Some(spare)
+    }
+
+    pub(super) fn truncate_below(&self, sequence: LogSequence) {
+        let durable_sequence = self.get_durable_sequence();
+        assert!(
+            sequence <= durable_sequence.next(),
+            "truncation at sequence={sequence} is past durable_sequence={durable_sequence}"
+        );
+        let mut state = self.lock_state();
+        state.truncation_point = state.truncation_point.max(sequence);
+        state.recent_bytes = state.get_used_bytes().max(state.recent_bytes / 8 * 7);
+        self.request_maintenance(state);
+    }
+
+    /// Returns the error that ended maintenance, once.
+    pub(super) fn take_error(&self) -> Result<(), StorageError> {
+        self.lock_state().error.take().map_or(Ok(()), Err)
+    }
+
+    /// Ends maintenance after the task in progress.
+    pub(super) fn close(&self) {
+        self.lock_state().is_closed = true;
+        self.state_changed.notify_one();
+    }
+
+    pub(super) fn request_maintenance(&self, state: MutexGuard<'_, PoolState>) {
+        if self.options.has_maintenance_thread {
+            self.state_changed.notify_one();
+        } else {
+            drop(self.run_tasks(state));
+        }
+    }
+
+    /// The body of the maintenance thread.
+    pub(super) fn run_until_closed(&self) {
+        let mut state = self.run_tasks(self.lock_state());
+        while !state.is_closed {
+            let woken = self.state_changed.wait(state).expect("no thread panicked while it held the segment list");
+            state = self.run_tasks(woken);
+        }
+    }
+
+    fn run_tasks<'a>(&'a self, mut state: MutexGuard<'a, PoolState>) -> MutexGuard<'a, PoolState> {
+        while let Some(task) = state.take_task(&self.options) {
+            drop(state);
+            let result = self.run_task(task);
+            state = self.lock_state();
+            match result {
+                Ok(spare) => state.spares.extend(spare),
+                Err(error) => (state.error, state.is_closed) = (Some(error), true),
+            }
+        }
+        state
+    }
+
+    /// Returns the spare that `task` prepared.
+    fn run_task(&self, task: Task) -> Result<Option<Segment>, StorageError> {
+        let disk = &*self.disk;
+        match task {
+            Task::Create { number, length } => Segment::create(disk, number, self.options.log_id, length).map(Some),
+            Task::Recycle { old_number, new_number } => {
+                rename_durably(disk, &format_segment_name(old_number), new_number)?;
+                Segment::open(disk, new_number).map(Some)
+            }
+            Task::Remove { number } => remove_durably(disk, &format_segment_name(number)).map(|()| None),
+        }
+    }
+}
+
+impl PoolState {
+    pub(super) fn get_used_bytes(&self) -> u64 {
+        self.used.iter().map(|segment| segment.length).sum()
+    }
+
+    fn get_spare_bytes(&self) -> u64 {
+        self.spares.iter().map(|segment| segment.length).sum()
+    }
+
+    /// Chooses the next task, and removes the segment that it consumes from the lists.
+    fn take_task(&mut self, options: &LogOptions) -> Option<Task> {
+        if self.is_closed {
+            return None;
+        }
+        let next_number = self.used[0].number + (self.used.len() + self.spares.len()) as u64;
+        let target_length = (self.recent_bytes.max(self.get_used_bytes()) / TARGET_SEGMENT_COUNT)
+            .next_power_of_two()
+            .clamp(options.min_segment_bytes, options.max_segment_bytes);
+        let spare_bytes = self.get_spare_bytes();
+        let lacks_spares = self.spares.len() < MIN_SPARE_COUNT;
+
+        if self.used.get(1).is_some_and(|second| second.first_sequence < self.truncation_point) {
+            let UsedSegment { number, length, .. } = self.used.pop_front()?;
+            let has_suitable_length = (target_length / 4..=target_length * 4).contains(&length);
+            return Some(if has_suitable_length && (lacks_spares || spare_bytes + length <= self.recent_bytes) {
+                Task::Recycle { old_number: number, new_number: next_number }
+            } else {
+                Task::Remove { number }
+            });
+        }
+        if lacks_spares {
+            return Some(Task::Create { number: next_number, length: target_length });
+        }
+        if self.spares.len() > MIN_SPARE_COUNT && spare_bytes > 2 * self.recent_bytes {
+            return Some(Task::Remove { number: self.spares.pop_back()?.number });
+        }
+        None
+    }
+}

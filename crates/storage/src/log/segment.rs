@@ -1,0 +1,179 @@
+//! One segment file, and sequential reads of its frames.
+
+use std::path::PathBuf;
+
+use super::{
+    LogSequence,
+    format::{
+        FIRST_FRAME_OFFSET, FORMAT_VERSION, FrameHeader, Header, MAGIC, SegmentHeader, compute_frame_bytes,
+        format_segment_name,
+    },
+};
+use crate::{BLOCK_BYTES, Disk, DiskFile, StorageError, disk::BlockBuffer};
+
+/// The name of a segment until it is filled with zeros and synced.
+pub(super) const TEMPORARY_NAME: &str = "segment.tmp";
+/// Small enough that a commit does not queue long behind one write.
+const ZERO_FILL_CHUNK_BYTES: u64 = 256 << 10;
+const READ_AHEAD_BYTES: usize = 2 << 20;
+
+pub(super) struct Segment {
+    pub number: u64,
+    pub log_id: u64,
+    /// The length in whole blocks, in bytes.
+    pub length: u64,
+    pub path: PathBuf,
+    file: Box<dyn DiskFile>,
+}
+
+impl Segment {
+    /// Durably creates a segment. Its blocks are written, so that later syncs change no file system metadata.
+    pub(super) fn create(disk: &dyn Disk, number: u64, log_id: u64, length: u64) -> Result<Self, StorageError> {
+        let fill_file = || {
+            let file = disk.create_file(TEMPORARY_NAME)?;
+            let mut buffer = BlockBuffer::default();
+            let chunk = buffer.allocate_slice(length.min(ZERO_FILL_CHUNK_BYTES) as usize);
+            SegmentHeader { magic: MAGIC, format_version: FORMAT_VERSION, log_id }.encode_into(chunk);
+            for offset in (0..length).step_by(chunk.len()) {
+                file.write_all_at(&chunk[..chunk.len().min((length - offset) as usize)], offset)?;
+                chunk[..SegmentHeader::ENCODED_BYTES].fill(0);
+            }
+            file.sync_data().map(|()| file)
+        };
+        let file = fill_file().map_err(StorageError::wrap_io("create a log segment in", disk.get_path()))?;
+        let path = rename_durably(disk, TEMPORARY_NAME, number)?;
+        Ok(Self { number, log_id, length, path, file })
+    }
+
+    /// Opens a segment and checks its header.
+    pub(super) fn open(disk: &dyn Disk, number: u64) -> Result<Self, StorageError> {
+        let name = format_segment_name(number);
+        let path = disk.get_path().join(&name);
+        let file = disk.open_file(&name).map_err(StorageError::wrap_io("open", &path))?;
+        let length = file.get_length().map_err(StorageError::wrap_io("get the length of", &path))?;
+        let mut segment = Self { number, log_id: 0, length: length - length % BLOCK_BYTES as u64, path, file };
+
+        let header = SegmentReader::new(&segment, 0).read_blocks(0, BLOCK_BYTES)?.and_then(SegmentHeader::decode_from);
+        let Some(header) = header.filter(|header| header.magic == MAGIC) else {
+            return Err(StorageError::from_damage(&segment.path, "the segment header is invalid"));
+        };
+        if header.format_version != FORMAT_VERSION {
+            let (path, found) = (segment.path, header.format_version);
+            return Err(StorageError::UnsupportedFormat { path, found, supported: FORMAT_VERSION });
+        }
+        segment.log_id = header.log_id;
+        Ok(segment)
+    }
+
+    pub(super) fn write_frame(&mut self, frame: &[u8], offset: u64) -> Result<(), StorageError> {
+        self.length = self.length.max(offset + frame.len() as u64);
+        self.file.write_all_at(frame, offset).map_err(StorageError::wrap_io("write", &self.path))
+    }
+
+    pub(super) fn sync_data(&self) -> Result<(), StorageError> {
+        self.file.sync_data().map_err(StorageError::wrap_io("sync", &self.path))
+    }
+
+    pub(super) fn erase_first_frame(&mut self) -> Result<(), StorageError> {
+        self.write_frame(BlockBuffer::default().allocate_slice(BLOCK_BYTES), FIRST_FRAME_OFFSET)?;
+        self.sync_data()
+    }
+
+    /// Returns the first sequence of the first frame, if its header is valid.
+    pub(super) fn read_first_sequence(&self) -> Result<Option<LogSequence>, StorageError> {
+        let header = SegmentReader::new(self, 0).read_frame_header(FIRST_FRAME_OFFSET)?;
+        Ok(header.map(|header| LogSequence(header.first_sequence)))
+    }
+
+    pub(super) fn start_reading(&self) -> SegmentReader<'_> {
+        SegmentReader::new(self, READ_AHEAD_BYTES)
+    }
+}
+
+/// Makes the file `old_name` the segment `number`, and returns its path.
+pub(super) fn rename_durably(disk: &dyn Disk, old_name: &str, number: u64) -> Result<PathBuf, StorageError> {
+    let name = format_segment_name(number);
+    let path = disk.get_path().join(&name);
+    let result = disk.rename_file(old_name, &name).and_then(|()| disk.sync_directory());
+    result.map_err(StorageError::wrap_io("rename a log segment to", &path))?;
+    Ok(path)
+}
+
+pub(super) fn remove_durably(disk: &dyn Disk, name: &str) -> Result<(), StorageError> {
+    let result = disk.remove_file(name).and_then(|()| disk.sync_directory());
+    result.map_err(StorageError::wrap_io("remove", &disk.get_path().join(name)))
+}
+
+/// A position in a segment, with a read-ahead buffer.
+pub(super) struct SegmentReader<'a> {
+    segment: &'a Segment,
+    /// The offset of the next frame.
+    pub offset: u64,
+    read_ahead_bytes: usize,
+    buffer: BlockBuffer,
+    buffered_offset: u64,
+    buffered_bytes: usize,
+}
+
+impl<'a> SegmentReader<'a> {
+    fn new(segment: &'a Segment, read_ahead_bytes: usize) -> Self {
+        let buffer = BlockBuffer::default();
+        Self { segment, offset: FIRST_FRAME_OFFSET, read_ahead_bytes, buffer, buffered_offset: 0, buffered_bytes: 0 }
+    }
+
+    /// Returns the header and the payload of the next frame, and moves past it, if it is valid and starts with
+    /// `expected_sequence`.
+    pub(super) fn read_frame(
+        &mut self,
+        expected_sequence: LogSequence,
+    ) -> Result<Option<(FrameHeader, &[u8])>, StorageError> {
+        let offset = self.offset;
+        let Some(header) = self.read_frame_header(offset)? else { return Ok(None) };
+        if header.first_sequence != expected_sequence.0 || header.payload_bytes > self.segment.length {
+            return Ok(None);
+        }
+        let frame_bytes = compute_frame_bytes(header.payload_bytes as usize);
+        if self.read_blocks(offset, frame_bytes)?.is_none() {
+            return Ok(None);
+        }
+        let frame = &self.buffer.get_slice(self.buffered_bytes)[(offset - self.buffered_offset) as usize..];
+        let payload = &frame[FrameHeader::ENCODED_BYTES..][..header.payload_bytes as usize];
+        if crc32fast::hash(payload) != header.payload_checksum {
+            return Ok(None);
+        }
+        self.offset += frame_bytes as u64;
+        Ok(Some((header, payload)))
+    }
+
+    /// Returns the header of any frame at or after the position whose records all follow `sequence`.
+    pub(super) fn find_frame_after(&mut self, sequence: LogSequence) -> Result<Option<FrameHeader>, StorageError> {
+        for offset in (self.offset..self.segment.length).step_by(BLOCK_BYTES) {
+            if let Some(header) = self.read_frame_header(offset)?.filter(|header| header.first_sequence > sequence.0) {
+                return Ok(Some(header));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_frame_header(&mut self, offset: u64) -> Result<Option<FrameHeader>, StorageError> {
+        let segment = self.segment;
+        let header = self.read_blocks(offset, BLOCK_BYTES)?.and_then(FrameHeader::decode_from);
+        Ok(header.filter(|header| header.log_id == segment.log_id && header.segment_number == segment.number))
+    }
+
+    /// Returns `None` if the range extends past the end of the segment.
+    fn read_blocks(&mut self, offset: u64, byte_count: usize) -> Result<Option<&[u8]>, StorageError> {
+        let end = offset + byte_count as u64;
+        if end > self.segment.length {
+            return Ok(None);
+        }
+        if offset < self.buffered_offset || end > self.buffered_offset + self.buffered_bytes as u64 {
+            let read_bytes = byte_count.max(self.read_ahead_bytes).min((self.segment.length - offset) as usize);
+            self.buffered_bytes = 0;
+            let result = self.segment.file.read_exact_at(self.buffer.allocate_slice(read_bytes), offset);
+            result.map_err(StorageError::wrap_io("read", &self.segment.path))?;
+            (self.buffered_offset, self.buffered_bytes) = (offset, read_bytes);
+        }
+        Ok(Some(&self.buffer.get_slice(self.buffered_bytes)[(offset - self.buffered_offset) as usize..][..byte_count]))
+    }
+}
