@@ -12,6 +12,7 @@
 mod data_directory;
 mod disk;
 mod error;
+mod files;
 mod log;
 mod state;
 

@@ -1,12 +1,14 @@
 //! The state store: the rows of every hosted timeline as of the last checkpoint. It doubles as the Raft snapshot.
 
 mod checkpoint;
+mod lsm;
 mod memory;
 
 use bytes::Bytes;
 use vatline_model::{Key, Row, Scan, TimelineId};
 
 pub use checkpoint::Checkpoint;
+pub(crate) use lsm::LsmStore;
 pub use memory::MemoryStore;
 
 use crate::{LogSequence, StorageError};
@@ -31,7 +33,8 @@ pub trait StateReader: Send + Sync {
 
 /// Shared between threads as `Arc<dyn StateStore>`.
 pub trait StateStore: StateReader {
-    /// Returns a reader of the current state that later checkpoints do not affect. It keeps disk space in use.
+    /// Returns a reader of the current state that later checkpoints do not affect. It keeps disk space in use,
+    /// and must be dropped before the store is opened again.
     fn open_view(&self) -> Box<dyn StateReader>;
 
     /// Applies `checkpoint` atomically. Readers can see it before the call returns; it is durable when it returns.

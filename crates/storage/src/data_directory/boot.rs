@@ -1,0 +1,81 @@
+//! Detects that the files are a copy, which may be older than what peers have seen.
+//!
+//! Each start creates a marker file with a random name, and records its inode and change time. No file-level tool can
+//! reproduce a change time. A backup from an earlier run also lacks the current marker, so restoring it over the live
+//! files creates its own marker anew. A rollback of the block device passes this check; only peers can detect it.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
+    path::Path,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::{LOG_NAME, STATE_NAME};
+use crate::{StorageError, files};
+
+const RECORD_NAME: &str = "boot.json";
+const MARKER_PREFIX: &str = "boot-";
+
+#[derive(Serialize, Deserialize)]
+struct BootRecord {
+    marker_name: String,
+    fingerprint: Fingerprint,
+    /// Set when a start finds a copy, and kept until replication has taken note.
+    is_copy: bool,
+}
+
+/// Leaves out the device number, which can change at a reboot.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Fingerprint {
+    marker_inode: u64,
+    marker_change_time: (i64, i64),
+    log_inode: u64,
+    state_inode: u64,
+}
+
+/// Returns true if `directory` is a copy, or was found to be one since the flag was last cleared.
+pub(super) fn detect_copy(directory: &Path) -> Result<bool, StorageError> {
+    let record = files::read_optional(&directory.join(RECORD_NAME))?;
+    let Some(record) = record.and_then(|json| serde_json::from_slice::<BootRecord>(&json).ok()) else {
+        return Ok(true);
+    };
+    let fingerprint = read_fingerprint(directory, &record.marker_name);
+    Ok(record.is_copy || !fingerprint.is_ok_and(|fingerprint| fingerprint == record.fingerprint))
+}
+
+/// Replaces the marker. The previous one stays valid until the new record is durable.
+pub(super) fn record_boot(directory: &Path, is_copy: bool) -> Result<(), StorageError> {
+    let marker_name = format!("{MARKER_PREFIX}{:016x}", super::generate_id(directory)?);
+    let fingerprint = File::create_new(directory.join(&marker_name))
+        .and_then(|marker| marker.sync_all())
+        .and_then(|()| read_fingerprint(directory, &marker_name))
+        .map_err(StorageError::wrap_io("create a boot marker in", directory))?;
+    files::sync_directory(directory)?;
+    let record = BootRecord { marker_name, fingerprint, is_copy };
+    let json = serde_json::to_vec(&record).expect("a boot record is serializable");
+    files::write_durably(&directory.join(RECORD_NAME), &json)?;
+    remove_other_markers(directory, &record.marker_name).map_err(StorageError::wrap_io("remove markers in", directory))
+}
+
+fn read_fingerprint(directory: &Path, marker_name: &str) -> io::Result<Fingerprint> {
+    let marker = fs::metadata(directory.join(marker_name))?;
+    Ok(Fingerprint {
+        marker_inode: marker.ino(),
+        marker_change_time: (marker.ctime(), marker.ctime_nsec()),
+        log_inode: fs::metadata(directory.join(LOG_NAME))?.ino(),
+        state_inode: fs::metadata(directory.join(STATE_NAME))?.ino(),
+    })
+}
+
+fn remove_other_markers(directory: &Path, marker_name: &str) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(|name| name.starts_with(MARKER_PREFIX) && name != marker_name) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}

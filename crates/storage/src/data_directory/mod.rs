@@ -1,0 +1,160 @@
+//! Opens a node's data directory.
+//!
+//! ```text
+//! lock             locked by the running node
+//! active/          created and moved aside by one rename, so the log and the store always belong together
+//!   identity       the format version, the cluster and the node
+//!   boot.json      with boot-<id>, detects a copy
+//!   log/
+//!   state/
+//! damaged-<n>/     a former `active`, kept until an operator deletes it
+//! ```
+
+mod boot;
+mod identity;
+
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    path::Path,
+    sync::Arc,
+};
+
+use vatline_model::NodeId;
+
+use crate::{
+    FileDisk, LogOptions, LogSequence, LogWriter, StateReader, StateStore, StorageError, files, open_log,
+    state::LsmStore,
+};
+
+const ACTIVE_NAME: &str = "active";
+const LOG_NAME: &str = "log";
+const STATE_NAME: &str = "state";
+
+/// What the local checks found at startup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskCondition {
+    /// There is no log record and no checkpoint: this is a new node, or one that lost its disk.
+    Fresh,
+    /// The files are those that the previous run left. Peers may still know that they are old.
+    Intact,
+    /// The files are valid, but were copied or restored, so they may be old. It is reported at every start until
+    /// [`DataDirectory::clear_copy_flag`] is called.
+    Copied,
+    /// The log or the store was damaged. Both have been moved aside and are now empty.
+    Damaged,
+}
+
+#[derive(Clone, Debug)]
+pub struct DataDirectoryOptions {
+    pub cluster_id: String,
+    pub node: NodeId,
+    /// The capacity of the state store's block cache.
+    pub cache_bytes: u64,
+}
+
+impl DataDirectoryOptions {
+    pub fn new(cluster_id: impl Into<String>, node: NodeId) -> Self {
+        Self { cluster_id: cluster_id.into(), node, cache_bytes: 32 << 20 }
+    }
+}
+
+/// An open data directory. Move the fields to their threads; the directory stays locked while `store` exists.
+pub struct DataDirectory {
+    pub condition: DiskCondition,
+    pub log: LogWriter,
+    pub store: Arc<dyn StateStore>,
+}
+
+impl DataDirectory {
+    /// Creates or opens the directory at `path`, and verifies the log. It never returns [`StorageError::Damaged`] for
+    /// existing files: they are moved aside, and the result is empty, with [`DiskCondition::Damaged`].
+    pub fn open(path: &Path, options: &DataDirectoryOptions) -> Result<Self, StorageError> {
+        let path = &std::path::absolute(path).map_err(StorageError::wrap_io("resolve", path))?;
+        let lock = lock_directory(path)?;
+        match Self::open_active(path, options, &lock) {
+            Err(error @ StorageError::Damaged { .. }) => {
+                let mut candidates = (1..).map(|number| path.join(format!("damaged-{number}")));
+                let damaged_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
+                tracing::error!(%error, ?damaged_path, "moving damaged data aside; the node rejoins with an empty disk");
+                files::rename_durably(&path.join(ACTIVE_NAME), &damaged_path)?;
+                Ok(Self { condition: DiskCondition::Damaged, ..Self::open_active(path, options, &lock)? })
+            }
+            result => result,
+        }
+    }
+
+    /// Ends the reports of [`DiskCondition::Copied`] for the open directory at `path`. Call it once replication has
+    /// made the condition durable in its own records, or has resolved it.
+    pub fn clear_copy_flag(path: &Path) -> Result<(), StorageError> {
+        boot::record_boot(&path.join(ACTIVE_NAME), false)
+    }
+
+    fn open_active(path: &Path, options: &DataDirectoryOptions, lock: &File) -> Result<Self, StorageError> {
+        let active_path = path.join(ACTIVE_NAME);
+        if !fs::exists(&active_path).map_err(StorageError::wrap_io("look up", &active_path))? {
+            create_active(&active_path, options)?;
+        }
+        files::sync_directory(path)?;
+        identity::check_identity(&active_path, options)?;
+        let is_copy = boot::detect_copy(&active_path)?;
+
+        let lock = lock.try_clone().map_err(StorageError::wrap_io("duplicate the lock of", path))?;
+        let store = LsmStore::open(&active_path.join(STATE_NAME), options.cache_bytes, lock)?;
+        let log = open_existing_log(&active_path.join(LOG_NAME), store.get_log_start()?)?;
+        // Replication reads all metadata first, and damage found here costs no further restart.
+        let has_metadata = store.get_node_metadata()?.is_some() | !store.list_replica_metadata()?.is_empty();
+        let condition = if !has_metadata && log.get_handle().get_durable_sequence() < LogSequence::FIRST {
+            DiskCondition::Fresh
+        } else if is_copy {
+            DiskCondition::Copied
+        } else {
+            DiskCondition::Intact
+        };
+        boot::record_boot(&active_path, condition == DiskCondition::Copied)?;
+        Ok(Self { condition, log, store: Arc::new(store) })
+    }
+}
+
+/// Durably creates the directory `path` if necessary, and locks it.
+fn lock_directory(path: &Path) -> Result<File, StorageError> {
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(path).map_err(StorageError::wrap_io("create", path))?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(files::sync_directory)?;
+
+    let lock_path = path.join("lock");
+    let lock = File::create(&lock_path).map_err(StorageError::wrap_io("create", &lock_path))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: path.to_owned() }),
+        Err(TryLockError::Error(error)) => Err(StorageError::wrap_io("lock", &lock_path)(error)),
+    }
+}
+
+fn create_active(active_path: &Path, options: &DataDirectoryOptions) -> Result<(), StorageError> {
+    let temporary_path = active_path.with_added_extension("tmp");
+    if temporary_path.exists() {
+        fs::remove_dir_all(&temporary_path).map_err(StorageError::wrap_io("remove", &temporary_path))?;
+    }
+    let log_path = temporary_path.join(LOG_NAME);
+    fs::create_dir_all(&log_path).map_err(StorageError::wrap_io("create", &log_path))?;
+    let log_options = LogOptions { has_maintenance_thread: false, ..LogOptions::new(generate_id(&log_path)?) };
+    open_log(Arc::new(FileDisk::new(log_path)), log_options, LogSequence::FIRST)?;
+    LsmStore::create(&temporary_path.join(STATE_NAME))?;
+    identity::write_identity(&temporary_path, options)?;
+    files::rename_durably(&temporary_path, active_path)
+}
+
+/// Unlike [`open_log`], it takes an empty or missing directory for damage.
+fn open_existing_log(log_path: &Path, log_start: LogSequence) -> Result<LogWriter, StorageError> {
+    match fs::read_dir(log_path).map(|mut entries| entries.next().is_some()) {
+        Ok(true) => open_log(Arc::new(FileDisk::new(log_path)), LogOptions::new(generate_id(log_path)?), log_start),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(StorageError::wrap_io("list", log_path)(error)),
+        _ => Err(StorageError::from_damage(log_path, "the log has no segments")),
+    }
+}
+
+/// Returns an unpredictable number. `path` is for the error message.
+fn generate_id(path: &Path) -> Result<u64, StorageError> {
+    getrandom::u64().map_err(|error| StorageError::wrap_io("generate an id for", path)(io::Error::other(error)))
+}

@@ -1,0 +1,45 @@
+//! Writes a checkpoint as one sorted run.
+
+use lsm_tree::{AnyTree, Slice};
+
+use super::{keys, view::View};
+use crate::Checkpoint;
+
+/// Writes and syncs the tables, and then adds them all to `tree` with one atomic and durable change of its manifest.
+/// `stored` is the state that `checkpoint` changes.
+pub(super) fn ingest_checkpoint(tree: &AnyTree, stored: &View, mut checkpoint: Checkpoint) -> lsm_tree::Result<()> {
+    let mut ingestion = tree.ingestion()?;
+    ingestion.write(keys::LOG_START, checkpoint.log_start.0.to_le_bytes())?;
+    if let Some(metadata) = &checkpoint.node_metadata {
+        ingestion.write(keys::NODE_METADATA, &metadata[..])?;
+    }
+    let mut write_entry = |key: Slice, value: Option<&[u8]>| match value {
+        Some(value) => ingestion.write(key, value),
+        None => ingestion.write_tombstone(key),
+    };
+    for (timeline, metadata) in &checkpoint.replica_metadata {
+        write_entry(Slice::new(&keys::encode_replica_key(*timeline)), metadata.as_deref())?;
+    }
+
+    // The tree has no range tombstones, so a wipe deletes each stored row that the checkpoint does not write.
+    let mut wiped_keys =
+        checkpoint.wiped_timelines.iter().flat_map(|&timeline| stored.list_row_keys(timeline)).peekable();
+    checkpoint.rows.sort_by(|left, right| (left.0, &*left.1).cmp(&(right.0, &*right.1)));
+    let mut rows = checkpoint.rows.into_iter().peekable();
+    while let Some((timeline, row_key, row)) = rows.next() {
+        if rows.peek().is_some_and(|next| next.0 == timeline && next.1 == row_key) {
+            continue;
+        }
+        let key = Slice::new(&keys::encode_row_key(timeline, &row_key));
+        while let Some(wiped_key) =
+            wiped_keys.next_if(|next| !next.as_ref().is_ok_and(|next| *next > key)).transpose()?
+        {
+            if wiped_key != key {
+                write_entry(wiped_key, None)?;
+            }
+        }
+        write_entry(key, (!row.is_empty()).then(|| row.as_bytes()))?;
+    }
+    wiped_keys.try_for_each(|wiped_key| write_entry(wiped_key?, None))?;
+    ingestion.finish()
+}

@@ -1,0 +1,211 @@
+//! The state store on disk: an `lsm-tree` that is written only by sorted ingestion. It has no journal and no memtable,
+//! because the node's log and row cache already do those jobs. See `journal/state-store.md`.
+//!
+//! # Invariants
+//! - A checkpoint is one ingestion, so it is atomic, and it is durable before any reader sees it.
+//! - A read never waits for a lock that is held during I/O.
+//! - A view owns its tables, so compaction keeps no old versions of rows.
+
+mod damage;
+mod ingestion;
+mod keys;
+mod tables;
+mod view;
+
+use std::{
+    fs::File,
+    io, mem,
+    path::Path,
+    sync::{
+        Arc, Mutex, RwLock, RwLockReadGuard,
+        mpsc::{self, SyncSender},
+    },
+    thread::{self, JoinHandle},
+};
+
+use bytes::Bytes;
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, CompressionType, Config, SeqNo, SequenceNumberCounter,
+    compaction::Leveled,
+    config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy, RestartIntervalPolicy},
+};
+use vatline_model::{Key, Row, Scan, TimelineId};
+
+use self::{damage::convert_error, view::View};
+use crate::{Checkpoint, LogSequence, StateReader, StateStore, StorageError, files};
+
+const DATA_BLOCK_BYTES: u32 = 2048;
+const DATA_BLOCK_RESTART_INTERVAL: u8 = 16;
+/// The number of ingested tables that starts a compaction.
+const COMPACTION_TABLE_COUNT: u8 = 4;
+/// With this many uncompacted checkpoints, the next waits for compaction, because each one slows reads.
+const MAX_UNCOMPACTED_RUN_COUNT: usize = 12;
+const NOT_POISONED: &str = "no thread panicked while it held a lock of the store";
+
+pub(crate) struct LsmStore {
+    shared: Arc<SharedTree>,
+    /// Serializes checkpoints. True after one has failed, since a later one would build on an unknown state.
+    has_failed: Mutex<bool>,
+    compaction_thread: Option<(SyncSender<()>, JoinHandle<()>)>,
+    /// Held until the store is closed.
+    _directory_lock: File,
+}
+
+struct SharedTree {
+    directory: Arc<Path>,
+    tree: AnyTree,
+    view: RwLock<View>,
+    /// Makes capturing a view and publishing it one step, so that an older view never replaces a newer one.
+    publication_lock: Mutex<()>,
+    /// Serializes compactions.
+    compaction_lock: Mutex<()>,
+    /// The error of a background compaction, until a checkpoint reports it.
+    compaction_error: Mutex<Option<StorageError>>,
+}
+
+impl LsmStore {
+    /// Durably creates an empty store in the new directory `directory`.
+    pub(crate) fn create(directory: &Path) -> Result<(), StorageError> {
+        open_tree(directory, 0).map(drop).map_err(convert_error("create", directory))
+    }
+
+    pub(crate) fn open(directory: &Path, cache_bytes: u64, directory_lock: File) -> Result<Self, StorageError> {
+        damage::check_marker(directory)?;
+        tables::verify_manifest(directory)?;
+        // If only the process crashed, its last checkpoint is readable but may not be durable.
+        files::sync_directory(directory)?;
+        let tree = open_tree(directory, cache_bytes).map_err(convert_error("open", directory))?;
+        let directory: Arc<Path> = directory.into();
+        let shared = Arc::new(SharedTree {
+            view: RwLock::new(View::capture(&tree, directory.clone())),
+            directory,
+            tree,
+            publication_lock: Mutex::default(),
+            compaction_lock: Mutex::default(),
+            compaction_error: Mutex::default(),
+        });
+
+        let (sender, requests) = mpsc::sync_channel(1);
+        let thread_shared = shared.clone();
+        let run_compactions = move || {
+            let error = requests.iter().try_for_each(|()| thread_shared.compact_tables()).err();
+            *thread_shared.compaction_error.lock().expect(NOT_POISONED) = error;
+        };
+        let thread = thread::Builder::new().name("compaction".into()).spawn(run_compactions);
+        let thread = thread.map_err(StorageError::wrap_io("start the compaction thread of", &shared.directory))?;
+        let compaction_thread = Some((sender, thread));
+        Ok(Self { shared, has_failed: Mutex::new(false), compaction_thread, _directory_lock: directory_lock })
+    }
+
+    /// Reads go through this guard and not through a clone, so that a reader is never the one to delete old tables.
+    fn lock_view(&self) -> RwLockReadGuard<'_, View> {
+        self.shared.view.read().expect(NOT_POISONED)
+    }
+}
+
+fn open_tree(directory: &Path, cache_bytes: u64) -> lsm_tree::Result<AnyTree> {
+    let sequence_counter = SequenceNumberCounter::default();
+    let tree = Config::new(directory, sequence_counter.clone(), SequenceNumberCounter::default())
+        .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
+        .data_block_size_policy(BlockSizePolicy::all(DATA_BLOCK_BYTES))
+        .data_block_restart_interval_policy(RestartIntervalPolicy::all(DATA_BLOCK_RESTART_INTERVAL))
+        .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
+        // An unpartitioned index or filter can exceed a shard of the cache, and is then read again for every lookup.
+        .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+        .open()?;
+    sequence_counter.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
+    Ok(tree)
+}
+
+impl SharedTree {
+    fn publish_view(&self) {
+        let publication_guard = self.publication_lock.lock().expect(NOT_POISONED);
+        let view = View::capture(&self.tree, self.directory.clone());
+        let previous_view = mem::replace(&mut *self.view.write().expect(NOT_POISONED), view);
+        drop(publication_guard);
+        // This can delete files, so it happens outside the locks.
+        drop(previous_view);
+    }
+
+    /// Compacts until the tree has its target shape.
+    fn compact_tables(&self) -> Result<(), StorageError> {
+        let _guard = self.compaction_lock.lock().expect(NOT_POISONED);
+        loop {
+            let version_id = tables::get_version_id(&self.tree);
+            let strategy = Arc::new(Leveled::default().with_l0_threshold(COMPACTION_TABLE_COUNT));
+            self.tree.compact(strategy, SeqNo::MAX).map_err(convert_error("compact", &self.directory))?;
+            if tables::get_version_id(&self.tree) == version_id {
+                return Ok(());
+            }
+            self.publish_view();
+        }
+    }
+}
+
+impl StateStore for LsmStore {
+    fn open_view(&self) -> Box<dyn StateReader> {
+        Box::new(self.lock_view().clone())
+    }
+
+    fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {
+        let shared = &*self.shared;
+        let mut has_failed = self.has_failed.lock().expect(NOT_POISONED);
+        if mem::replace(&mut *has_failed, true) {
+            let source = io::Error::other("an earlier checkpoint failed");
+            return Err(StorageError::wrap_io("write a checkpoint to", &shared.directory)(source));
+        }
+        shared.compaction_error.lock().expect(NOT_POISONED).take().map_or(Ok(()), Err)?;
+        if shared.tree.l0_run_count() >= MAX_UNCOMPACTED_RUN_COUNT {
+            shared.compact_tables()?;
+        }
+        let stored = self.lock_view().clone();
+        ingestion::ingest_checkpoint(&shared.tree, &stored, checkpoint)
+            .map_err(convert_error("write a checkpoint to", &shared.directory))?;
+        shared.publish_view();
+        if let Some((sender, _)) = &self.compaction_thread {
+            // A failure means that a request is pending, or that the thread has left an error for the next checkpoint.
+            let _ = sender.try_send(());
+        }
+        *has_failed = false;
+        Ok(())
+    }
+}
+
+impl StateReader for LsmStore {
+    fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError> {
+        self.lock_view().get_row(timeline, key)
+    }
+
+    fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError> {
+        self.lock_view().scan_rows(timeline, scan)
+    }
+
+    fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {
+        self.lock_view().get_replica_metadata(timeline)
+    }
+
+    fn list_replica_metadata(&self) -> Result<Vec<(TimelineId, Bytes)>, StorageError> {
+        self.lock_view().list_replica_metadata()
+    }
+
+    fn get_node_metadata(&self) -> Result<Option<Bytes>, StorageError> {
+        self.lock_view().get_node_metadata()
+    }
+
+    fn get_log_start(&self) -> Result<LogSequence, StorageError> {
+        self.lock_view().get_log_start()
+    }
+}
+
+/// Waits for the compaction in progress, so that the store can be opened again.
+impl Drop for LsmStore {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.compaction_thread.take() {
+            drop(sender);
+            if thread.join().is_err() {
+                tracing::error!("the compaction thread panicked");
+            }
+        }
+    }
+}

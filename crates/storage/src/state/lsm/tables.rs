@@ -1,0 +1,74 @@
+//! Everything that depends on internals of `lsm-tree`. Check it against the crate's source when upgrading.
+
+use std::{ops::Range, path::Path};
+
+use lsm_tree::{AbstractTree, AnyTree, InternalValue, KvPair, SeqNo, Slice, Tree, table::filter::standard_bloom};
+use vatline_model::Key;
+
+use crate::{StorageError, files};
+
+type Entries = Box<dyn DoubleEndedIterator<Item = lsm_tree::Result<KvPair>>>;
+type GetFunction = dyn Fn(&[u8]) -> lsm_tree::Result<Option<InternalValue>> + Send + Sync;
+type ScanFunction = dyn Fn(Range<Slice>) -> Entries + Send + Sync;
+
+/// The tables of the tree at one moment. Their files exist for as long as it does.
+///
+/// The tree's own read methods take a lock that is held during the syncs of every ingestion and compaction, which would
+/// stall the protocol thread. These take none. They are closures because the type of a tree version has no public name.
+pub(super) struct TableSet {
+    get_entry: Box<GetFunction>,
+    scan_entries: Box<ScanFunction>,
+}
+
+impl TableSet {
+    /// The memtable is not consulted, because all writes are ingestions.
+    pub(super) fn capture(tree: &AnyTree) -> Self {
+        let (version, super_version) = loop {
+            let version = tree.current_version();
+            let super_version = tree.get_version_history_lock().latest_version();
+            if tree.current_version().id() == version.id() {
+                break (version, super_version);
+            }
+        };
+        let get_entry = move |key: &[u8]| {
+            let key_hash = standard_bloom::Builder::get_hash(key);
+            let runs_newest_first = version.iter_levels().flat_map(|level| level.iter());
+            let mut tables = runs_newest_first.filter_map(|run| run.get_for_key(key));
+            tables.find_map(|table| table.get(key, SeqNo::MAX, key_hash).transpose()).transpose()
+        };
+        let scan_entries = move |range: Range<Slice>| -> Entries {
+            let entries = Tree::create_internal_range(super_version.clone(), &range, SeqNo::MAX, None);
+            Box::new(entries.map(|entry| entry.map(|entry| (entry.key.user_key, entry.value))))
+        };
+        Self { get_entry: Box::new(get_entry), scan_entries: Box::new(scan_entries) }
+    }
+
+    pub(super) fn get_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Slice>> {
+        Ok((self.get_entry)(key)?.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value))
+    }
+
+    /// `range` must not be empty.
+    pub(super) fn scan_range(&self, range: Range<Key>) -> Entries {
+        (self.scan_entries)(Slice::new(&range.start)..Slice::new(&range.end))
+    }
+}
+
+/// Returns a number that changes whenever the set of tables does.
+pub(super) fn get_version_id(tree: &AnyTree) -> u64 {
+    tree.current_version().id()
+}
+
+/// Checks the list of tables against its checksum. The library stores that checksum without verifying it, and takes a
+/// directory without the file `current` for a new tree.
+pub(super) fn verify_manifest(directory: &Path) -> Result<(), StorageError> {
+    let pointer_path = directory.join("current");
+    let pointer = files::read_required(&pointer_path)?;
+    let Some((version_id, checksum)) = pointer.split_first_chunk() else {
+        return Err(StorageError::from_damage(&pointer_path, "the file is truncated"));
+    };
+    let manifest_path = directory.join(format!("v{}", u64::from_le_bytes(*version_id)));
+    if !checksum.starts_with(&xxhash_rust::xxh3::xxh3_128(&files::read_required(&manifest_path)?).to_le_bytes()) {
+        return Err(StorageError::from_damage(&manifest_path, "the checksum is wrong"));
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! Reads of one immutable set of tables.
+
+use std::{path::Path, sync::Arc};
+
+use bytes::Bytes;
+use lsm_tree::{AnyTree, Slice};
+use vatline_model::{Key, Row, Scan, TimelineId};
+
+use super::{
+    damage::{convert_error, record_damage},
+    keys,
+    tables::TableSet,
+};
+use crate::{LogSequence, StateReader, StorageError};
+
+#[derive(Clone)]
+pub(super) struct View {
+    directory: Arc<Path>,
+    tables: Arc<TableSet>,
+}
+
+impl View {
+    pub(super) fn capture(tree: &AnyTree, directory: Arc<Path>) -> Self {
+        Self { directory, tables: Arc::new(TableSet::capture(tree)) }
+    }
+
+    /// Iterates over the encoded keys of the rows of `timeline`, in ascending order.
+    pub(super) fn list_row_keys(&self, timeline: TimelineId) -> impl Iterator<Item = lsm_tree::Result<Slice>> {
+        self.tables.scan_range(keys::get_row_range(timeline)).map(|entry| entry.map(|(key, _)| key))
+    }
+
+    fn get_value(&self, key: &[u8]) -> Result<Option<Slice>, StorageError> {
+        self.tables.get_value(key).map_err(convert_error("read", &self.directory))
+    }
+
+    fn decode_row(&self, value: &[u8]) -> Result<Row, StorageError> {
+        Row::decode(value).map_err(|error| record_damage(&self.directory, error.to_string()))
+    }
+}
+
+impl StateReader for View {
+    fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError> {
+        let value = self.get_value(&keys::encode_row_key(timeline, key))?;
+        value.map_or(Ok(Row::default()), |value| self.decode_row(&value))
+    }
+
+    fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError> {
+        if scan.range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let range = keys::encode_row_key(timeline, &scan.range.start)..keys::encode_row_key(timeline, &scan.range.end);
+        let mut entries = self.tables.scan_range(range);
+        std::iter::from_fn(|| if scan.is_reverse { entries.next_back() } else { entries.next() })
+            .take(scan.limit as usize)
+            .map(|entry| {
+                let (key, value) = entry.map_err(convert_error("scan", &self.directory))?;
+                Ok((Key::from(keys::decode_key(&key).1), self.decode_row(&value)?))
+            })
+            .collect()
+    }
+
+    fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {
+        Ok(self.get_value(&keys::encode_replica_key(timeline))?.as_deref().map(Bytes::copy_from_slice))
+    }
+
+    fn list_replica_metadata(&self) -> Result<Vec<(TimelineId, Bytes)>, StorageError> {
+        let entries = self.tables.scan_range(keys::get_replica_range());
+        entries
+            .map(|entry| entry.map(|(key, value)| (keys::decode_key(&key).0, Bytes::copy_from_slice(&value))))
+            .collect::<Result<_, _>>()
+            .map_err(convert_error("scan", &self.directory))
+    }
+
+    fn get_node_metadata(&self) -> Result<Option<Bytes>, StorageError> {
+        Ok(self.get_value(keys::NODE_METADATA)?.as_deref().map(Bytes::copy_from_slice))
+    }
+
+    fn get_log_start(&self) -> Result<LogSequence, StorageError> {
+        let Some(value) = self.get_value(keys::LOG_START)? else { return Ok(LogSequence::FIRST) };
+        let bytes = (*value).try_into().map_err(|_| record_damage(&self.directory, format!("log_start={value:?}")))?;
+        Ok(LogSequence(u64::from_le_bytes(bytes)))
+    }
+}
