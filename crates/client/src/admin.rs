@@ -1,0 +1,89 @@
+//! Operator requests and deploys. They need the operator's credential, and all are safe to repeat.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+use vatline_model::{
+    ErrorCode, Failure, NodeId, TimelineId,
+    admin::{
+        AdminRequest,
+        directory::{Application, DeployReply, DirectoryRequest},
+    },
+    client::{CallKind, RequestBody, ResponseBody},
+};
+
+use crate::{
+    CallOptions, Client, Error,
+    client::{check_request_size, decode_result},
+    delivery::send_to_node,
+};
+
+const DEPLOY_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The node that receives an operator request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Destination {
+    AnyNode,
+    Node(NodeId),
+    Leader(TimelineId),
+}
+
+impl Client {
+    /// Sends an operator request, and parses the reply that its documentation names.
+    pub async fn send_admin_request<Reply: DeserializeOwned>(
+        &self,
+        destination: Destination,
+        request: &AdminRequest,
+    ) -> Result<Reply, Error> {
+        let json = serde_json::to_string(request).expect("an operator request is valid JSON");
+        serde_json::from_str(&self.send_admin_json(destination, json).await?).map_err(Error::from_invalid_response)
+    }
+
+    /// Like [`Self::send_admin_request`], with JSON text. A reply that is a value is returned as tagged JSON.
+    pub async fn send_admin_json(&self, destination: Destination, json: String) -> Result<String, Error> {
+        check_request_size(json.len())?;
+        let (router, request) = (&self.shared.router, RequestBody::Admin(json));
+        let response = match destination {
+            Destination::AnyNode => send_to_node(router, None, &request, self.timeout).await?,
+            Destination::Leader(timeline) => self.send_to_leader(timeline, &request).await?,
+            Destination::Node(node) => {
+                if router.get_connection(node).is_none() {
+                    router.fetch_page(TimelineId::DIRECTORY).await?;
+                }
+                let connection = router.get_connection(node).ok_or_else(|| {
+                    Error::Refused(Failure::new(ErrorCode::InvalidRequest, format!("node={node} is not a member")))
+                })?;
+                send_to_node(router, Some(&connection), &request, self.timeout).await?
+            }
+        };
+        match response {
+            ResponseBody::Admin(json) => Ok(json),
+            ResponseBody::QueryResult(value) => Ok(decode_result(&value)?.to_json().to_string()),
+            ResponseBody::Done => Ok("null".into()),
+            response => Err(Error::from_response(response)),
+        }
+    }
+
+    /// Installs `application` on every reachable node, and creates the root object unless it exists. An unavailable
+    /// timeline, as in a cluster that has just started, is retried until the client's timeout.
+    pub async fn deploy(&self, application: Application) -> Result<DeployReply, Error> {
+        let request = AdminRequest::Directory(DirectoryRequest::Deploy(application));
+        let start_time = Instant::now();
+        loop {
+            match self.attempt_deploy(&request).await {
+                Err(error) if error.is_retryable() && start_time.elapsed() < self.timeout => {
+                    sleep(DEPLOY_RETRY_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn attempt_deploy(&self, request: &AdminRequest) -> Result<DeployReply, Error> {
+        let reply: DeployReply = self.send_admin_request(Destination::AnyNode, request).await?;
+        let options = CallOptions { kind: CallKind::CreateRoot, ..CallOptions::default() };
+        self.prepare_call(reply.root, "", &[], options)?.send().await?;
+        Ok(reply)
+    }
+}

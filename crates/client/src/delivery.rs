@@ -1,0 +1,297 @@
+//! Repeats a request until a node answers it.
+//!
+//! A copy that was sent to a node is awaited even after another node has taken over, and is never sent to that node
+//! again while it is outstanding. So suspecting a node that is merely slow does not add to its load.
+
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
+
+use smallvec::SmallVec;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use vatline_model::{
+    ErrorCode, Failure, NodeId, TimelineId,
+    client::{RequestBody, ResponseBody},
+};
+
+use crate::{
+    Error,
+    connection::{Connection, ConnectionError, PendingResponse},
+    error::is_transient,
+    router::{Router, Search, describe_failure},
+};
+
+/// A leader that has not answered for this long may have been replaced without knowing it.
+const SLOW_RESPONSE_DELAY: Duration = Duration::from_millis(250);
+/// The interval at which a slow request checks its route.
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(80);
+/// The interval of searches on behalf of a slow request whose leader commits other calls.
+const BUSY_LEADER_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+/// The number of copies that follow hints without a delay.
+const IMMEDIATE_COPY_COUNT: u32 = 3;
+const RESEND_DELAY: Duration = Duration::from_millis(40);
+/// The time that a request for any node waits for one handshake before it tries the next node.
+const HANDSHAKE_WAIT: Duration = Duration::from_millis(250);
+/// A request for a node, or for any node, is refused when no connection could be made for this long.
+const UNREACHABLE_DELAY: Duration = Duration::from_millis(1500);
+
+/// The progress of one request to the leader of `timeline`.
+pub(crate) struct Delivery<'a> {
+    router: &'a Arc<Router>,
+    timeline: TimelineId,
+    request: &'a RequestBody,
+    /// Set when a copy was interrupted or lost, or is abandoned while outstanding.
+    may_be_proposed: &'a mut bool,
+    start_time: Instant,
+    outstanding: SmallVec<[(Arc<Connection>, PendingResponse); 1]>,
+    copy_count: u32,
+    resend_time: Instant,
+    /// When the last copy was sent or the last search for a slow leader's successor was joined.
+    action_time: Instant,
+    /// When an outstanding copy is next checked for slowness.
+    check_time: Instant,
+    search: Option<Search>,
+    /// A `timeline_unavailable` that is reported unless the current search finds another leader.
+    unconfirmed_refusal: Option<(NodeId, Failure)>,
+}
+
+impl<'a> Delivery<'a> {
+    pub fn new(
+        router: &'a Arc<Router>,
+        timeline: TimelineId,
+        request: &'a RequestBody,
+        may_be_proposed: &'a mut bool,
+    ) -> Self {
+        let now = Instant::now();
+        Self {
+            router,
+            timeline,
+            request,
+            may_be_proposed,
+            start_time: now,
+            outstanding: SmallVec::new(),
+            copy_count: 0,
+            resend_time: now,
+            action_time: now,
+            check_time: now,
+            search: None,
+            unconfirmed_refusal: None,
+        }
+    }
+
+    /// Returns the leader's answer, [`Error::Refused`], or an [`Error::Timeout`] without an id.
+    pub async fn run(&mut self, timeout: Duration) -> Result<ResponseBody, Error> {
+        let deadline = compute_deadline(self.start_time, timeout);
+        let mut now = self.start_time;
+        loop {
+            let wake_time = self.advance(now)?.map_or(deadline, |time| time.min(deadline));
+            if let Some((connection, response)) = self.wait_for_event(wake_time).await
+                && let Some(answer) = self.handle_response(connection, response)
+            {
+                return answer;
+            }
+            now = Instant::now();
+            if now >= deadline {
+                let is_refusal = self.outstanding.is_empty() && self.can_refuse();
+                let refusal = is_refusal.then(|| Error::Refused(self.router.describe_outage(self.timeline)));
+                return Err(refusal.unwrap_or(Error::Timeout { id: None, timeout }));
+            }
+        }
+    }
+
+    /// Only a call has an effect that a refusal would deny.
+    fn can_refuse(&self) -> bool {
+        !matches!(self.request, RequestBody::Call(_)) || (!*self.may_be_proposed && self.outstanding.is_empty())
+    }
+
+    /// Sends a copy or joins a search, and returns when to be called again if nothing else happens.
+    fn advance(&mut self, now: Instant) -> Result<Option<Instant>, Error> {
+        if self.search.is_some() {
+            return Ok(None);
+        }
+        let leader = self.router.get_leader(self.timeline);
+        if let Some((node, failure)) = self.unconfirmed_refusal.take()
+            && leader.as_ref().is_none_or(|leader| leader.node == node)
+            && self.can_refuse()
+        {
+            return Err(Error::Refused(failure));
+        }
+        if let Some(leader) = leader {
+            if self.outstanding.iter().any(|(connection, _)| connection.node == leader.node) {
+                if leader.is_ready() {
+                    return Ok(Some(self.check_slow_leader(&leader, now)));
+                }
+            } else if now < self.resend_time {
+                return Ok(Some(self.resend_time));
+            } else if let Some(response) = leader.send_request(self.request) {
+                self.outstanding.push((leader, response));
+                self.copy_count += 1;
+                self.action_time = now;
+                self.check_time = now + SLOW_RESPONSE_DELAY;
+                return Ok(Some(self.check_time));
+            }
+        }
+        self.search = Some(self.router.join_search(self.timeline));
+        if self.can_refuse() && self.router.is_unavailable(self.timeline, self.start_time) {
+            return Err(Error::Refused(self.router.describe_outage(self.timeline)));
+        }
+        Ok(None)
+    }
+
+    /// Searches often if the leader commits nothing, as when it is cut off from its followers, and rarely if it is
+    /// only overloaded or the request runs for long.
+    fn check_slow_leader(&mut self, leader: &Connection, now: Instant) -> Instant {
+        if now < self.check_time {
+            return self.check_time;
+        }
+        let is_search_due = now >= self.action_time + BUSY_LEADER_SEARCH_INTERVAL;
+        if is_search_due || !leader.has_committed_within(SLOW_RESPONSE_DELAY) {
+            self.action_time = now;
+            self.search = Some(self.router.join_search(self.timeline));
+        }
+        self.check_time = now + ROUTE_CHECK_INTERVAL;
+        self.check_time
+    }
+
+    /// Waits for a response, the end of the search or `wake_time`. The response is `None` if the connection was lost.
+    async fn wait_for_event(&mut self, wake_time: Instant) -> Option<(Arc<Connection>, Option<ResponseBody>)> {
+        let mut timer = pin!(sleep_until(wake_time));
+        let (outstanding, search) = (&mut self.outstanding, &mut self.search);
+        let receive_response = poll_fn(|context| {
+            for index in 0..outstanding.len() {
+                if let Poll::Ready(response) = Pin::new(&mut outstanding[index].1).poll(context) {
+                    return Poll::Ready(Some((outstanding.swap_remove(index).0, response.ok())));
+                }
+            }
+            timer.as_mut().poll(context).map(|()| None)
+        });
+        let Some(receiver) = search else { return receive_response.await };
+        tokio::select! {
+            biased;
+            event = receive_response => event,
+            _ = receiver.changed() => {
+                *search = None;
+                None
+            }
+        }
+    }
+
+    /// Returns the final answer, if `response` is one.
+    fn handle_response(
+        &mut self,
+        connection: Arc<Connection>,
+        response: Option<ResponseBody>,
+    ) -> Option<Result<ResponseBody, Error>> {
+        let mut is_resend_delayed = self.copy_count >= IMMEDIATE_COPY_COUNT;
+        match response {
+            None => *self.may_be_proposed = true,
+            Some(ResponseBody::Interrupted { leader }) => {
+                *self.may_be_proposed = true;
+                self.router.redirect_route(self.timeline, connection.node, leader);
+            }
+            Some(ResponseBody::NotLeader { leader }) => {
+                self.router.redirect_route(self.timeline, connection.node, leader);
+                if is_resend_delayed {
+                    // Hints can form a cycle. A search breaks it, or finds that the timeline is unavailable.
+                    self.router.clear_leader(self.timeline);
+                }
+            }
+            Some(ResponseBody::Refused(failure)) if failure.code == ErrorCode::TimelineUnavailable => {
+                // The node may be on the minority side of a partition.
+                self.unconfirmed_refusal = Some((connection.node, failure));
+                self.search = Some(self.router.join_search(self.timeline));
+            }
+            Some(ResponseBody::Refused(failure)) if is_transient(&failure) && !self.can_refuse() => {
+                is_resend_delayed = true;
+            }
+            Some(ResponseBody::Refused(failure)) => {
+                self.router.forget_unknown_route(self.timeline);
+                return Some(Err(Error::Refused(failure)));
+            }
+            Some(answer) => {
+                if self.copy_count > 1 {
+                    self.router.confirm_leader(self.timeline, connection);
+                }
+                return Some(Ok(answer));
+            }
+        }
+        if is_resend_delayed {
+            self.resend_time = Instant::now() + RESEND_DELAY;
+        }
+        None
+    }
+}
+
+/// Also runs when the caller drops the request's future.
+impl Drop for Delivery<'_> {
+    fn drop(&mut self) {
+        *self.may_be_proposed |= !self.outstanding.is_empty();
+    }
+}
+
+/// Sends a request that is safe to repeat to `target`, or to any node.
+pub(crate) async fn send_to_node(
+    router: &Router,
+    target: Option<&Arc<Connection>>,
+    request: &RequestBody,
+    request_timeout: Duration,
+) -> Result<ResponseBody, Error> {
+    let mut was_sent = false;
+    let describe_unreachable = || match target {
+        Some(target) => describe_failure(format!("node={} is unreachable", target.node), std::slice::from_ref(target)),
+        None => describe_failure("no node is reachable".into(), &router.list_connections()),
+    };
+    let send_copies = async {
+        let start_time = Instant::now();
+        loop {
+            let connection = target.map_or_else(|| router.choose_connection(), Arc::clone);
+            // If the handshake takes longer, it continues, and `choose_connection` returns the node once it is ready.
+            let _ = timeout(HANDSHAKE_WAIT, connection.connect()).await;
+            if let Some(response) = connection.send_request(request) {
+                was_sent = true;
+                match wait_for_response(&connection, response, target.is_none()).await {
+                    None | Some(ResponseBody::NotLeader { .. } | ResponseBody::Interrupted { .. }) => {
+                        sleep(RESEND_DELAY).await;
+                    }
+                    Some(answer) => return Ok(answer),
+                }
+            } else if let Some(error) = connection.get_error() {
+                if matches!(error, ConnectionError::Rejected(_))
+                    || (!was_sent && start_time.elapsed() > UNREACHABLE_DELAY)
+                {
+                    return Err(Error::Refused(describe_unreachable()));
+                }
+                sleep(RESEND_DELAY / 4).await;
+            }
+        }
+    };
+    match timeout(request_timeout, send_copies).await {
+        Ok(result) => result,
+        Err(_) if was_sent => Err(Error::Timeout { id: None, timeout: request_timeout }),
+        Err(_) => Err(Error::Refused(describe_unreachable())),
+    }
+}
+
+/// Returns `None` if the connection is lost, or if the node is suspected and another can answer instead.
+async fn wait_for_response(
+    connection: &Connection,
+    mut response: PendingResponse,
+    has_alternatives: bool,
+) -> Option<ResponseBody> {
+    loop {
+        match timeout(ROUTE_CHECK_INTERVAL, &mut response).await {
+            Ok(result) => return result.ok(),
+            Err(_) if has_alternatives && !connection.is_ready() => return None,
+            Err(_) => {}
+        }
+    }
+}
+
+/// Caps `timeout` at a year, so that `Duration::MAX` does not overflow.
+fn compute_deadline(start_time: Instant, timeout: Duration) -> Instant {
+    start_time + timeout.min(Duration::from_secs(365 * 86_400))
+}

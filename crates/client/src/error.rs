@@ -1,0 +1,68 @@
+//! Errors of requests, grouped by what the caller does next.
+
+use std::time::Duration;
+
+use vatline_model::{ErrorCode, Failure, TransactionId, client::ResponseBody};
+use vatline_value::{ValueError, format_transaction_id};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The transaction or query failed and had no effect. This is final for a call's id.
+    #[error("aborted: {0}")]
+    Aborted(Failure),
+    /// The request started nothing. If [`Error::is_retryable`], send it again later with the same id.
+    #[error("refused: {0}")]
+    Refused(Failure),
+    /// No final answer arrived. A call, which has an `id`, may commit: send it again or ask for its outcome.
+    #[error("no answer within timeout={timeout:?}{}", describe_id(id.as_ref()))]
+    Timeout { id: Option<TransactionId>, timeout: Duration },
+    /// A node's response violates the protocol. The request may have taken effect, as after a timeout.
+    #[error("invalid response: {cause}")]
+    InvalidResponse { cause: String },
+}
+
+impl Error {
+    pub fn code(&self) -> ErrorCode {
+        match self {
+            Self::Aborted(failure) | Self::Refused(failure) => failure.code,
+            Self::Timeout { .. } | Self::InvalidResponse { .. } => ErrorCode::Timeout,
+        }
+    }
+
+    /// Returns true if the same request, with the same id, can succeed later.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Refused(failure) => is_transient(failure),
+            Self::Timeout { .. } => true,
+            Self::Aborted(_) | Self::InvalidResponse { .. } => false,
+        }
+    }
+
+    pub(crate) fn from_invalid_response(cause: impl ToString) -> Self {
+        Self::InvalidResponse { cause: cause.to_string() }
+    }
+
+    /// Converts a response that is not the success of its request. It is not printed, since it can hold tokens.
+    pub(crate) fn from_response(response: ResponseBody) -> Self {
+        match response {
+            ResponseBody::Aborted { failure, .. } => Self::Aborted(failure),
+            ResponseBody::Refused(failure) => Self::Refused(failure),
+            _ => Self::from_invalid_response("the response type does not match the request type"),
+        }
+    }
+}
+
+impl From<ValueError> for Error {
+    fn from(error: ValueError) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+/// Returns false for the refusals that every copy of a request receives.
+pub(crate) fn is_transient(refusal: &Failure) -> bool {
+    matches!(refusal.code, ErrorCode::Overloaded | ErrorCode::TimelineUnavailable | ErrorCode::Timeout)
+}
+
+fn describe_id(id: Option<&TransactionId>) -> String {
+    id.map(|id| format!(": the call with id={} may commit", format_transaction_id(id))).unwrap_or_default()
+}

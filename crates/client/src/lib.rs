@@ -1,0 +1,42 @@
+//! The asynchronous client of Vatline's binary protocol.
+//!
+//! A [`Client`] pipelines requests over one TLS connection per node, sends each straight to the leader of its timeline,
+//! and repeats it through a failover. It runs on Tokio, and is cheap to clone.
+//!
+//! ```no_run
+//! use vatline_client::{Client, ClientConfig, parse_token};
+//!
+//! # async fn run(root_token: &str) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(ClientConfig::load("my-cluster")?)?;
+//! let root = parse_token(root_token)?;
+//! let account = client.call(root, "openAccount", &["Ada".into()]).await?.as_token().ok_or("expected a reference")?;
+//! client.call(account, "deposit", &[500.into()]).await?;
+//! assert_eq!(client.query(account, "getBalance", &[]).await?.as_i64(), Some(500));
+//! client.close().await;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! [`Client::prepare_call`] gives a call's id before it is sent, so that another process can ask for its outcome.
+//!
+//! # Invariants
+//! - Every copy of a call has the same id, so it takes effect at most once.
+//! - A call fails with [`Error::Refused`] only if none of its copies can have been proposed.
+
+mod admin;
+mod call;
+mod client;
+mod config;
+mod connection;
+mod delivery;
+mod error;
+mod router;
+mod session;
+
+pub use admin::Destination;
+pub use call::{CallOptions, PreparedCall};
+pub use client::{Client, DEFAULT_TIMEOUT, Outcome};
+pub use config::{CLIENT_CONFIG_FILE, ClientConfig, ConfigError, OPERATOR_CREDENTIAL_FILE, Seed};
+pub use error::Error;
+pub use vatline_model::{ErrorCode, Failure, NodeId, TimelineId, Token, TransactionId, client::CallKind};
+pub use vatline_value::{Value, format_token, format_transaction_id, parse_token, parse_transaction_id};

@@ -1,0 +1,373 @@
+//! Which node leads each timeline.
+//!
+//! Placement is fetched in pages, on demand. The preferred leader is assumed until a node says otherwise. When a leader
+//! is unknown, unreachable or slow, the waiting requests share one *search*: a round of probes to the replicas. A probe
+//! is an empty acknowledgement, which a leader answers with `Done` and which proposes nothing. So the traffic of a
+//! failover depends on the number of timelines and not on the number or size of the requests.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout},
+};
+use vatline_model::{
+    ErrorCode, Failure, NodeId, SessionId, TimelineId,
+    client::{RequestBody, ResponseBody, Topology},
+};
+
+use crate::{
+    Error, Seed,
+    connection::{Connection, ConnectionError, Connector},
+    delivery::send_to_node,
+};
+
+const TOPOLOGY_PAGE_SIZE: u32 = 1024;
+const TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A timeline that stays leaderless may have moved, so its placement is fetched again at this interval.
+const TOPOLOGY_REFRESH_INTERVAL: Duration = Duration::from_millis(400);
+/// The minimum time between the starts of two searches for one timeline.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(40);
+/// The time that a search waits for each of its steps. A later answer still updates the route.
+const SEARCH_STEP_TIMEOUT: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A timeline is unavailable after searches have failed for this long.
+const UNAVAILABILITY_DELAY: Duration = Duration::from_millis(1500);
+/// Failed searches that are further apart than this belong to different outages.
+const OUTAGE_EXPIRY: Duration = Duration::from_secs(60);
+
+/// Closes when a search ends.
+pub(crate) type Search = watch::Receiver<()>;
+
+/// Consecutive searches that found no leader.
+#[derive(Clone, Copy)]
+struct Outage {
+    start_time: Instant,
+    last_search_time: Instant,
+}
+
+#[derive(Default)]
+struct Route {
+    replicas: SmallVec<[NodeId; 4]>,
+    leader: Option<Arc<Connection>>,
+    fetch_time: Option<Instant>,
+    search: Option<Search>,
+    next_search_time: Option<Instant>,
+    outage: Option<Outage>,
+}
+
+impl Route {
+    fn is_led_by(&self, node: NodeId) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.node == node)
+    }
+}
+
+#[derive(Default)]
+struct Table {
+    connections: BTreeMap<NodeId, Arc<Connection>>,
+    routes: HashMap<TimelineId, Route>,
+}
+
+pub(crate) struct Router {
+    connector: Arc<Connector>,
+    session: SessionId,
+    table: Mutex<Table>,
+    /// Held during a fetch, so that concurrent requests fetch each page once.
+    fetch_lock: tokio::sync::Mutex<()>,
+    next_node_index: AtomicUsize,
+}
+
+impl Router {
+    pub fn new(connector: Connector, session: SessionId, seeds: Vec<Seed>) -> Arc<Self> {
+        let connector = Arc::new(connector);
+        let connections =
+            seeds.into_iter().map(|seed| (seed.id, Connection::new(seed.id, seed.address, connector.clone())));
+        Arc::new(Self {
+            table: Mutex::new(Table { connections: connections.collect(), ..Table::default() }),
+            connector,
+            session,
+            fetch_lock: tokio::sync::Mutex::default(),
+            // Clients start at different seeds.
+            next_node_index: AtomicUsize::new(u16::from_le_bytes([session.0[0], session.0[1]]).into()),
+        })
+    }
+
+    pub fn get_connection(&self, node: NodeId) -> Option<Arc<Connection>> {
+        self.table.lock().connections.get(&node).cloned()
+    }
+
+    pub fn list_connections(&self) -> Vec<Arc<Connection>> {
+        self.table.lock().connections.values().cloned().collect()
+    }
+
+    /// Returns a node that is ready, or else each node in turn.
+    pub fn choose_connection(&self) -> Arc<Connection> {
+        let mut connections = self.list_connections();
+        let first_index = self.next_node_index.fetch_add(1, Ordering::Relaxed) % connections.len();
+        connections.rotate_left(first_index);
+        connections.iter().find(|connection| connection.is_ready()).unwrap_or(&connections[0]).clone()
+    }
+
+    pub fn get_leader(&self, timeline: TimelineId) -> Option<Arc<Connection>> {
+        self.table.lock().routes.get(&timeline)?.leader.clone()
+    }
+
+    /// Records that `leader` has answered as the leader of `timeline`.
+    pub fn confirm_leader(&self, timeline: TimelineId, leader: Arc<Connection>) {
+        self.update_route(timeline, |route| {
+            route.leader = Some(leader);
+            route.outage = None;
+        });
+    }
+
+    /// Records that `node` does not lead `timeline`, and names `hint` instead.
+    pub fn redirect_route(&self, timeline: TimelineId, node: NodeId, hint: Option<NodeId>) {
+        let leader = hint.filter(|&hint| hint != node).and_then(|hint| self.get_connection(hint));
+        self.update_route(timeline, |route| {
+            if route.is_led_by(node) {
+                route.leader = leader;
+            }
+        });
+    }
+
+    pub fn clear_leader(&self, timeline: TimelineId) {
+        self.update_route(timeline, |route| route.leader = None);
+    }
+
+    /// Drops the route of a timeline that does not exist, so that invalid tokens do not accumulate state.
+    pub fn forget_unknown_route(&self, timeline: TimelineId) {
+        let routes = &mut self.table.lock().routes;
+        if routes.get(&timeline).is_some_and(|route| route.replicas.is_empty()) {
+            routes.remove(&timeline);
+        }
+    }
+
+    /// Returns true if `timeline` has been leaderless for long, according to a search that ended after `time` or just
+    /// before it.
+    pub fn is_unavailable(&self, timeline: TimelineId, time: Instant) -> bool {
+        self.table.lock().routes.get(&timeline).and_then(|route| route.outage).is_some_and(|outage| {
+            outage.last_search_time >= outage.start_time + UNAVAILABILITY_DELAY
+                && outage.last_search_time + SEARCH_STEP_TIMEOUT >= time
+        })
+    }
+
+    /// Returns the refusal for a timeline whose leader cannot be reached, with the state of each replica.
+    pub fn describe_outage(&self, timeline: TimelineId) -> Failure {
+        let mut connections = self.list_replicas(timeline);
+        if connections.is_empty() {
+            connections = self.list_connections();
+        }
+        describe_failure(format!("timeline={timeline} has no reachable leader"), &connections)
+    }
+
+    /// Joins the search for the leader of `timeline`, starting one if there is none.
+    pub fn join_search(self: &Arc<Self>, timeline: TimelineId) -> Search {
+        let mut table = self.table.lock();
+        let route = table.routes.entry(timeline).or_default();
+        if let Some(search) = &route.search {
+            return search.clone();
+        }
+        let (sender, search) = watch::channel(());
+        let (router, start_time) = (self.clone(), route.next_search_time);
+        tokio::spawn(async move {
+            if let Some(start_time) = start_time.filter(|&time| time > Instant::now()) {
+                sleep_until(start_time).await;
+            }
+            router.search_leader(timeline).await;
+            router.update_route(timeline, |route| route.search = None);
+            drop(sender);
+        });
+        route.search.insert(search).clone()
+    }
+
+    /// Fetches the nodes and the placement of all timelines.
+    pub async fn fetch_all_pages(&self) -> Result<(), Error> {
+        let mut first_timeline = TimelineId::DIRECTORY;
+        while self.fetch_page(first_timeline).await? == TOPOLOGY_PAGE_SIZE as usize {
+            first_timeline.0 += TOPOLOGY_PAGE_SIZE;
+        }
+        Ok(())
+    }
+
+    /// Fetches the nodes and the page that contains `timeline`, and returns the number of timelines in it.
+    pub async fn fetch_page(&self, timeline: TimelineId) -> Result<usize, Error> {
+        let first_timeline = TimelineId(timeline.0 - timeline.0 % TOPOLOGY_PAGE_SIZE);
+        let request = RequestBody::Topology { first_timeline, timeline_count: TOPOLOGY_PAGE_SIZE };
+        let request_time = Instant::now();
+        match send_to_node(self, None, &request, TOPOLOGY_TIMEOUT).await? {
+            ResponseBody::Topology(topology) => Ok(self.apply_topology(topology, request_time)),
+            response => Err(Error::from_response(response)),
+        }
+    }
+
+    fn apply_topology(&self, topology: Topology, request_time: Instant) -> usize {
+        let Table { connections, routes } = &mut *self.table.lock();
+        for (node, address) in topology.nodes {
+            let create_connection = || Connection::new(node, address.clone(), self.connector.clone());
+            // A seed keeps the address that works for this client.
+            let connection = connections.entry(node).or_insert_with(create_connection);
+            if connection.get_error().is_some() {
+                connection.set_address(address);
+            }
+        }
+        let mut timeline_count = 0;
+        for (timeline, replicas) in (topology.first_timeline.0..=u32::MAX).zip(topology.replicas) {
+            let Some(preferred_leader) = replicas.first() else { continue };
+            let route = routes.entry(TimelineId(timeline)).or_default();
+            if route.replicas.is_empty() {
+                route.leader = connections.get(preferred_leader).cloned();
+            }
+            route.replicas = replicas.into();
+            route.fetch_time = Some(request_time);
+            timeline_count = (timeline - topology.first_timeline.0) as usize + 1;
+        }
+        timeline_count
+    }
+
+    async fn search_leader(self: &Arc<Self>, timeline: TimelineId) {
+        let start_time = Instant::now();
+        let had_ready_leader = self.get_leader(timeline).is_some_and(|leader| leader.is_ready());
+        self.refresh_placement(timeline).await;
+        if !had_ready_leader
+            && let Some(leader) = self.get_leader(timeline)
+            && timeout(SEARCH_STEP_TIMEOUT, leader.connect()).await == Ok(true)
+            && self.update_route(timeline, |route| route.outage.is_none() && !route.replicas.is_empty()) == Some(true)
+        {
+            // Only the connection was missing.
+            return;
+        }
+        let has_found_leader = self.probe_replicas(timeline).await;
+        let now = Instant::now();
+        self.update_route(timeline, |route| {
+            route.next_search_time = Some(start_time + SEARCH_INTERVAL);
+            let is_leader_only_slow = had_ready_leader && route.leader.as_ref().is_some_and(|leader| leader.is_ready());
+            if !has_found_leader && !is_leader_only_slow {
+                let outage = route.outage.filter(|outage| now - outage.last_search_time < OUTAGE_EXPIRY);
+                let start_time = outage.map_or(start_time, |outage| outage.start_time);
+                route.outage = Some(Outage { start_time, last_search_time: now });
+            }
+        });
+    }
+
+    /// Fetches the placement of `timeline` if it is unknown or suspect, and waits for it only if it is unknown.
+    async fn refresh_placement(self: &Arc<Self>, timeline: TimelineId) {
+        let now = Instant::now();
+        let is_old = move |time: Instant| time + TOPOLOGY_REFRESH_INTERVAL < now;
+        let (is_unknown, is_suspect) = self
+            .update_route(timeline, |route| {
+                let is_long_outage = route.outage.is_some_and(|outage| is_old(outage.start_time));
+                (route.replicas.is_empty(), is_long_outage && route.fetch_time.is_none_or(is_old))
+            })
+            .unwrap_or_default();
+        if !is_unknown && !is_suspect {
+            return;
+        }
+        let router = self.clone();
+        let fetch = tokio::spawn(timeout(TOPOLOGY_TIMEOUT, async move {
+            let _guard = router.fetch_lock.lock().await;
+            let is_needed = router.update_route(timeline, |route| route.fetch_time.is_none_or(is_old));
+            if is_needed == Some(true) && router.fetch_page(timeline).await.is_ok() {
+                // Any node can tell whether a token for a timeline without placement is valid.
+                let connection = router.choose_connection();
+                router.update_route(timeline, |route| {
+                    if route.replicas.is_empty() {
+                        route.leader = Some(connection);
+                    }
+                });
+            }
+        }));
+        if is_unknown {
+            // A failed fetch leaves the route leaderless, and the next search repeats it.
+            let _ = timeout(SEARCH_STEP_TIMEOUT, fetch).await;
+        }
+    }
+
+    /// Asks the replicas whether they lead `timeline`, except for a leader that is ready but slow.
+    async fn probe_replicas(self: &Arc<Self>, timeline: TimelineId) -> bool {
+        let mut candidates = self.list_replicas(timeline);
+        if let Some(leader) = self.get_leader(timeline) {
+            candidates.retain(|candidate| candidate.node != leader.node);
+            if !leader.is_ready() || self.update_route(timeline, |route| route.outage.is_some()) == Some(true) {
+                candidates.push(leader);
+            }
+        }
+        let mut probes = JoinSet::new();
+        for candidate in candidates {
+            probes.spawn(timeout(PROBE_TIMEOUT, self.clone().probe_replica(timeline, candidate)));
+        }
+        let find_leader = async {
+            while let Some(result) = probes.join_next().await {
+                if matches!(result, Ok(Ok(true))) {
+                    return true;
+                }
+            }
+            false
+        };
+        let has_found_leader = timeout(SEARCH_STEP_TIMEOUT, find_leader).await == Ok(true);
+        probes.detach_all();
+        has_found_leader
+    }
+
+    async fn probe_replica(self: Arc<Self>, timeline: TimelineId, candidate: Arc<Connection>) -> bool {
+        let probe = RequestBody::Acknowledge { timeline, session: self.session, numbers: Vec::new() };
+        candidate.connect().await;
+        let Some(response) = candidate.send_request(&probe) else { return false };
+        match response.await {
+            Ok(ResponseBody::Done) => {
+                self.confirm_leader(timeline, candidate);
+                return true;
+            }
+            // A hint that names a known replica is ignored, since that replica answers for itself.
+            Ok(ResponseBody::NotLeader { leader: Some(hint) }) => {
+                let leader = self.get_connection(hint);
+                self.update_route(timeline, |route| {
+                    if !route.replicas.contains(&hint) && leader.is_some() {
+                        route.leader = leader;
+                    }
+                });
+            }
+            _ => {}
+        }
+        false
+    }
+
+    fn list_replicas(&self, timeline: TimelineId) -> Vec<Arc<Connection>> {
+        let table = self.table.lock();
+        let replicas = table.routes.get(&timeline).into_iter().flat_map(|route| &route.replicas);
+        replicas.filter_map(|node| table.connections.get(node).cloned()).collect()
+    }
+
+    fn update_route<T>(&self, timeline: TimelineId, update: impl FnOnce(&mut Route) -> T) -> Option<T> {
+        self.table.lock().routes.get_mut(&timeline).map(update)
+    }
+}
+
+impl Drop for Router {
+    fn drop(&mut self) {
+        self.table.get_mut().connections.values().for_each(|connection| connection.close());
+    }
+}
+
+/// Returns a node's rejection of this client if there is one, and otherwise `summary` with some connection errors.
+pub(crate) fn describe_failure(mut summary: String, connections: &[Arc<Connection>]) -> Failure {
+    let errors = connections.iter().filter_map(|connection| Some((connection, connection.get_error()?)));
+    for (connection, error) in errors.take(5) {
+        match error {
+            ConnectionError::Rejected(failure) => return failure,
+            ConnectionError::Transport(cause) => {
+                summary += &format!("; node={} at {}: {cause}", connection.node, connection.get_address());
+            }
+        }
+    }
+    Failure::new(ErrorCode::TimelineUnavailable, summary)
+}
