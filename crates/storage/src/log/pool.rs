@@ -45,7 +45,7 @@ pub(super) struct PoolState {
     /// Numbered consecutively after `used`.
     spares: VecDeque<Segment>,
     truncation_point: LogSequence,
-    /// The size of `used` at recent truncations: a decaying maximum.
+    /// The size of the filled segments at recent truncations: a decaying maximum.
     recent_bytes: u64,
     /// The error that ended maintenance, until the writer reports it.
     error: Option<StorageError>,
@@ -104,7 +104,8 @@ impl SegmentPool {
         );
         let mut state = self.lock_state();
         state.truncation_point = state.truncation_point.max(sequence);
-        state.recent_bytes = state.get_used_bytes().max(state.recent_bytes / 8 * 7);
+        let filled_bytes = state.used.iter().rev().skip(1).map(|segment| segment.length).sum();
+        state.recent_bytes = (state.recent_bytes / 8 * 7).max(filled_bytes);
         self.request_maintenance(state);
     }
 
@@ -186,8 +187,10 @@ impl PoolState {
 
         if self.used.get(1).is_some_and(|second| second.first_sequence < self.truncation_point) {
             let UsedSegment { number, length, .. } = self.used.pop_front()?;
-            let has_suitable_length = (target_length / 4..=target_length * 4).contains(&length);
-            return Some(if has_suitable_length && (lacks_spares || spare_bytes + length <= self.recent_bytes) {
+            let has_suitable_length = (target_length / 4..=target_length.max(self.recent_bytes / 2)).contains(&length);
+            // Half as much again, so that the minimum of spares is still left before the next truncation.
+            let is_needed = lacks_spares || spare_bytes + length <= self.recent_bytes / 2 * 3;
+            return Some(if has_suitable_length && is_needed {
                 Task::Recycle { old_number: number, new_number: next_number }
             } else {
                 Task::Remove { number }

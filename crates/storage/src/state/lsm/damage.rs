@@ -25,9 +25,12 @@ pub(super) fn record_damage(directory: &Path, reason: String) -> StorageError {
 
 /// Returns an argument for `map_err` that tells damage from other I/O errors, and records it.
 pub(super) fn convert_error(operation: &'static str, directory: &Path) -> impl FnOnce(lsm_tree::Error) -> StorageError {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    // `InvalidInput` comes from seeking to the trailer of a truncated table.
+    use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     move |error| match error {
-        lsm_tree::Error::Io(source) if !matches!(source.kind(), InvalidData | NotFound | UnexpectedEof) => {
+        lsm_tree::Error::Io(source)
+            if !matches!(source.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof) =>
+        {
             StorageError::wrap_io(operation, directory)(source)
         }
         error => record_damage(directory, error.to_string()),

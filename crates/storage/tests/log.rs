@@ -1,0 +1,238 @@
+//! The log's format, its rules for damage, and its use of space, on real files.
+
+use std::{
+    fs::{self, File},
+    ops::ControlFlow,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+};
+
+use vatline_storage::{
+    BLOCK_BYTES, FileDisk, LogBatch, LogHandle, LogOptions, LogSequence, LogWriter, SimulatedDisk, StorageError,
+    open_log,
+};
+
+const LOG_ID: u64 = 0x1122_3344_5566_7788;
+/// The number of one-block frames in a segment of [`open_files`].
+const FRAMES_PER_SEGMENT: u64 = 7;
+
+fn open_files(directory: &Path, log_start: u64) -> Result<LogWriter, StorageError> {
+    let options = LogOptions { max_segment_bytes: 32 << 10, ..LogOptions::for_simulation(LOG_ID) };
+    open_log(Arc::new(FileDisk::new(directory)), options, LogSequence(log_start))
+}
+
+fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join(format!("{number:012}.log"))
+}
+
+/// Commits `count` frames of one record each, which holds its own sequence.
+fn commit_frames(writer: &mut LogWriter, count: u64) -> LogSequence {
+    let mut batch = LogBatch::new(writer.get_handle().get_durable_sequence().next());
+    for _ in 0..count {
+        let sequence = batch.append_bytes(&batch.next_sequence().0.to_le_bytes());
+        assert_eq!(writer.commit_batches(&[batch.take_records()]).unwrap(), sequence);
+    }
+    batch.last_sequence()
+}
+
+/// Reads the records of [`commit_frames`], and checks their contents.
+fn read_sequences(handle: &LogHandle, first_sequence: u64) -> Result<Vec<u64>, StorageError> {
+    let mut sequences = Vec::new();
+    handle.read_records(LogSequence(first_sequence), |sequence, record| {
+        assert_eq!(record, sequence.0.to_le_bytes());
+        sequences.push(sequence.0);
+        ControlFlow::Continue(())
+    })?;
+    Ok(sequences)
+}
+
+/// Overwrites part of the frame of [`commit_frames`] that holds `sequence`.
+fn corrupt_frame(directory: &Path, sequence: u64, offset_in_frame: u64) {
+    let (segment_index, frame_index) = ((sequence - 1) / FRAMES_PER_SEGMENT, (sequence - 1) % FRAMES_PER_SEGMENT);
+    let file = File::options().write(true).open(get_segment_path(directory, segment_index + 1)).unwrap();
+    file.write_all_at(b"junk", (frame_index + 1) * BLOCK_BYTES as u64 + offset_in_frame).unwrap();
+}
+
+fn create_log(frame_count: u64) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    commit_frames(&mut open_files(directory.path(), 1).unwrap(), frame_count);
+    directory
+}
+
+fn is_damaged(result: Result<LogWriter, StorageError>) -> bool {
+    matches!(result, Err(StorageError::Damaged { .. }))
+}
+
+fn decode_hex(text: &str) -> Vec<u8> {
+    let digits = text.replace(' ', "");
+    (0..digits.len()).step_by(2).map(|index| u8::from_str_radix(&digits[index..index + 2], 16).unwrap()).collect()
+}
+
+#[test]
+fn format_version_1_is_written_and_read_byte_for_byte() {
+    let blocks = [
+        "5641544c4e4c4f47 01000000 8877665544332211 d4f36826",
+        "8877665544332211 0100000000000000 0100000000000000 0200000000000000 0b00000000000000 70330a44 28807c6e \
+         03000000 616263 00000000",
+        "8877665544332211 0100000000000000 0300000000000000 0100000000000000 0600000000000000 6192b610 c2457848 \
+         02000000 ac02",
+    ];
+    let mut expected = vec![0; 32 << 10];
+    for (block, bytes) in expected.chunks_mut(BLOCK_BYTES).zip(blocks.map(decode_hex)) {
+        block[..bytes.len()].copy_from_slice(&bytes);
+    }
+
+    let written = tempfile::tempdir().unwrap();
+    let mut writer = open_files(written.path(), 1).unwrap();
+    let mut batch = LogBatch::new(LogSequence::FIRST);
+    batch.append_bytes(b"abc");
+    let first_batch = batch.take_records();
+    batch.append_bytes(b"");
+    writer.commit_batches(&[first_batch, batch.take_records()]).unwrap();
+    batch.append_serialized(&300_u32);
+    writer.commit_batches(&[batch]).unwrap();
+    assert!(fs::read(get_segment_path(written.path(), 1)).unwrap() == expected);
+
+    let fixture = tempfile::tempdir().unwrap();
+    fs::write(get_segment_path(fixture.path(), 1), expected).unwrap();
+    let mut records = Vec::new();
+    let collect_record = |sequence: LogSequence, record: &[u8]| {
+        records.push((sequence.0, record.to_vec()));
+        ControlFlow::Continue(())
+    };
+    open_files(fixture.path(), 1).unwrap().get_handle().read_records(LogSequence::FIRST, collect_record).unwrap();
+    assert_eq!(records, [(1, b"abc".to_vec()), (2, vec![]), (3, vec![0xac, 0x02])]);
+}
+
+#[test]
+fn newer_format_version_is_refused() {
+    let directory = create_log(1);
+    let file = File::options().write(true).open(get_segment_path(directory.path(), 1)).unwrap();
+    file.write_all_at(&decode_hex("5641544c4e4c4f47 02000000 8877665544332211 2421f651"), 0).unwrap();
+    assert!(matches!(open_files(directory.path(), 1), Err(StorageError::UnsupportedFormat { found: 2, .. })));
+}
+
+#[test]
+fn invalid_frame_is_damage_unless_it_is_the_last() {
+    const HEADER_OFFSET: u64 = 20;
+    const PAYLOAD_OFFSET: u64 = 52;
+    for frame_count in [FRAMES_PER_SEGMENT + 1, 2 * FRAMES_PER_SEGMENT + 2] {
+        for (sequence, offset) in (1..=frame_count).flat_map(|n| [(n, HEADER_OFFSET), (n, PAYLOAD_OFFSET)]) {
+            let directory = create_log(frame_count);
+            corrupt_frame(directory.path(), sequence, offset);
+            let result = open_files(directory.path(), 1);
+            if sequence < frame_count {
+                assert!(is_damaged(result), "sequence={sequence}, offset={offset}");
+            } else {
+                assert_eq!(read_sequences(&result.unwrap().get_handle(), 1).unwrap(), Vec::from_iter(1..frame_count));
+            }
+        }
+    }
+}
+
+#[test]
+fn invalid_last_frame_is_damage_if_a_checkpoint_covers_it() {
+    let directory = create_log(3);
+    corrupt_frame(directory.path(), 3, 0);
+    assert!(is_damaged(open_files(directory.path(), 4)));
+    assert!(is_damaged(open_files(tempfile::tempdir().unwrap().path(), 4)));
+}
+
+#[test]
+fn damage_in_a_segment_before_the_checkpoint_is_harmless() {
+    let directory = create_log(24);
+    corrupt_frame(directory.path(), FRAMES_PER_SEGMENT + 1, 0);
+    let handle = open_files(directory.path(), 20).unwrap().get_handle();
+    assert_eq!(handle.get_first_sequence(), LogSequence(15));
+    assert_eq!(read_sequences(&handle, 20).unwrap(), Vec::from_iter(20..=24));
+}
+
+#[test]
+fn missing_segment_is_damage() {
+    for number in 1..=3 {
+        let directory = create_log(2 * FRAMES_PER_SEGMENT + 1);
+        fs::remove_file(get_segment_path(directory.path(), number)).unwrap();
+        assert!(is_damaged(open_files(directory.path(), 1)), "number={number}");
+    }
+}
+
+#[test]
+fn torn_frame_at_a_rotation_does_not_hide_its_replacement() {
+    let directory = create_log(FRAMES_PER_SEGMENT - 1);
+    let mut batch = LogBatch::new(LogSequence(FRAMES_PER_SEGMENT));
+    batch.append_bytes(&[1; BLOCK_BYTES]);
+    open_files(directory.path(), 1).unwrap().commit_batches(&[batch]).unwrap();
+    // That frame has two blocks, so it starts the second segment. Its replacement fits into the first.
+    corrupt_frame(directory.path(), FRAMES_PER_SEGMENT + 1, 100);
+    let sequence = commit_frames(&mut open_files(directory.path(), 1).unwrap(), 1);
+    assert_eq!(sequence, LogSequence(FRAMES_PER_SEGMENT));
+    assert_eq!(open_files(directory.path(), sequence.next().0).unwrap().get_handle().get_durable_sequence(), sequence);
+}
+
+#[test]
+fn writer_refuses_all_calls_after_a_failed_sync() {
+    let disk = SimulatedDisk::new(1);
+    let mut writer = open_log(disk.share(), LogOptions::for_simulation(LOG_ID), LogSequence::FIRST).unwrap();
+    let mut batch = LogBatch::new(LogSequence::FIRST);
+    batch.append_bytes(b"record");
+    disk.fail_next_sync();
+    assert!(writer.commit_batches(&[batch.clone()]).is_err());
+    assert!(writer.sync_writes().is_err());
+    assert!(writer.commit_batches(&[batch]).is_err());
+    assert_eq!(writer.get_handle().get_durable_sequence(), LogSequence(0));
+}
+
+#[test]
+fn steady_load_needs_no_new_space_and_an_idle_log_shrinks() {
+    let disk = SimulatedDisk::new(1);
+    let options = LogOptions::for_simulation(LOG_ID);
+    let mut writer = open_log(disk.share(), options.clone(), LogSequence::FIRST).unwrap();
+    let mut run_checkpoints = |checkpoint_count, frame_count| {
+        for _ in 0..checkpoint_count {
+            let sequence = commit_frames(&mut writer, frame_count);
+            writer.get_handle().truncate_below(sequence.next());
+        }
+    };
+    run_checkpoints(20, 500);
+    disk.set_full(true);
+    run_checkpoints(20, 500);
+    disk.set_full(false);
+    run_checkpoints(100, 5);
+
+    let files = disk.share();
+    let lengths =
+        files.list_files().unwrap().into_iter().map(|name| files.open_file(&name).unwrap().get_length().unwrap());
+    let total_bytes: u64 = lengths.sum();
+    assert!(total_bytes <= 4 * options.min_segment_bytes, "total_bytes={total_bytes}");
+}
+
+#[test]
+fn concurrent_reader_gets_consecutive_records_or_learns_of_truncation() {
+    const FRAME_COUNT: u64 = 1500;
+    let directory = tempfile::tempdir().unwrap();
+    let options = LogOptions { has_maintenance_thread: true, ..LogOptions::for_simulation(LOG_ID) };
+    let mut writer = open_log(Arc::new(FileDisk::new(directory.path())), options, LogSequence::FIRST).unwrap();
+    let handle = writer.get_handle();
+    thread::scope(|scope| {
+        let writer_thread = scope.spawn(|| {
+            for _ in 0..FRAME_COUNT / 30 {
+                let sequence = commit_frames(&mut writer, 30);
+                handle.truncate_below(sequence);
+            }
+        });
+        while !writer_thread.is_finished() {
+            let first = handle.get_first_sequence().0;
+            match read_sequences(&handle, first) {
+                Ok(sequences) => assert_eq!(sequences, Vec::from_iter(first..first + sequences.len() as u64)),
+                Err(StorageError::Truncated { sequence, first_retained }) => assert!(sequence < first_retained),
+                Err(error) => panic!("{error}"),
+            }
+        }
+    });
+    drop(writer);
+    let handle = open_files(directory.path(), FRAME_COUNT).unwrap().get_handle();
+    assert_eq!(read_sequences(&handle, FRAME_COUNT).unwrap(), [FRAME_COUNT]);
+    assert!(matches!(read_sequences(&handle, 1), Err(StorageError::Truncated { .. })));
+}
