@@ -1,20 +1,15 @@
-//! Measures a state store on one node's share of the Furlong workload.
+//! Measures the state store on one node's share of the Furlong workload.
 //!
-//! `cargo run --release -p vatline-storage --example measure_store -- DIRECTORY ROWS_PER_CHECKPOINT [STORE]`
+//! `cargo run --release -p vatline-storage --example measure_store -- DIRECTORY ROWS_PER_CHECKPOINT`
 
 use std::{
     env, fs,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, Instant},
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::index};
-use redb::{ReadableDatabase, ReadableTable};
 use rustix::time::{ClockId, clock_gettime};
 use vatline_model::{Key, KeyRange, NodeId, ObjectId, Row, Scan, TimelineId};
 use vatline_storage::{Checkpoint, DataDirectory, DataDirectoryOptions, LogSequence, StateStore};
@@ -22,87 +17,10 @@ use vatline_storage::{Checkpoint, DataDirectory, DataDirectoryOptions, LogSequen
 const TIMELINE_COUNT: usize = 4000;
 const ROW_COUNT: usize = 800_000;
 const CHECKPOINT_COUNT: usize = 16;
-const CACHE_BYTES: u64 = 32 << 20;
-const TABLE: redb::TableDefinition<&[u8], &[u8]> = redb::TableDefinition::new("rows");
 
-enum Store {
-    Vatline(Arc<dyn StateStore>),
-    Fjall { database: fjall::Database, keyspace: fjall::Keyspace, is_ingesting: bool },
-    Redb(redb::Database),
-}
-
-fn encode_key(timeline: TimelineId, key: &Key) -> Key {
-    Key::from(&timeline.0.to_be_bytes()[..]).with_suffix(key)
-}
-
-impl Store {
-    fn open(name: &str, path: &Path) -> Self {
-        match name {
-            "vatline" => {
-                Self::Vatline(DataDirectory::open(path, &DataDirectoryOptions::new("", NodeId(1))).unwrap().store)
-            }
-            "redb" => {
-                Self::Redb(redb::Builder::new().set_cache_size(CACHE_BYTES as usize).create(path.join("redb")).unwrap())
-            }
-            _ => {
-                let database = fjall::Database::builder(path).cache_size(CACHE_BYTES).worker_threads(1).open().unwrap();
-                let keyspace = database.keyspace("rows", Default::default).unwrap();
-                Self::Fjall { database, keyspace, is_ingesting: name == "fjall-ingestion" }
-            }
-        }
-    }
-
-    fn apply_checkpoint(&self, mut checkpoint: Checkpoint) {
-        if let Self::Vatline(store) = self {
-            return store.apply_checkpoint(checkpoint).unwrap();
-        }
-        checkpoint.rows.sort_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1)));
-        let rows = checkpoint.rows.into_iter().map(|(timeline, key, row)| (encode_key(timeline, &key), row));
-        match self {
-            Self::Vatline(_) => unreachable!(),
-            Self::Fjall { keyspace, is_ingesting: true, .. } => {
-                let mut ingestion = keyspace.start_ingestion().unwrap();
-                rows.for_each(|(key, row)| ingestion.write(&*key, row.as_bytes()).unwrap());
-                ingestion.finish().unwrap();
-            }
-            Self::Fjall { database, keyspace, .. } => {
-                let mut batch = database.batch().durability(Some(fjall::PersistMode::SyncData));
-                rows.for_each(|(key, row)| batch.insert(keyspace, &*key, row.as_bytes()));
-                batch.commit().unwrap();
-            }
-            Self::Redb(database) => {
-                let transaction = database.begin_write().unwrap();
-                let mut table = transaction.open_table(TABLE).unwrap();
-                rows.for_each(|(key, row)| drop(table.insert(&*key, row.as_bytes()).unwrap()));
-                drop(table);
-                transaction.commit().unwrap();
-            }
-        }
-    }
-
-    fn get_row(&self, timeline: TimelineId, key: &Key) -> Row {
-        let encoded = encode_key(timeline, key);
-        match self {
-            Self::Vatline(store) => store.get_row(timeline, key).unwrap(),
-            Self::Fjall { keyspace, .. } => Row::decode(&keyspace.get(&*encoded).unwrap().unwrap_or_default()).unwrap(),
-            Self::Redb(database) => {
-                let table = database.begin_read().unwrap().open_table(TABLE).unwrap();
-                table.get(&*encoded).unwrap().map_or_else(Row::default, |value| Row::decode(value.value()).unwrap())
-            }
-        }
-    }
-
-    fn count_rows(&self, timeline: TimelineId, range: KeyRange) -> usize {
-        let (start, end) = (encode_key(timeline, &range.start), encode_key(timeline, &range.end));
-        match self {
-            Self::Vatline(store) => store.scan_rows(timeline, &Scan::forward(range, 16)).unwrap().len(),
-            Self::Fjall { keyspace, .. } => keyspace.range(&*start..&*end).count(),
-            Self::Redb(database) => {
-                database.begin_read().unwrap().open_table(TABLE).unwrap().range(&*start..&*end).unwrap().count()
-            }
-        }
-    }
-}
+/// The allocator of the `vatline` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn get_address(row_index: usize) -> (TimelineId, Key) {
     let object = ObjectId(SmallRng::seed_from_u64(row_index as u64).random());
@@ -134,11 +52,11 @@ fn measure_mean(count: usize, operation: impl FnMut(usize)) -> f64 {
 }
 
 /// Reads a row every millisecond until `is_finished`. Returns the slowest read and the thread's CPU time.
-fn sample_reads(store: &Store, is_finished: &AtomicBool) -> (Duration, Duration) {
+fn sample_reads(store: &dyn StateStore, is_finished: &AtomicBool) -> (Duration, Duration) {
     let (mut rng, mut slowest) = (SmallRng::seed_from_u64(2), Duration::ZERO);
     while !is_finished.load(Ordering::Relaxed) {
         let ((timeline, key), start) = (get_address(rng.random_range(0..ROW_COUNT)), Instant::now());
-        assert!(!store.get_row(timeline, &key).is_empty());
+        assert!(!store.get_row(timeline, &key).unwrap().is_empty());
         slowest = slowest.max(start.elapsed());
         thread::sleep(Duration::from_millis(1));
     }
@@ -149,20 +67,20 @@ fn main() {
     let arguments: Vec<String> = env::args().collect();
     let directory = tempfile::tempdir_in(arguments.get(1).expect("DIRECTORY is required")).unwrap();
     let row_count: usize = arguments.get(2).expect("ROWS_PER_CHECKPOINT is required").parse().unwrap();
-    let store = Store::open(arguments.get(3).map_or("vatline", String::as_str), directory.path());
+    let store = DataDirectory::open(directory.path(), &DataDirectoryOptions::new("measure", NodeId(1))).unwrap().store;
     let mut rng = SmallRng::seed_from_u64(1);
-    store.apply_checkpoint(generate_checkpoint(&mut rng, ROW_COUNT));
+    store.apply_checkpoint(generate_checkpoint(&mut rng, ROW_COUNT)).unwrap();
     thread::sleep(Duration::from_secs(1));
 
     let is_finished = AtomicBool::new(false);
     let (start_cpu, mut generator_cpu) = (read_cpu_time(ClockId::ProcessCPUTime), Duration::ZERO);
     let (slowest_read, reader_cpu) = thread::scope(|scope| {
-        let reader = scope.spawn(|| sample_reads(&store, &is_finished));
+        let reader = scope.spawn(|| sample_reads(&*store, &is_finished));
         for _ in 0..CHECKPOINT_COUNT {
             let generation_start = read_cpu_time(ClockId::ThreadCPUTime);
             let checkpoint = generate_checkpoint(&mut rng, row_count);
             generator_cpu += read_cpu_time(ClockId::ThreadCPUTime) - generation_start;
-            store.apply_checkpoint(checkpoint);
+            store.apply_checkpoint(checkpoint).unwrap();
             thread::sleep(Duration::from_millis(700));
         }
         thread::sleep(Duration::from_secs(2));
@@ -173,20 +91,23 @@ fn main() {
     let write_us = write_cpu.as_secs_f64() * 1e6 / (CHECKPOINT_COUNT * row_count) as f64;
 
     // Two more checkpoints, so that reads meet the average number of uncompacted runs.
-    (0..2).for_each(|_| store.apply_checkpoint(generate_checkpoint(&mut rng, row_count)));
+    (0..2).for_each(|_| store.apply_checkpoint(generate_checkpoint(&mut rng, row_count)).unwrap());
     thread::sleep(Duration::from_secs(2));
     let get_us = measure_mean(200_000, |_| {
         let (timeline, key) = get_address(rng.random_range(0..ROW_COUNT));
-        assert!(!store.get_row(timeline, &key).is_empty());
+        assert!(!store.get_row(timeline, &key).unwrap().is_empty());
     });
     let absent_us = measure_mean(200_000, |index| {
         assert!(
-            store.get_row(TimelineId((index % TIMELINE_COUNT) as u32), &get_address(ROW_COUNT + index).1).is_empty()
+            store
+                .get_row(TimelineId((index % TIMELINE_COUNT) as u32), &get_address(ROW_COUNT + index).1)
+                .unwrap()
+                .is_empty()
         );
     });
     let scan_us = measure_mean(TIMELINE_COUNT * 10, |index| {
         let range = KeyRange::from_prefix(&Key::from(&[(index % 10 + 1) as u8][..]));
-        assert_eq!(store.count_rows(TimelineId((index / 10) as u32), range), 0);
+        assert_eq!(store.scan_rows(TimelineId((index / 10) as u32), &Scan::forward(range, 16)).unwrap(), []);
     });
     let io_counters = fs::read_to_string("/proc/self/io").unwrap_or_default();
     let written = io_counters.lines().find(|line| line.starts_with("write_bytes")).unwrap_or_default();
