@@ -44,8 +44,18 @@ pub struct ServerReport {
     pub checkpoint_seconds_total: f64,
     pub background_thread_count: u64,
     pub stuck_executions_total: u64,
+    pub request_durations: DurationHistogram,
     #[serde(flatten)]
     pub transport: TransportReport,
+}
+
+/// The time from a call's or query's arrival at the node to its answer, for at most one request per millisecond.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DurationHistogram {
+    /// Each upper bound in seconds, with the number of samples at or below it.
+    pub buckets: Vec<(f64, u64)>,
+    pub sample_count: u64,
+    pub sum_seconds: f64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,237 @@
+//! The threads of the background lane, and their watchdog.
+//!
+//! Threads start on demand, run at a lower priority than the protocol thread, and end when they have been idle for a
+//! while. The engine stops almost every execution at its CPU limit. For the rest the watchdog fails the job with
+//! `limit_exceeded` and abandons the thread, which cannot be killed, so the node keeps running and the turn has a final
+//! outcome that no other replica repeats.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use vatline_model::{DeployNumber, Engine, ErrorCode, Failure, Lane};
+use vatline_node::{BackgroundJob, Fetched, JobId, JobResult};
+use vatline_script::{Limits, REQUIRED_THREAD_STACK_BYTES};
+
+use crate::{
+    inbox::{Inbox, Input},
+    process,
+};
+
+const WATCHDOG_INTERVAL: Duration = Duration::from_millis(250);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// With this many abandoned threads still running, no thread is started.
+const MAX_ABANDONED_THREAD_COUNT: usize = 16;
+
+/// Creates an engine on the calling thread.
+pub type CreateEngine = Arc<dyn Fn(Lane) -> Box<dyn Engine> + Send + Sync>;
+
+#[derive(Clone)]
+struct Deploy {
+    number: DeployNumber,
+    bundle: Bytes,
+}
+
+enum Command {
+    Run(Box<BackgroundJob>, Option<Deploy>),
+    Resume(Option<Fetched>),
+}
+
+struct Worker {
+    commands: mpsc::Sender<Command>,
+    thread: JoinHandle<()>,
+    /// `None` while the worker is idle.
+    job: Option<JobId>,
+    is_fetching: bool,
+    /// An estimate of the CPU time of `job`.
+    cpu_time: Duration,
+    idle_since: Instant,
+}
+
+pub struct BackgroundPool {
+    max_thread_count: usize,
+    /// The CPU time after which a job counts as stuck.
+    stuck_timeout: Duration,
+    create_engine: CreateEngine,
+    inbox: Inbox,
+    deploy: Option<Deploy>,
+    workers: Vec<Worker>,
+    abandoned_threads: Vec<JoinHandle<()>>,
+    /// Bounded by `max_running_transactions`.
+    queue: VecDeque<Box<BackgroundJob>>,
+    /// Results that the pool has produced in place of a thread.
+    failures: Vec<JobResult>,
+    last_checked_at: Instant,
+    last_cpu_seconds: f64,
+    stuck_count: u64,
+}
+
+impl BackgroundPool {
+    pub fn new(max_thread_count: usize, create_engine: CreateEngine, inbox: Inbox) -> Self {
+        Self {
+            max_thread_count,
+            stuck_timeout: Limits::for_lane(Lane::Background).cpu_time * 3 / 2,
+            create_engine,
+            inbox,
+            deploy: None,
+            workers: Vec::new(),
+            abandoned_threads: Vec::new(),
+            queue: VecDeque::new(),
+            failures: Vec::new(),
+            last_checked_at: Instant::now(),
+            last_cpu_seconds: 0.0,
+            stuck_count: 0,
+        }
+    }
+
+    pub fn get_thread_count(&self) -> u64 {
+        (self.workers.len() + self.abandoned_threads.len()) as u64
+    }
+
+    pub fn get_stuck_count(&self) -> u64 {
+        self.stuck_count
+    }
+
+    pub fn set_deploy(&mut self, number: DeployNumber, bundle: Bytes) {
+        self.deploy = Some(Deploy { number, bundle });
+    }
+
+    pub fn start_job(&mut self, job: Box<BackgroundJob>) {
+        self.queue.push_back(job);
+        self.dispatch_jobs();
+    }
+
+    fn find_worker(&mut self, job: JobId) -> Option<&mut Worker> {
+        self.workers.iter_mut().find(|worker| worker.job == Some(job))
+    }
+
+    /// Returns false if the watchdog has already failed `job`.
+    pub fn record_fetch(&mut self, job: JobId) -> bool {
+        self.find_worker(job).map(|worker| worker.is_fetching = true).is_some()
+    }
+
+    pub fn resume_job(&mut self, job: JobId, fetched: Option<Fetched>) {
+        if let Some(worker) = self.find_worker(job).filter(|worker| worker.is_fetching) {
+            worker.is_fetching = false;
+            worker.commands.send(Command::Resume(fetched)).expect("a background thread panicked");
+        }
+    }
+
+    /// Returns false if the watchdog has already failed `job`.
+    pub fn record_result(&mut self, job: JobId) -> bool {
+        let Some(worker) = self.find_worker(job) else { return false };
+        worker.job = None;
+        worker.idle_since = Instant::now();
+        self.dispatch_jobs();
+        true
+    }
+
+    fn dispatch_jobs(&mut self) {
+        while !self.queue.is_empty() {
+            let index = match self.workers.iter().position(|worker| worker.job.is_none()) {
+                Some(index) => index,
+                None if self.workers.len() >= self.max_thread_count => return,
+                None => match self.spawn_worker() {
+                    Ok(()) => self.workers.len() - 1,
+                    Err(_) if !self.workers.is_empty() => return,
+                    Err(error) => {
+                        let failure = Failure::new(ErrorCode::LimitExceeded, format!("cannot start a thread: {error}"));
+                        let fail_job = |job: Box<BackgroundJob>| JobResult::from_failure(job.id(), failure.clone());
+                        return self.failures.extend(self.queue.drain(..).map(fail_job));
+                    }
+                },
+            };
+            let job = self.queue.pop_front().expect("the queue is not empty");
+            let worker = &mut self.workers[index];
+            worker.job = Some(job.id());
+            worker.cpu_time = Duration::ZERO;
+            worker.commands.send(Command::Run(job, self.deploy.clone())).expect("a background thread panicked");
+        }
+    }
+
+    fn spawn_worker(&mut self) -> io::Result<()> {
+        self.abandoned_threads.retain(|thread| !thread.is_finished());
+        if self.abandoned_threads.len() >= MAX_ABANDONED_THREAD_COUNT {
+            return Err(io::Error::other(format!("{MAX_ABANDONED_THREAD_COUNT} threads are stuck; restart the node")));
+        }
+        let (commands, receiver) = mpsc::channel();
+        let (create_engine, inbox) = (self.create_engine.clone(), self.inbox.clone());
+        let thread = thread::Builder::new()
+            .name("background".into())
+            .stack_size(2 * REQUIRED_THREAD_STACK_BYTES)
+            .spawn(move || {
+                process::lower_thread_priority();
+                run_worker(&mut *create_engine(Lane::Background), &receiver, &inbox);
+            })?;
+        let idle_since = Instant::now();
+        self.workers.push(Worker {
+            commands,
+            thread,
+            job: None,
+            is_fetching: false,
+            cpu_time: Duration::ZERO,
+            idle_since,
+        });
+        Ok(())
+    }
+
+    /// Runs the watchdog if it is due, and returns the results of the jobs that the pool has failed.
+    pub fn poll_failures(&mut self) -> std::vec::Drain<'_, JobResult> {
+        if !self.workers.is_empty() && self.last_checked_at.elapsed() >= WATCHDOG_INTERVAL {
+            self.check_workers();
+        }
+        self.failures.drain(..)
+    }
+
+    /// Must run on the protocol thread. The running jobs share the CPU time of all other threads, so neither a pause
+    /// of the process nor a busy machine makes a job appear stuck.
+    fn check_workers(&mut self) {
+        let cpu_seconds = process::get_process_cpu_seconds() - process::get_thread_cpu_seconds();
+        let cpu_time = Duration::from_secs_f64((cpu_seconds - self.last_cpu_seconds).max(0.0));
+        (self.last_checked_at, self.last_cpu_seconds) = (Instant::now(), cpu_seconds);
+
+        let is_running = |worker: &Worker| worker.job.is_some() && !worker.is_fetching;
+        let running_count = self.workers.iter().filter(|worker| is_running(worker)).count();
+        let share = (cpu_time / running_count.max(1) as u32).min(2 * WATCHDOG_INTERVAL);
+        self.workers.iter_mut().filter(|worker| is_running(worker)).for_each(|worker| worker.cpu_time += share);
+
+        self.workers.retain(|worker| worker.job.is_some() || worker.idle_since.elapsed() < IDLE_TIMEOUT);
+        let timeout = self.stuck_timeout;
+        for worker in self.workers.extract_if(.., |worker| is_running(worker) && worker.cpu_time >= timeout) {
+            tracing::error!(?timeout, "abandoning a thread whose execution ignores its CPU limit");
+            let message = format!("the execution was still running after cpu_time={timeout:?}");
+            let job = worker.job.expect("a running worker has a job");
+            self.failures.push(JobResult::from_failure(job, Failure::new(ErrorCode::LimitExceeded, message)));
+            self.abandoned_threads.push(worker.thread);
+            self.stuck_count += 1;
+        }
+        self.dispatch_jobs();
+    }
+}
+
+fn run_worker(engine: &mut dyn Engine, commands: &mpsc::Receiver<Command>, inbox: &Inbox) {
+    while let Ok(Command::Run(job, deploy)) = commands.recv() {
+        let id = job.id();
+        let installation = match deploy {
+            Some(Deploy { number, bundle }) if number != engine.get_deploy() => engine.install_deploy(number, &bundle),
+            _ => Ok(()),
+        };
+        let result = match installation {
+            Ok(()) => job.run(engine, &mut |needs| {
+                inbox.send_input(Input::JobFetch(id, needs));
+                match commands.recv() {
+                    Ok(Command::Resume(fetched)) => fetched,
+                    Ok(Command::Run(..)) => unreachable!("a worker has one job at a time"),
+                    Err(mpsc::RecvError) => None,
+                }
+            }),
+            Err(failure) => JobResult::from_failure(id, failure),
+        };
+        inbox.send_input(Input::JobFinished(id, result));
+    }
+}

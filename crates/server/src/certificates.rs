@@ -1,0 +1,143 @@
+//! The cluster's certificate authority, and the TLS configurations of a node.
+//!
+//! A node's certificate names `node-<id>.vatline`, which is its identity towards peers and clients, and the host of its
+//! HTTP address. Keys are ECDSA P-256, which browsers accept too. Only TLS 1.3 is offered.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::Resumption,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
+    version::TLS13,
+};
+use vatline_model::NodeId;
+
+/// A certificate and its private key, in PEM.
+#[derive(Clone)]
+pub struct Identity {
+    pub certificate: String,
+    pub private_key: String,
+}
+
+/// Signs node certificates. Only the operator holds it.
+pub struct CertificateAuthority(pub Identity);
+
+impl CertificateAuthority {
+    pub fn generate() -> anyhow::Result<Self> {
+        let key = KeyPair::generate()?;
+        let certificate = build_authority_parameters().self_signed(&key)?;
+        Ok(Self(Identity { certificate: certificate.pem(), private_key: key.serialize_pem() }))
+    }
+
+    /// Issues the certificate of `node`, which is also valid for the host names or IP addresses in `hosts`.
+    pub fn issue_certificate(&self, node: NodeId, hosts: &[&str]) -> anyhow::Result<Identity> {
+        let authority_key = KeyPair::from_pem(&self.0.private_key).context("invalid certificate authority key")?;
+        let issuer = Issuer::new(build_authority_parameters(), authority_key);
+
+        let node_name = format_node_name(node);
+        let mut names = vec![node_name.clone()];
+        for &host in hosts {
+            anyhow::ensure!(!host.ends_with(".vatline"), "host={host} is in the reserved domain .vatline");
+            names.push(host.to_owned());
+        }
+        let mut parameters = CertificateParams::new(names)?;
+        parameters.distinguished_name.push(DnType::CommonName, node_name);
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate = parameters.signed_by(&key, &issuer)?;
+        Ok(Identity { certificate: certificate.pem(), private_key: key.serialize_pem() })
+    }
+}
+
+/// The validity is rcgen's default, 1975 to 4096, so that no clock step can disconnect a node.
+fn build_authority_parameters() -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, "Vatline cluster authority");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    parameters
+}
+
+fn format_node_name(node: NodeId) -> String {
+    format!("node-{node}.vatline")
+}
+
+pub(crate) fn get_server_name(node: NodeId) -> ServerName<'static> {
+    ServerName::try_from(format_node_name(node)).expect("a node name is a valid DNS name")
+}
+
+/// Checks that `certificate` names `node`. It does not check the signature.
+pub(crate) fn verify_node_name(certificate: &CertificateDer<'_>, node: NodeId) -> Result<(), rustls::Error> {
+    rustls::client::verify_server_name(&ParsedCertificate::try_from(certificate)?, &get_server_name(node))
+}
+
+/// The TLS configurations of the node's port.
+#[derive(Clone)]
+pub(crate) struct NodeTls {
+    /// Accepts peers, which present a certificate, and clients, which do not.
+    pub acceptor: Arc<ServerConfig>,
+    pub connector: Arc<ClientConfig>,
+}
+
+impl NodeTls {
+    pub fn new(node: NodeId, authority_certificate: &str, identity: &Identity) -> anyhow::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots
+            .add(CertificateDer::from_pem_slice(authority_certificate.as_bytes()).context("invalid CA certificate")?)?;
+        let roots = Arc::new(roots);
+        let (chain, key) = parse_identity(identity)?;
+        verify_node_name(&chain[0], node).with_context(|| format!("the certificate is not for node_id={node}"))?;
+
+        let provider = build_provider();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .allow_unauthenticated()
+            .build()?;
+        let mut acceptor = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        // Connections are long-lived, so resumption would only cost memory and a packet.
+        acceptor.send_tls13_tickets = 0;
+        acceptor.session_storage = Arc::new(NoServerSessionStorage {});
+        acceptor.ignore_client_order = true;
+
+        let mut connector = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        connector.resumption = Resumption::disabled();
+        Ok(Self { acceptor: Arc::new(acceptor), connector: Arc::new(connector) })
+    }
+}
+
+pub(crate) fn build_https_config(identity: &Identity) -> anyhow::Result<Arc<ServerConfig>> {
+    let (chain, key) = parse_identity(identity)?;
+    let config = ServerConfig::builder_with_provider(build_provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
+    Ok(Arc::new(config))
+}
+
+fn parse_identity(identity: &Identity) -> anyhow::Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    let chain = CertificateDer::pem_slice_iter(identity.certificate.as_bytes())
+        .collect::<Result<Vec<_>, _>>()
+        .context("invalid certificate")?;
+    anyhow::ensure!(!chain.is_empty(), "the certificate file holds no PEM certificate");
+    Ok((chain, PrivateKeyDer::from_pem_slice(identity.private_key.as_bytes()).context("invalid private key")?))
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/peer-connections.md")]
+pub(crate) fn build_provider() -> Arc<CryptoProvider> {
+    use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256};
+    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}

@@ -1,0 +1,33 @@
+//! The clocks that the sans-IO layers receive as input.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use vatline_model::Now;
+
+pub fn get_wall_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Produces [`Now`] from a new reading of both clocks, or from an instant that the transport has already read.
+pub struct Clock {
+    origin: Instant,
+    latest: Now,
+}
+
+impl Clock {
+    pub fn new() -> Self {
+        Self { origin: Instant::now(), latest: Now { monotonic: Duration::ZERO, wall: get_wall_time() } }
+    }
+
+    pub fn read_now(&mut self) -> Now {
+        self.latest = Now { monotonic: self.origin.elapsed(), wall: get_wall_time() };
+        self.latest
+    }
+
+    /// Advances both clocks to `instant`. The monotonic time never decreases.
+    pub fn advance_to(&mut self, instant: Instant) -> Now {
+        let elapsed = (instant - self.origin).saturating_sub(self.latest.monotonic);
+        self.latest = Now { monotonic: self.latest.monotonic + elapsed, wall: self.latest.wall + elapsed };
+        self.latest
+    }
+}

@@ -1,0 +1,287 @@
+//! The operator's directory of a cluster.
+//!
+//! ```text
+//! cluster.json          the nodes, with their process ids if `cluster start` started them
+//! client.json           what a client needs; no secret
+//! operator.credential   the credential of operator commands
+//! ca.pem, ca.key        the certificate authority
+//! cluster.key           the key that authenticates tokens
+//! founding.toml         the cluster's id and its founding members
+//! nodes/<id>/           everything that one node needs, and nothing else: node.toml, ca.pem, node.pem, node.key and
+//!                       cluster.key; later data/, and node.log if `cluster start` started it
+//! ```
+
+use std::{
+    collections::HashSet,
+    fs::{self, DirBuilder, File, OpenOptions},
+    io::Write,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use vatline_client::{CLIENT_CONFIG_FILE, ClientConfig, OPERATOR_CREDENTIAL_FILE, Seed};
+use vatline_model::NodeId;
+
+use crate::{
+    certificates::{CertificateAuthority, Identity},
+    config::{Address, MemberConfig, read_text_file},
+    credential::{CredentialDigest, generate_random_bytes, read_cluster_key},
+};
+
+const MANIFEST_FILE: &str = "cluster.json";
+const FOUNDING_FILE: &str = "founding.toml";
+const PUBLIC_MODE: u32 = 0o644;
+const SECRET_MODE: u32 = 0o600;
+
+/// A node whose files are to be written.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodePlan {
+    pub member: MemberConfig,
+    pub http_address: Address,
+}
+
+impl NodePlan {
+    /// Plans a node on `port` for peers and binary clients, and on the next port for HTTP.
+    pub fn new(id: NodeId, host: &str, port: u32, failure_domain: &str) -> anyhow::Result<Self> {
+        let http_port = u16::try_from(port.saturating_add(1))
+            .ok()
+            .with_context(|| format!("node_id={id} would need port={port} and the next, but the highest is 65535"))?;
+        let address = Address::new(host, http_port - 1)?;
+        let member = MemberConfig { id, address, failure_domain: failure_domain.to_owned() };
+        Ok(Self { member, http_address: Address::new(host, http_port)? })
+    }
+}
+
+/// The contents of `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub nodes: Vec<ManifestNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManifestNode {
+    pub id: NodeId,
+    /// The process that `cluster start` started last, which may have ended since.
+    pub pid: Option<u32>,
+    pub http_address: Address,
+    pub data_directory: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Founding {
+    cluster_id: String,
+    members: Vec<MemberConfig>,
+}
+
+/// What the files of all nodes have in common.
+struct NodeTemplate {
+    cluster_id: String,
+    /// The founding members as the lines of a TOML array.
+    member_lines: String,
+    authority: CertificateAuthority,
+    cluster_key: [u8; 32],
+    operator_digest: CredentialDigest,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory {
+    path: PathBuf,
+}
+
+impl ClusterDirectory {
+    /// Returns true if `path` holds a cluster.
+    pub fn exists(path: &Path) -> bool {
+        path.join(MANIFEST_FILE).exists()
+    }
+
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        ensure!(
+            Self::exists(path),
+            "{} has no {MANIFEST_FILE}: name a cluster's directory with --cluster, or create a cluster with \
+             `vatline cluster start --nodes 3`",
+            path.display()
+        );
+        Ok(Self { path: std::path::absolute(path)? })
+    }
+
+    /// Writes a new cluster into `path`, which must not hold one. `cluster_key` is that of a cluster whose tokens must
+    /// stay valid, as for a restore; `None` generates one.
+    pub fn create(path: &Path, nodes: &[NodePlan], cluster_key: Option<[u8; 32]>) -> anyhow::Result<Self> {
+        ensure!(!nodes.is_empty(), "a cluster needs at least one node");
+        check_distinct(nodes)?;
+        let directory = Self { path: std::path::absolute(path)? };
+        // Replacing the keys of a cluster would invalidate all of its tokens.
+        for name in [MANIFEST_FILE, "nodes", "cluster.key", "ca.key"] {
+            ensure!(!path.join(name).exists(), "{} already has {name}: choose an empty directory", path.display());
+        }
+        fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+
+        let CertificateAuthority(authority) = CertificateAuthority::generate()?;
+        let members = nodes.iter().map(|node| node.member.clone()).collect();
+        let founding = Founding { cluster_id: hex::encode(generate_random_bytes::<8>()), members };
+        let cluster_key = hex::encode(cluster_key.unwrap_or_else(generate_random_bytes));
+        let credential = format!("vto1_{}\n", hex::encode(generate_random_bytes::<32>()));
+        write_file(&path.join("cluster.key"), &format!("{cluster_key}\n"), SECRET_MODE)?;
+        write_file(&path.join("ca.key"), &authority.private_key, SECRET_MODE)?;
+        write_file(&path.join("ca.pem"), &authority.certificate, PUBLIC_MODE)?;
+        write_file(&path.join(OPERATOR_CREDENTIAL_FILE), &credential, SECRET_MODE)?;
+        write_file(&path.join(FOUNDING_FILE), &toml::to_string(&founding)?, PUBLIC_MODE)?;
+
+        let client_config =
+            ClientConfig { seeds: Vec::new(), ca_certificate: authority.certificate, operator_credential: None };
+        directory.write_nodes(nodes, client_config, Manifest { nodes: Vec::new() })?;
+        Ok(directory)
+    }
+
+    /// Writes the files of a node that is not a founding member, and lists it in `cluster.json` and `client.json`. The
+    /// cluster learns of it only through an `AddNode` request.
+    pub fn add_node(&self, node: &NodePlan) -> anyhow::Result<()> {
+        let _lock = self.lock_manifest()?;
+        let (client_config, manifest) = (ClientConfig::load(&self.path)?, self.read_manifest()?);
+        let id = node.member.id;
+        ensure!(manifest.nodes.iter().all(|listed| listed.id != id), "{MANIFEST_FILE} already has node_id={id}");
+        let http_addresses = manifest.nodes.iter().map(|listed| listed.http_address.to_string());
+        for address in http_addresses.chain(client_config.seeds.iter().map(|seed| seed.address.clone())) {
+            let is_free = address != node.member.address.to_string() && address != node.http_address.to_string();
+            ensure!(is_free, "address={address} belongs to another node");
+        }
+        self.write_nodes(std::slice::from_ref(node), client_config, manifest)
+    }
+
+    fn write_nodes(&self, nodes: &[NodePlan], mut client: ClientConfig, mut manifest: Manifest) -> anyhow::Result<()> {
+        let template = self.read_template()?;
+        for node in nodes {
+            let (id, node_directory) = (node.member.id, self.get_node_directory(node.member.id));
+            template.write_node(&node_directory, node)?;
+            client.seeds.push(Seed { id, address: node.member.address.to_string() });
+            let (http_address, data_directory) = (node.http_address.clone(), node_directory.join("data"));
+            manifest.nodes.push(ManifestNode { id, pid: None, http_address, data_directory });
+        }
+        replace_json_file(&self.path.join(CLIENT_CONFIG_FILE), &client)?;
+        self.write_manifest(&manifest)
+    }
+
+    fn read_template(&self) -> anyhow::Result<NodeTemplate> {
+        let read_file = |name: &str| read_text_file(&self.path.join(name));
+        let Founding { cluster_id, members } = toml::from_str(&read_file(FOUNDING_FILE)?)?;
+        let member_lines = members.iter().map(|member| Ok(format!("  {},\n", toml::Value::try_from(member)?)));
+        Ok(NodeTemplate {
+            cluster_id,
+            member_lines: member_lines.collect::<anyhow::Result<_>>()?,
+            authority: CertificateAuthority(Identity {
+                certificate: read_file("ca.pem")?,
+                private_key: read_file("ca.key")?,
+            }),
+            cluster_key: self.read_cluster_key()?,
+            operator_digest: CredentialDigest::from_credential(read_file(OPERATOR_CREDENTIAL_FILE)?.trim()),
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_node_directory(&self, node: NodeId) -> PathBuf {
+        self.path.join("nodes").join(node.to_string())
+    }
+
+    pub fn get_config_path(&self, node: NodeId) -> PathBuf {
+        self.get_node_directory(node).join("node.toml")
+    }
+
+    pub fn read_cluster_key(&self) -> anyhow::Result<[u8; 32]> {
+        read_cluster_key(&self.path.join("cluster.key"))
+    }
+
+    /// Keeps other processes from changing `cluster.json` until the returned file is dropped.
+    pub fn lock_manifest(&self) -> anyhow::Result<File> {
+        let directory = File::open(&self.path)?;
+        directory.lock().with_context(|| format!("cannot lock {}", self.path.display()))?;
+        Ok(directory)
+    }
+
+    pub fn read_manifest(&self) -> anyhow::Result<Manifest> {
+        let path = self.path.join(MANIFEST_FILE);
+        serde_json::from_str(&read_text_file(&path)?).with_context(|| format!("invalid {}", path.display()))
+    }
+
+    /// Replaces `cluster.json` atomically.
+    pub fn write_manifest(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        replace_json_file(&self.path.join(MANIFEST_FILE), manifest)
+    }
+}
+
+impl NodeTemplate {
+    fn write_node(&self, directory: &Path, node: &NodePlan) -> anyhow::Result<()> {
+        let NodePlan { member: MemberConfig { id, address, .. }, http_address } = node;
+        let Self { cluster_id, member_lines, operator_digest, .. } = self;
+        let operator_digest = toml::Value::try_from(operator_digest)?;
+        let config = format!(
+            r#"# One Vatline node: `vatline node --config node.toml`. Relative paths start from this file's directory.
+cluster_id = "{cluster_id}"
+node_id = {id}
+address = "{address}"
+data_directory = "data"
+
+# The founding members. The list is the same on every node and never changes; use `vatline node add` and `node drain`.
+members = [
+{member_lines}]
+
+[security]
+authority_certificate_file = "ca.pem"
+certificate_file = "node.pem"
+private_key_file = "node.key"
+cluster_key_file = "cluster.key"
+operator_credential_digest = {operator_digest}
+
+[http]
+address = "{http_address}"
+"#
+        );
+        let identity = self.authority.issue_certificate(*id, &[http_address.host()])?;
+        (DirBuilder::new().recursive(true).mode(0o700).create(directory))
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        write_file(&directory.join("node.toml"), &config, PUBLIC_MODE)?;
+        write_file(&directory.join("ca.pem"), &self.authority.0.certificate, PUBLIC_MODE)?;
+        write_file(&directory.join("node.pem"), &identity.certificate, PUBLIC_MODE)?;
+        write_file(&directory.join("node.key"), &identity.private_key, SECRET_MODE)?;
+        write_file(&directory.join("cluster.key"), &format!("{}\n", hex::encode(self.cluster_key)), SECRET_MODE)?;
+        sync_directories(directory.ancestors().take(2))
+    }
+}
+
+fn check_distinct(nodes: &[NodePlan]) -> anyhow::Result<()> {
+    let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
+    for NodePlan { member, http_address } in nodes {
+        ensure!(ids.insert(member.id), "node_id={} appears twice", member.id);
+        for address in [&member.address, http_address] {
+            ensure!(addresses.insert(address), "address={address} is used twice; each node takes two ports");
+        }
+    }
+    Ok(())
+}
+
+/// Writes durably: the keys cannot be replaced, and must survive a power loss as the data does.
+fn write_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
+    let write_contents = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
+        file.write_all(contents.as_bytes())?;
+        file.sync_all()
+    };
+    write_contents().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn replace_json_file(path: &Path, document: &impl Serialize) -> anyhow::Result<()> {
+    let temporary_path = path.with_extension("json.new");
+    write_file(&temporary_path, &(serde_json::to_string_pretty(document)? + "\n"), PUBLIC_MODE)?;
+    fs::rename(&temporary_path, path).with_context(|| format!("cannot replace {}", path.display()))?;
+    sync_directories(path.parent())
+}
+
+fn sync_directories<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::Result<()> {
+    paths.into_iter().try_for_each(|path| {
+        File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot sync {}", path.display()))
+    })
+}

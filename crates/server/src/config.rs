@@ -1,0 +1,413 @@
+//! A node's TOML configuration. `docs/configuration.md` describes every key.
+
+use std::{
+    fmt::Debug,
+    fs,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use vatline_model::{NodeId, admin::directory::Member};
+
+use crate::credential::CredentialDigest;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub cluster_id: String,
+    pub node_id: NodeId,
+    /// Where peers and binary clients reach this node.
+    pub address: Address,
+    pub listen_address: Option<SocketAddr>,
+    pub data_directory: PathBuf,
+    /// The founding members: the same list on every node, for the life of the cluster.
+    pub members: Vec<MemberConfig>,
+    pub security: SecurityConfig,
+    pub http: HttpConfig,
+    #[serde(default)]
+    pub network: NetworkConfig,
+    #[serde(default)]
+    pub storage: StorageConfig,
+    #[serde(default)]
+    pub execution: ExecutionConfig,
+    #[serde(default)]
+    pub placement: PlacementConfig,
+    #[serde(default)]
+    pub logging: LoggingConfig,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberConfig {
+    pub id: NodeId,
+    pub address: Address,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub failure_domain: String,
+}
+
+impl From<&MemberConfig> for Member {
+    fn from(member: &MemberConfig) -> Self {
+        Self {
+            id: member.id,
+            peer_address: member.address.to_string(),
+            client_address: member.address.to_string(),
+            failure_domain: member.failure_domain.clone(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SecurityConfig {
+    pub authority_certificate_file: PathBuf,
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+    /// The key that authenticates tokens, as 64 hexadecimal digits.
+    pub cluster_key_file: PathBuf,
+    pub operator_credential_digest: CredentialDigest,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpConfig {
+    pub address: Address,
+    pub listen_address: Option<SocketAddr>,
+    /// `None` means HTTPS unless the node listens on a loopback address.
+    pub tls: Option<bool>,
+    /// With `private_key_file`, replaces the node's certificate for HTTPS.
+    pub certificate_file: Option<PathBuf>,
+    pub private_key_file: Option<PathBuf>,
+}
+
+impl HttpConfig {
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen_address.unwrap_or_else(|| self.address.get_default_listen_address())
+    }
+
+    pub fn is_tls_enabled(&self) -> bool {
+        self.tls.unwrap_or(self.certificate_file.is_some() || !self.get_listen_address().ip().is_loopback())
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    #[serde(with = "humantime_serde")]
+    pub peer_timeout: Duration,
+    #[serde(with = "humantime_serde")]
+    pub keepalive_interval: Duration,
+    pub warm_connections_per_second: u32,
+    pub max_client_connections: u64,
+    pub max_client_buffer_bytes: usize,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self {
+            peer_timeout: Duration::from_secs(3),
+            keepalive_interval: Duration::from_secs(20),
+            warm_connections_per_second: 10,
+            max_client_connections: 10_000,
+            max_client_buffer_bytes: 512 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    pub block_cache_bytes: u64,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self { block_cache_bytes: vatline_storage::DataDirectoryOptions::new("", NodeId(1)).cache_bytes }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ExecutionConfig {
+    pub background_thread_count: usize,
+    #[serde(with = "humantime_serde")]
+    pub max_queue_delay: Duration,
+    pub max_running_transactions: usize,
+}
+
+impl Default for ExecutionConfig {
+    fn default() -> Self {
+        let settings = vatline_node::Settings::default().transaction;
+        Self {
+            background_thread_count: 4,
+            max_queue_delay: settings.max_queue_delay,
+            max_running_transactions: settings.max_running_transactions,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlacementConfig {
+    #[serde(with = "humantime_serde")]
+    pub repair_delay: Duration,
+    pub max_concurrent_moves: usize,
+    pub min_shedding_load: u32,
+}
+
+impl Default for PlacementConfig {
+    fn default() -> Self {
+        let settings = vatline_node::Settings::default().directory;
+        Self {
+            repair_delay: settings.repair_delay,
+            max_concurrent_moves: settings.max_concurrent_moves,
+            min_shedding_load: settings.min_shedding_load,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LoggingConfig {
+    pub level: LogLevel,
+    pub format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+impl Config {
+    /// Reads and validates the file at `path`. Relative paths in it start from its directory.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = read_text_file(path)?;
+        Self::parse(&text, path.parent().unwrap_or(Path::new("")))
+            .with_context(|| format!("invalid {}", path.display()))
+    }
+
+    fn parse(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
+        let mut config: Self = toml::from_str(text)?;
+        let Self { data_directory, security, http, .. } = &mut config;
+        let paths = [
+            data_directory,
+            &mut security.authority_certificate_file,
+            &mut security.certificate_file,
+            &mut security.private_key_file,
+            &mut security.cluster_key_file,
+        ];
+        for path in paths.into_iter().chain(&mut http.certificate_file).chain(&mut http.private_key_file) {
+            *path = base_directory.join(&path);
+        }
+        config.validate()?;
+        Ok(config)
+    }
+
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let Self { network, execution, placement, http, .. } = self;
+        let (second, hour) = (Duration::from_secs(1), Duration::from_secs(3600));
+        check_range("node_id", self.node_id.0, 1..=vatline_directory::MAX_NODE_ID)?;
+        check_range("network.peer_timeout", network.peer_timeout, second / 2..=hour)?;
+        check_range("network.keepalive_interval", network.keepalive_interval, second..=hour)?;
+        check_range("network.warm_connections_per_second", network.warm_connections_per_second, 0..=1000)?;
+        check_range("network.max_client_connections", network.max_client_connections, 1..=1_000_000)?;
+        check_range("network.max_client_buffer_bytes", network.max_client_buffer_bytes as u64, 64 << 20..=1 << 40)?;
+        check_range("storage.block_cache_bytes", self.storage.block_cache_bytes, 1 << 20..=1 << 40)?;
+        check_range("execution.background_thread_count", execution.background_thread_count, 1..=256)?;
+        check_range("execution.max_queue_delay", execution.max_queue_delay, second / 1000..=second * 60)?;
+        check_range("execution.max_running_transactions", execution.max_running_transactions, 1..=10_000_000)?;
+        check_range("placement.repair_delay", placement.repair_delay, second..=hour * 24 * 365)?;
+        check_range("placement.max_concurrent_moves", placement.max_concurrent_moves, 1..=100_000)?;
+        ensure!(!self.members.is_empty(), "members must not be empty");
+        ensure!(
+            http.certificate_file.is_some() == http.private_key_file.is_some(),
+            "http.certificate_file and http.private_key_file must be set together"
+        );
+        let listen_address = self.get_listen_address();
+        ensure!(listen_address != http.get_listen_address(), "address and http.address both use {listen_address}");
+        Ok(())
+    }
+
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen_address.unwrap_or_else(|| self.address.get_default_listen_address())
+    }
+
+    pub(crate) fn apply_to_settings(&self, mut settings: vatline_node::Settings) -> vatline_node::Settings {
+        settings.transaction.max_queue_delay = self.execution.max_queue_delay;
+        settings.transaction.max_running_transactions = self.execution.max_running_transactions;
+        settings.directory.repair_delay = self.placement.repair_delay;
+        settings.directory.max_concurrent_moves = self.placement.max_concurrent_moves;
+        settings.directory.min_shedding_load = self.placement.min_shedding_load;
+        settings
+    }
+}
+
+fn check_range<T: PartialOrd + Debug>(name: &str, value: T, range: RangeInclusive<T>) -> anyhow::Result<()> {
+    ensure!(range.contains(&value), "{name}={value:?} must be between {:?} and {:?}", range.start(), range.end());
+    Ok(())
+}
+
+/// Reads a UTF-8 file without its byte order mark.
+pub fn read_text_file(path: &Path) -> anyhow::Result<String> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// `host:port`, where the host is a name, an IPv4 address or an IPv6 address in brackets.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    /// Without brackets.
+    host: String,
+    port: u16,
+}
+
+impl Address {
+    pub fn new(host: &str, port: u16) -> anyhow::Result<Self> {
+        let host = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')).unwrap_or(host);
+        ensure!(rustls::pki_types::ServerName::try_from(host).is_ok(), "host={host:?} is not a name or an IP address");
+        ensure!(
+            !host.parse::<IpAddr>().is_ok_and(|address| address.is_unspecified()),
+            "host={host} cannot be reached by others: give the machine's name or address"
+        );
+        ensure!(port != 0, "port=0 of host={host} must be between 1 and 65535");
+        Ok(Self { host: host.to_owned(), port })
+    }
+
+    pub fn host(&self) -> &str {
+        &self.host
+    }
+
+    pub fn port(&self) -> u16 {
+        self.port
+    }
+
+    /// A loopback host listens only there. Any other listens on all interfaces, because a machine's own name or
+    /// public address often does not denote one of them.
+    pub fn get_default_listen_address(&self) -> SocketAddr {
+        let address = match self.host.parse::<IpAddr>() {
+            Ok(address) if address.is_loopback() => address,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(address, self.port)
+    }
+}
+
+impl std::str::FromStr for Address {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (host, port) = text.rsplit_once(':').with_context(|| format!("address={text:?} must be host:port"))?;
+        Self::new(host, port.parse().with_context(|| format!("address={text:?} has an invalid port"))?)
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> anyhow::Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> Self {
+        address.to_string()
+    }
+}
+
+impl std::fmt::Display for Address {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { host, port } = self;
+        if host.contains(':') { write!(formatter, "[{host}]:{port}") } else { write!(formatter, "{host}:{port}") }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_text(host: &str, extra_lines: &str) -> String {
+        let digest = "0".repeat(64);
+        format!(
+            r#"cluster_id = "c"
+            node_id = 1
+            address = "{host}:7400"
+            data_directory = "data"
+            members = [{{ id = 1, address = "{host}:7400" }}]
+            [security]
+            authority_certificate_file = "ca.pem"
+            certificate_file = "node.pem"
+            private_key_file = "/secrets/node.key"
+            cluster_key_file = "cluster.key"
+            operator_credential_digest = "{digest}"
+            [http]
+            address = "{host}:7401"
+            {extra_lines}"#
+        )
+    }
+
+    fn parse_config(host: &str, extra_lines: &str) -> anyhow::Result<Config> {
+        Config::parse(&build_text(host, extra_lines), Path::new("/etc/vatline"))
+    }
+
+    #[test]
+    fn https_is_the_default_unless_the_listener_is_loopback() {
+        for (host, extra_lines, expected) in [
+            ("127.0.0.1", "", false),
+            ("[::1]", "", false),
+            ("localhost", "", false),
+            ("db1.example.com", "", true),
+            ("192.0.2.1", "", true),
+            ("127.0.0.1", "listen_address = '0.0.0.0:7401'", true),
+            ("192.0.2.1", "tls = false", false),
+        ] {
+            assert_eq!(
+                parse_config(host, extra_lines).unwrap().http.is_tls_enabled(),
+                expected,
+                "{host} {extra_lines}"
+            );
+        }
+    }
+
+    #[test]
+    fn loads_a_file_with_a_byte_order_mark_and_crlf() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("nœud 1.toml");
+        fs::write(&path, format!("\u{feff}{}", build_text("localhost", "").replace('\n', "\r\n"))).unwrap();
+        let config = Config::load(&path).unwrap();
+        assert_eq!(config.data_directory, directory.path().join("data"));
+        assert_eq!(config.security.private_key_file, Path::new("/secrets/node.key"));
+    }
+
+    #[test]
+    fn errors_name_the_key() {
+        for (extra_lines, expected) in [
+            ("[network]\npeer_timeout = '1ms'", "network.peer_timeout=1ms must be between 500ms and 3600s"),
+            ("[network]\npeer_timeot = '1s'", "unknown field `peer_timeot`"),
+            ("listen_address = '127.0.0.1:7400'", "both use 127.0.0.1:7400"),
+            ("certificate_file = 'web.pem'", "must be set together"),
+        ] {
+            let message = parse_config("127.0.0.1", extra_lines).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Secrets: their generation, and the check of the operator's credential.
+
+use std::path::Path;
+
+use hex::FromHex;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::config::read_text_file;
+
+/// Reads the key that authenticates tokens.
+pub(crate) fn read_cluster_key(path: &Path) -> anyhow::Result<[u8; 32]> {
+    FromHex::from_hex(read_text_file(path)?.trim())
+        .map_err(|_| anyhow::anyhow!("{} must hold 64 hexadecimal digits", path.display()))
+}
+
+/// Returns bytes from the operating system's cryptographic random number generator.
+pub(crate) fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    getrandom::fill(&mut bytes).expect("the operating system provides random bytes");
+    bytes
+}
+
+/// The BLAKE3 hash of the operator's credential. Nodes hold only this. The credential has 256 random bits, so a fast
+/// hash is enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CredentialDigest(blake3::Hash);
+
+impl CredentialDigest {
+    pub fn from_credential(credential: &str) -> Self {
+        Self(blake3::hash(credential.as_bytes()))
+    }
+
+    /// Compares in constant time, as `blake3::Hash` does.
+    pub fn is_digest_of(&self, credential: &str) -> bool {
+        *self == Self::from_credential(credential)
+    }
+}
+
+impl Serialize for CredentialDigest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for CredentialDigest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map(Self).map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,115 @@
+//! The threads that wait for the disk: one commits the log, and one applies checkpoints.
+//!
+//! After a failed write or sync, what reached the disk is unknown. So a thread never retries: it stops the node, and
+//! the next start recovers.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+    time::Instant,
+};
+
+use anyhow::Context;
+use vatline_storage::{Checkpoint, DataDirectory, LogBatch, LogHandle, LogWriter, StateStore};
+
+use crate::inbox::{Inbox, Input};
+
+enum StoreTask {
+    ApplyCheckpoint(Checkpoint),
+    ClearCopyFlag,
+}
+
+pub struct DiskThreads {
+    log_sender: mpsc::Sender<LogBatch>,
+    store_sender: mpsc::Sender<StoreTask>,
+    threads: [JoinHandle<()>; 2],
+}
+
+impl DiskThreads {
+    pub fn start(path: PathBuf, log: LogWriter, store: Arc<dyn StateStore>, inbox: &Inbox) -> io::Result<Self> {
+        let (log_sender, batches) = mpsc::channel();
+        let (store_sender, tasks) = mpsc::channel();
+        let log_handle = log.get_handle();
+        let threads = [
+            spawn_thread("log-sync", inbox, move |inbox| commit_log(log, &batches, inbox))?,
+            spawn_thread("checkpoint", inbox, move |inbox| update_store(&path, &*store, &log_handle, tasks, inbox))?,
+        ];
+        Ok(Self { log_sender, store_sender, threads })
+    }
+
+    // A send fails only after the thread has failed, and then the node is about to stop.
+
+    /// The queue is bounded by replication, which refuses new work while too many bytes wait for the disk.
+    pub fn append_log(&self, batch: LogBatch) {
+        let _ = self.log_sender.send(batch);
+    }
+
+    pub fn apply_checkpoint(&self, checkpoint: Checkpoint) {
+        let _ = self.store_sender.send(StoreTask::ApplyCheckpoint(checkpoint));
+    }
+
+    pub fn clear_copy_flag(&self) {
+        let _ = self.store_sender.send(StoreTask::ClearCopyFlag);
+    }
+
+    /// Returns when both threads have finished their queues and closed their files.
+    pub fn join(self) {
+        drop((self.log_sender, self.store_sender));
+        for thread in self.threads {
+            thread.join().expect("a disk thread panicked");
+        }
+    }
+}
+
+fn spawn_thread(
+    name: &str,
+    inbox: &Inbox,
+    run: impl FnOnce(&Inbox) -> anyhow::Result<()> + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    let inbox = inbox.clone();
+    thread::Builder::new().name(name.into()).spawn(move || {
+        if let Err(error) = run(&inbox) {
+            let context = "stopped after a disk error, with no acknowledged commit lost; free space or replace the \
+                           disk, and start the node again";
+            inbox.send_input(Input::Fail(error.context(context)));
+        }
+    })
+}
+
+/// Group commit: all batches that arrived during one sync share the next.
+fn commit_log(mut log: LogWriter, receiver: &mpsc::Receiver<LogBatch>, inbox: &Inbox) -> anyhow::Result<()> {
+    let mut batches = Vec::new();
+    while let Ok(batch) = receiver.recv() {
+        batches.push(batch);
+        batches.extend(receiver.try_iter());
+        let started_at = Instant::now();
+        let durable_sequence = log.commit_batches(&batches).context("cannot commit the log")?;
+        let byte_count = batches.iter().map(LogBatch::byte_count).sum();
+        inbox.send_input(Input::LogSynced { durable_sequence, duration: started_at.elapsed(), byte_count });
+        batches.clear();
+    }
+    Ok(())
+}
+
+fn update_store(
+    path: &Path,
+    store: &dyn StateStore,
+    log: &LogHandle,
+    tasks: mpsc::Receiver<StoreTask>,
+    inbox: &Inbox,
+) -> anyhow::Result<()> {
+    for task in tasks {
+        match task {
+            StoreTask::ApplyCheckpoint(checkpoint) => {
+                let (started_at, log_start) = (Instant::now(), checkpoint.log_start);
+                store.apply_checkpoint(checkpoint).context("cannot apply a checkpoint")?;
+                log.truncate_below(log_start);
+                inbox.send_input(Input::CheckpointApplied { duration: started_at.elapsed() });
+            }
+            StoreTask::ClearCopyFlag => DataDirectory::clear_copy_flag(path)?,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! `/v1/call`, `/v1/query` and `/v1/outcome`: the mapping between JSON and the client's results.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde_json::{Value as JsonValue, json};
+use vatline_client::{CallKind, CallOptions, Error, Outcome};
+use vatline_model::{ErrorCode, Failure, TransactionId};
+use vatline_value::Value;
+
+use super::{
+    Gateway,
+    body::{read_request, refuse_request},
+};
+
+type ApiResult = Result<Json<JsonValue>, ApiError>;
+
+/// Every response other than 200.
+pub struct ApiError {
+    status: StatusCode,
+    id: Option<String>,
+    failure: Failure,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, failure: Failure) -> Self {
+        Self { status, id: None, failure }
+    }
+
+    /// `get_id` is called unless the request started nothing.
+    pub fn from_client_error(error: Error, get_id: impl FnOnce() -> Option<String>) -> Self {
+        let build_timeout = |cause: String| (StatusCode::GATEWAY_TIMEOUT, Failure::new(ErrorCode::Timeout, cause));
+        let (status, failure) = match error {
+            Error::Refused(failure) => return failure.into(),
+            Error::Aborted(failure) => (StatusCode::CONFLICT, failure),
+            // The error's own text would show the session.
+            Error::Timeout { id: Some(_), timeout } => build_timeout(format!(
+                "no answer within timeout={timeout:?}: the call may commit, so repeat it with this id or ask for its outcome"
+            )),
+            error => build_timeout(error.to_string()),
+        };
+        Self { status, id: get_id(), failure }
+    }
+
+    pub fn into_document(self) -> JsonValue {
+        let mut document = json!({});
+        if self.status == StatusCode::CONFLICT {
+            document["outcome"] = "aborted".into();
+        }
+        if let Some(id) = self.id {
+            document["id"] = id.into();
+        }
+        document["error"] = json!({"code": self.failure.code, "message": self.failure.message});
+        if let Some(stack) = self.failure.stack {
+            document["error"]["stack"] = stack.into();
+        }
+        document
+    }
+}
+
+/// A request that started nothing.
+impl From<Failure> for ApiError {
+    fn from(failure: Failure) -> Self {
+        let status = match failure.code {
+            ErrorCode::InvalidReference | ErrorCode::PermissionDenied => StatusCode::FORBIDDEN,
+            ErrorCode::LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
+            ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            ErrorCode::TimelineUnavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorCode::Timeout => StatusCode::GATEWAY_TIMEOUT,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        Self::new(status, failure)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(self.into_document())).into_response();
+        if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}
+
+/// Converts a method's result to JSON. A method that returns nothing gives `null`.
+pub fn convert_result(result: &Value) -> JsonValue {
+    if matches!(result, Value::Undefined) { JsonValue::Null } else { result.to_json() }
+}
+
+/// Returns the document of a committed call. `result` is `None` if it has expired.
+pub fn describe_commit(id: &str, result: Option<&Value>) -> JsonValue {
+    let mut document = json!({"outcome": "committed", "id": id});
+    match result {
+        Some(result) => document["result"] = convert_result(result),
+        None => document["result_expired"] = true.into(),
+    }
+    document
+}
+
+pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
+    let (request, _permit) = read_request(body, &gateway.body_budget).await?;
+    let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
+    let (id_text, id) = request.id.unzip();
+    let options = CallOptions { id, kind: CallKind::Retained, timeout: Some(request.timeout) };
+    let mut call = (gateway.client.prepare_call(request.target, &method, &request.arguments, options))
+        .map_err(|error| ApiError::from_client_error(error, || None))?;
+    drop(request.arguments);
+
+    let result = call.send().await;
+    let get_id = || {
+        id_text.unwrap_or_else(|| match *call.id() {
+            TransactionId::Numbered { session, number } => {
+                gateway.id_key.seal_id(&request.target.reference, session, number)
+            }
+            TransactionId::Keyed(_) => unreachable!("the client numbers a call that has no id"),
+        })
+    };
+    match result {
+        Ok(result) => Ok(Json(describe_commit(&get_id(), result.as_ref()))),
+        Err(error) => Err(ApiError::from_client_error(error, || Some(get_id()))),
+    }
+}
+
+pub async fn handle_query(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
+    let (request, _permit) = read_request(body, &gateway.body_budget).await?;
+    let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
+    match gateway.client.with_timeout(request.timeout).query(request.target, &method, &request.arguments).await {
+        Ok(result) => Ok(Json(JsonValue::from_iter([("result", convert_result(&result))]))),
+        Err(error) => Err(ApiError::from_client_error(error, || None)),
+    }
+}
+
+pub async fn handle_outcome(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
+    let (request, _permit) = read_request(body, &gateway.body_budget).await?;
+    let (id_text, id) = request.id.ok_or_else(|| refuse_request("id is required"))?;
+    match gateway.client.with_timeout(request.timeout).get_outcome(request.target, &id).await {
+        Ok(Outcome::Committed) => Ok(Json(json!({"outcome": "committed", "id": id_text}))),
+        Ok(Outcome::Aborted) => Ok(Json(json!({"outcome": "aborted", "id": id_text}))),
+        // The request failed, which says nothing about the call, so it must not be answered as `aborted`.
+        Err(Error::Aborted(failure)) => Err(failure.into()),
+        Err(error) => Err(ApiError::from_client_error(error, || Some(id_text))),
+    }
+}

@@ -1,0 +1,135 @@
+//! Reads and checks the JSON body of an API request. No error repeats a value of the body, since it can be a token.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use http_body_util::BodyExt;
+use serde_json::{Map, Value as Json};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    task::block_in_place,
+    time::timeout,
+};
+use vatline_client::DEFAULT_TIMEOUT;
+use vatline_model::{ErrorCode, Failure, Token, TransactionId};
+use vatline_value::{MAX_DEPTH, Value, parse_token, parse_transaction_id};
+
+/// Holds the largest value, 16 MiB, in base64.
+const MAX_BODY_BYTES: usize = 24 << 20;
+/// For the bodies of all running requests together.
+pub const MAX_TOTAL_BODY_BYTES: usize = 96 << 20;
+/// What a request counts for beside its body. It limits the number of running requests.
+const REQUEST_OVERHEAD_BYTES: usize = 4096;
+/// A larger body is parsed without holding up the other connections of its thread.
+const MAX_INLINE_PARSE_BYTES: usize = 256 << 10;
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the rest of a refused body is discarded. Many clients read no response until they have sent everything.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_TIMEOUT_MS: u64 = 3_600_000;
+const FIELD_NAMES: [&str; 5] = ["ref", "method", "args", "id", "timeout_ms"];
+
+#[derive(Debug)]
+pub struct ApiRequest {
+    pub target: Token,
+    pub method: Option<String>,
+    pub arguments: Vec<Value>,
+    /// As the caller wrote it, and parsed.
+    pub id: Option<(String, TransactionId)>,
+    pub timeout: Duration,
+}
+
+pub fn refuse_request(message: impl Into<String>) -> Failure {
+    Failure::new(ErrorCode::InvalidRequest, message)
+}
+
+/// Returns the request with its share of `budget`, which the caller holds until it has answered.
+pub async fn read_request(mut body: Body, budget: &Semaphore) -> Result<(ApiRequest, SemaphorePermit<'_>), Failure> {
+    let (bytes, permit) = match timeout(BODY_TIMEOUT, read_bytes(&mut body, budget)).await {
+        Ok(Ok(read)) => read,
+        Ok(Err(failure)) => {
+            let _ = timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+            return Err(failure);
+        }
+        Err(_) => return Err(refuse_request(format!("the body did not arrive within timeout={BODY_TIMEOUT:?}"))),
+    };
+    let request = if bytes.len() > MAX_INLINE_PARSE_BYTES {
+        block_in_place(|| parse_request(&bytes))
+    } else {
+        parse_request(&bytes)
+    };
+    Ok((request?, permit))
+}
+
+async fn read_bytes<'a>(body: &mut Body, budget: &'a Semaphore) -> Result<(Vec<u8>, SemaphorePermit<'a>), Failure> {
+    let acquire_bytes = |byte_count: usize| {
+        budget.try_acquire_many(byte_count as u32).map_err(|_| {
+            let message =
+                format!("the node's running HTTP requests exceed max_total_body_bytes={MAX_TOTAL_BODY_BYTES}");
+            Failure::new(ErrorCode::Overloaded, message)
+        })
+    };
+    let (mut bytes, mut permit) = (Vec::new(), acquire_bytes(REQUEST_OVERHEAD_BYTES)?);
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| refuse_request(format!("cannot read the body: {error}")))?;
+        let Some(chunk) = frame.data_ref() else { continue };
+        if bytes.len() + chunk.len() > MAX_BODY_BYTES {
+            let message = format!("the body exceeds max_body_bytes={MAX_BODY_BYTES}");
+            return Err(Failure::new(ErrorCode::LimitExceeded, message));
+        }
+        permit.merge(acquire_bytes(chunk.len())?);
+        bytes.extend_from_slice(chunk);
+    }
+    Ok((bytes, permit))
+}
+
+fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
+    let mut fields = parse_object(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))?;
+    // A misspelled `id` would silently lose the idempotency of a call.
+    if let Some(name) = fields.keys().find(|name| !FIELD_NAMES.contains(&name.as_str())) {
+        return Err(refuse_request(format!("unknown field \"{name:.16}\": the fields are {}", FIELD_NAMES.join(", "))));
+    }
+    let mut take_field = |name| fields.remove(name).filter(|value| !value.is_null());
+
+    let target = match take_field("ref") {
+        Some(Json::String(text)) => parse_token(&text)?,
+        Some(Json::Object(ref tagged)) if let (1, Some(Json::String(text))) = (tagged.len(), tagged.get("$ref")) => {
+            parse_token(text)?
+        }
+        _ => return Err(refuse_request("ref is required, and must be a token")),
+    };
+    let method = match take_field("method") {
+        None => None,
+        Some(Json::String(method)) if parse_token(&method).is_err() => Some(method),
+        Some(_) => return Err(refuse_request("method must be the name of a method")),
+    };
+    let arguments = match take_field("args") {
+        None => Vec::new(),
+        Some(Json::Array(elements)) => elements.iter().map(Value::from_json).collect::<Result<_, _>>()?,
+        Some(_) => return Err(refuse_request("args must be an array")),
+    };
+    let id = match take_field("id") {
+        None => None,
+        Some(Json::String(text)) => Some(parse_transaction_id(&text).map(|id| (text, id))?),
+        Some(_) => return Err(refuse_request("id must be a string")),
+    };
+    let timeout = match take_field("timeout_ms").map(|value| value.as_f64()) {
+        None => DEFAULT_TIMEOUT,
+        Some(Some(timeout_ms)) if (1.0..=MAX_TIMEOUT_MS as f64).contains(&timeout_ms) => {
+            Duration::from_secs_f64(timeout_ms / 1000.0)
+        }
+        Some(_) => return Err(refuse_request(format!("timeout_ms must be a number from 1 to {MAX_TIMEOUT_MS}"))),
+    };
+    Ok(ApiRequest { target, method, arguments, id, timeout })
+}
+
+fn parse_object(bytes: &[u8]) -> Result<Map<String, Json>, Failure> {
+    match serde_json::from_slice(bytes) {
+        Ok(Json::Object(fields)) => Ok(fields),
+        Ok(_) => Err(refuse_request("the body must be a JSON object")),
+        // `serde_json` exposes this cause only through its message.
+        Err(error) if error.to_string().starts_with("recursion limit") => {
+            Err(Failure::new(ErrorCode::LimitExceeded, format!("the body's nesting exceeds max_depth={MAX_DEPTH}")))
+        }
+        Err(error) => Err(refuse_request(format!("the body is not valid JSON: {error}"))),
+    }
+}

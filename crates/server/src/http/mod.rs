@@ -1,0 +1,63 @@
+//! The HTTP API, health checks and metrics, on a Tokio runtime beside the protocol thread.
+//!
+//! The API is an ordinary user of the Rust client, which finds leaders and rides through failovers. No request or
+//! response body is ever logged, because bodies hold tokens.
+
+mod api;
+mod body;
+mod listener;
+mod monitoring;
+
+use std::sync::Arc;
+
+pub use api::{ApiError, convert_result, describe_commit};
+use axum::{
+    Router,
+    http::{StatusCode, header},
+    routing::{get, post},
+};
+pub use listener::serve_http;
+use tokio::sync::Semaphore;
+use vatline_client::Client;
+use vatline_model::{ErrorCode, Failure};
+
+use self::monitoring::ResponseCounts;
+use crate::{inbox::Inbox, sealed_id::IdKey};
+
+/// The state that all handlers share.
+pub struct Gateway {
+    /// A session without the operator's credential.
+    client: Client,
+    id_key: IdKey,
+    inbox: Inbox,
+    /// One permit per byte of the bodies of running requests.
+    body_budget: Semaphore,
+    response_counts: ResponseCounts,
+}
+
+impl Gateway {
+    pub fn new(client: Client, id_key: IdKey, inbox: Inbox) -> Self {
+        let body_budget = Semaphore::new(body::MAX_TOTAL_BODY_BYTES);
+        Self { client, id_key, inbox, body_budget, response_counts: ResponseCounts::default() }
+    }
+}
+
+pub fn build_router(gateway: Gateway) -> Router {
+    let gateway = Arc::new(gateway);
+    let openapi_document = ([(header::CONTENT_TYPE, "application/json")], include_str!("openapi.json"));
+    let refuse = |status, message: &str| ApiError::new(status, Failure::new(ErrorCode::InvalidRequest, message));
+    Router::new()
+        .route("/v1/call", post(api::handle_call))
+        .route("/v1/query", post(api::handle_query))
+        .route("/v1/outcome", post(api::handle_outcome))
+        .layer(axum::middleware::map_response_with_state(gateway.clone(), monitoring::count_response))
+        .route("/openapi.json", get(openapi_document))
+        .route("/health", get(monitoring::handle_health))
+        .route("/ready", get(monitoring::handle_readiness))
+        .route("/metrics", get(monitoring::handle_metrics))
+        .fallback(async move || refuse(StatusCode::NOT_FOUND, "no such path: /openapi.json lists the endpoints"))
+        .method_not_allowed_fallback(async move || {
+            refuse(StatusCode::METHOD_NOT_ALLOWED, "wrong HTTP method: the Allow header names the right one")
+        })
+        .with_state(gateway)
+}

@@ -1,0 +1,128 @@
+//! `/health`, `/ready` and `/metrics`. Each asks the protocol thread for a report, so each also shows that it runs.
+
+use std::{
+    collections::BTreeMap,
+    fmt::Write,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use axum::{
+    Json,
+    extract::State,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::{sync::oneshot, time::timeout};
+use vatline_model::{
+    ErrorCode, Failure,
+    admin::{server::DurationHistogram, transaction::ContendedCell},
+};
+
+use super::{Gateway, api::ApiError};
+use crate::inbox::Input;
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The number of API responses with each status.
+#[derive(Default)]
+pub struct ResponseCounts(Mutex<BTreeMap<u16, u64>>);
+
+pub async fn count_response(State(gateway): State<Arc<Gateway>>, response: Response) -> Response {
+    let mut counts = gateway.response_counts.0.lock().expect("no holder of the lock panics");
+    *counts.entry(response.status().as_u16()).or_default() += 1;
+    response
+}
+
+async fn fetch_report(gateway: &Gateway) -> Result<Value, ApiError> {
+    let (sender, receiver) = oneshot::channel();
+    gateway.inbox.send_input(Input::GetReport(sender));
+    timeout(REPORT_TIMEOUT, receiver).await.ok().and_then(Result::ok).ok_or_else(|| {
+        let message = format!("the protocol thread did not answer within timeout={REPORT_TIMEOUT:?}");
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, Failure::new(ErrorCode::Timeout, message))
+    })
+}
+
+pub async fn handle_health(State(gateway): State<Arc<Gateway>>) -> Result<Json<Value>, ApiError> {
+    let report = fetch_report(&gateway).await?;
+    Ok(Json(json!({"node": report["node"], "is_healthy": true})))
+}
+
+pub async fn handle_readiness(State(gateway): State<Arc<Gateway>>) -> Result<(StatusCode, Json<Value>), ApiError> {
+    let report = fetch_report(&gateway).await?;
+    let is_ready = report["server"]["is_ready"] == true;
+    let status = if is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    Ok((status, Json(json!({"node": report["node"], "is_ready": is_ready}))))
+}
+
+pub async fn handle_metrics(State(gateway): State<Arc<Gateway>>) -> Result<impl IntoResponse, ApiError> {
+    let report = fetch_report(&gateway).await?;
+    let response_counts = gateway.response_counts.0.lock().expect("no holder of the lock panics").clone();
+    let text = render_metrics(&report, &response_counts).expect("a string accepts every write");
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
+}
+
+/// Renders the Prometheus text format. Every number in a section of the report is `vatline_<section>_<field>`, so a
+/// layer adds a metric by adding a field.
+fn render_metrics(report: &Value, response_counts: &BTreeMap<u16, u64>) -> Result<String, std::fmt::Error> {
+    let mut text = String::new();
+    for (section, fields) in report.as_object().into_iter().flatten() {
+        for (field, value) in fields.as_object().into_iter().flatten() {
+            let Some(value) = value.as_f64().or(value.as_bool().map(f64::from)) else { continue };
+            let (field, value) = match field.strip_suffix("_ms") {
+                Some(stem) => (format!("{stem}_seconds"), value / 1000.0),
+                None => (field.clone(), value),
+            };
+            let kind = if field.ends_with("_total") { "counter" } else { "gauge" };
+            writeln!(text, "# TYPE vatline_{section}_{field} {kind}\nvatline_{section}_{field} {value}")?;
+        }
+    }
+
+    let name = "vatline_request_duration_seconds";
+    let histogram = DurationHistogram::deserialize(&report["server"]["request_durations"]).unwrap_or_default();
+    writeln!(text, "# TYPE {name} histogram")?;
+    for (bound, count) in histogram.buckets {
+        writeln!(text, "{name}_bucket{{le=\"{bound}\"}} {count}")?;
+    }
+    writeln!(text, "{name}_bucket{{le=\"+Inf\"}} {}", histogram.sample_count)?;
+    writeln!(text, "{name}_sum {}\n{name}_count {}", histogram.sum_seconds, histogram.sample_count)?;
+
+    let name = "vatline_contended_cell_transactions";
+    writeln!(text, "# TYPE {name} gauge")?;
+    for cell in Vec::<ContendedCell>::deserialize(&report["transactions"]["contended_cells"]).unwrap_or_default() {
+        let ContendedCell { timeline, object, field, transaction_count } = cell;
+        let field = field.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        writeln!(text, r#"{name}{{timeline="{timeline}",object="{object}",field="{field}"}} {transaction_count}"#)?;
+    }
+
+    writeln!(text, "# TYPE vatline_http_responses_total counter")?;
+    for (status, count) in response_counts {
+        writeln!(text, r#"vatline_http_responses_total{{status="{status}"}} {count}"#)?;
+    }
+    Ok(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn converts_units_and_escapes_labels() {
+        let cell = json!({"timeline": 4, "object": "ab", "field": "a\"b\\\n", "transaction_count": 9});
+        let report = json!({
+            "node": 1,
+            "transactions": {"oldest_prepare_age_ms": 1500, "aborts_total": 2, "contended_cells": [cell]},
+        });
+        let text = render_metrics(&report, &BTreeMap::from([(200, 3)])).unwrap();
+        for expected in [
+            "# TYPE vatline_transactions_aborts_total counter",
+            "vatline_transactions_oldest_prepare_age_seconds 1.5",
+            r#"vatline_contended_cell_transactions{timeline="4",object="ab",field="a\"b\\\n"} 9"#,
+            r#"vatline_http_responses_total{status="200"} 3"#,
+        ] {
+            assert!(text.lines().any(|line| line == expected), "{expected} is missing from:\n{text}");
+        }
+    }
+}

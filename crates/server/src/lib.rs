@@ -1,0 +1,45 @@
+//! Runs a node on real sockets, disks and threads. It makes no commit decision. Entry point: [`Server`].
+//!
+//! | Thread | Job |
+//! |---|---|
+//! | `protocol` | Owns the sockets, TLS, the sans-IO node and the inline engine. It never waits for a write to disk. |
+//! | `log-sync` | Commits the write-ahead log, in groups. |
+//! | `checkpoint` | Applies checkpoints to the state store. |
+//! | `background` | Run the turns that exceed the inline budget. Started on demand. |
+//! | `http` | Serve the HTTP API as a client of the cluster, and health checks and metrics. |
+//!
+//! ```no_run
+//! use vatline_model::NodeId;
+//! use vatline_server::{ClusterDirectory, NodePlan, Server, ServerOptions, config::Config};
+//!
+//! let node = NodePlan::new(NodeId(1), "127.0.0.1", 7400, "")?;
+//! let directory = ClusterDirectory::create("my-cluster".as_ref(), &[node], None)?;
+//! let server = Server::start(Config::load(&directory.get_config_path(NodeId(1)))?, ServerOptions::default())?;
+//! server.handle().stop_gracefully();
+//! server.wait()?;
+//! # anyhow::Ok(())
+//! ```
+
+mod background;
+mod certificates;
+mod clock;
+mod cluster_directory;
+pub mod config;
+mod console_log;
+mod credential;
+mod disk_threads;
+mod http;
+mod inbox;
+mod process;
+mod protocol;
+mod request_sampler;
+mod sealed_id;
+mod server;
+mod transport;
+
+pub use cluster_directory::{ClusterDirectory, Manifest, ManifestNode, NodePlan};
+pub use console_log::ConsoleLog;
+pub use credential::CredentialDigest;
+pub use http::{ApiError, convert_result, describe_commit};
+pub use process::raise_file_descriptor_limit;
+pub use server::{EngineFactory, Server, ServerHandle, ServerOptions, check_listen_address};

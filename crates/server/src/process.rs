@@ -1,0 +1,44 @@
+//! The resources of this process.
+
+use rustix::{
+    process::{Resource, getrlimit, setrlimit},
+    time::{ClockId, clock_gettime},
+};
+
+/// A node has a connection to every peer, and the usual soft limit is 1,024.
+pub fn raise_file_descriptor_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    // macOS reports no hard limit, and refuses a soft limit above `OPEN_MAX`.
+    limit.current = limit.maximum.or(limit.current.max(Some(10_240)));
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!(%error, ?limit, "cannot raise the file descriptor limit");
+    }
+}
+
+pub fn get_process_cpu_seconds() -> f64 {
+    read_clock_seconds(ClockId::ProcessCPUTime)
+}
+
+pub fn get_thread_cpu_seconds() -> f64 {
+    read_clock_seconds(ClockId::ThreadCPUTime)
+}
+
+fn read_clock_seconds(clock: ClockId) -> f64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
+}
+
+/// Returns `None` on a system without `/proc`.
+pub fn get_resident_memory_bytes() -> Option<u64> {
+    let page_count: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
+}
+
+/// Lets the protocol thread preempt the calling thread. Only Linux has a priority per thread.
+pub fn lower_thread_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(5)
+    {
+        tracing::debug!(%error, "cannot lower the priority of a thread");
+    }
+}

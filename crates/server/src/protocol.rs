@@ -1,0 +1,236 @@
+//! The protocol thread: it feeds the sans-IO [`Node`] and performs its effects.
+//!
+//! Each iteration reads everything that is ready, flushes the node once, writes each socket once, and hands one batch
+//! to the log thread. The longer an iteration takes, the more the next one batches.
+
+use std::time::{Duration, Instant};
+
+use vatline_model::{
+    ConnectionId, NodeId,
+    admin::{
+        AdminRequest,
+        server::{ServerReport, ServerRequest},
+    },
+    client::{Request, RequestBody, Response, ResponseBody},
+};
+use vatline_node::{Effect, Node};
+use vatline_storage::{LogBatch, LogHandle};
+
+use crate::{
+    background::BackgroundPool,
+    clock::Clock,
+    console_log::ConsoleLog,
+    disk_threads::DiskThreads,
+    inbox::{Inbox, Input},
+    process,
+    request_sampler::RequestSampler,
+    sealed_id::IdKey,
+    transport::{Handler, PeerEvent, Transport},
+};
+
+/// How long a graceful stop waits for leaderships to be handed over and for HTTP requests to finish.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// An operator request that the server answers is at most this long, so that it need not parse a deploy.
+const MAX_SERVER_REQUEST_BYTES: usize = 256;
+
+/// Passes the transport's events to the node.
+pub struct Dispatcher {
+    node: Node,
+    clock: Clock,
+    id_key: IdKey,
+    sampler: RequestSampler,
+    /// Operator requests that the server answers once the transport is no longer borrowed.
+    server_requests: Vec<(ConnectionId, u64, AdminRequest)>,
+}
+
+impl Handler for Dispatcher {
+    fn handle_peer_frame(&mut self, now: Instant, peer: NodeId, frame: &[u8]) -> Result<(), String> {
+        self.node.handle_frame(self.clock.advance_to(now), peer, frame).map_err(|error| error.to_string())
+    }
+
+    fn handle_peer_event(&mut self, now: Instant, peer: NodeId, event: PeerEvent) {
+        // A timeout is left to the failure detector, which is faster and knows more.
+        if event == PeerEvent::Reset {
+            self.node.handle_peer_disconnect(self.clock.advance_to(now), peer);
+        }
+    }
+
+    fn handle_request(&mut self, now: Instant, connection: ConnectionId, is_operator: bool, mut request: Request) {
+        if let RequestBody::Admin(json) = &request.body
+            && is_operator
+            && json.len() <= MAX_SERVER_REQUEST_BYTES
+            && let Ok(admin_request @ (AdminRequest::GetNodeReport | AdminRequest::Server(_))) =
+                serde_json::from_str(json)
+        {
+            return self.server_requests.push((connection, request.request_id, admin_request));
+        }
+        self.id_key.unseal_request(&mut request.body);
+        self.sampler.record_request(now, connection, &request);
+        self.node.handle_request(self.clock.advance_to(now), connection, is_operator, request);
+    }
+}
+
+impl Dispatcher {
+    pub fn new(node: Node, clock: Clock, id_key: IdKey) -> Self {
+        Self { node, clock, id_key, sampler: RequestSampler::new(), server_requests: Vec::new() }
+    }
+}
+
+#[derive(Default)]
+pub struct Shutdown {
+    /// `None` while the node is not stopping.
+    deadline: Option<Instant>,
+    is_http_stopped: bool,
+    is_immediate: bool,
+}
+
+pub struct ProtocolThread {
+    pub dispatcher: Dispatcher,
+    pub transport: Transport,
+    pub inbox: Inbox,
+    pub disk: DiskThreads,
+    pub log: LogHandle,
+    pub background: BackgroundPool,
+    pub console: ConsoleLog,
+    pub report: ServerReport,
+    pub shutdown: Shutdown,
+}
+
+impl ProtocolThread {
+    /// Runs the node until it is stopped or fails, and then closes its sockets and files.
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let result = self.run_event_loop();
+        self.inbox.close();
+        // The sockets close first, so that peers elect new leaders even if the disk does not respond.
+        drop((self.transport, self.dispatcher, self.background, self.log));
+        self.disk.join();
+        result
+    }
+
+    fn run_event_loop(&mut self) -> anyhow::Result<()> {
+        let (mut inputs, mut batches) = (Vec::new(), Vec::new());
+        loop {
+            self.flush_node(&mut batches)?;
+            if self.is_stopped() {
+                return Ok(());
+            }
+            let timeout =
+                self.dispatcher.node.get_deadline().saturating_sub(self.dispatcher.clock.read_now().monotonic);
+            let is_waiting = !timeout.is_zero() && self.inbox.prepare_to_wait();
+            self.transport.wait(if is_waiting { timeout } else { Duration::ZERO })?;
+
+            self.inbox.take_inputs(&mut inputs);
+            for input in inputs.drain(..) {
+                self.handle_input(input)?;
+            }
+            self.transport.receive(&mut self.dispatcher);
+            self.answer_server_requests();
+            for result in self.background.poll_failures() {
+                self.dispatcher.node.handle_job_result(self.dispatcher.clock.read_now(), result);
+            }
+        }
+    }
+
+    fn flush_node(&mut self, batches: &mut Vec<LogBatch>) -> anyhow::Result<()> {
+        let Dispatcher { node, clock, sampler, .. } = &mut self.dispatcher;
+        node.flush(clock.read_now(), |effect| match effect {
+            Effect::SendFrame { peer, frame } => self.transport.send_frame(peer, frame),
+            Effect::Respond { connection, response } => {
+                sampler.record_response(connection, &response);
+                self.transport.send_response(connection, &response);
+            }
+            Effect::AppendLog(batch) => batches.push(batch),
+            Effect::ApplyCheckpoint(checkpoint) => self.disk.apply_checkpoint(checkpoint),
+            Effect::StartJob(job) => self.background.start_job(job),
+            Effect::ResumeJob { job, fetched } => self.background.resume_job(job, fetched),
+            Effect::InstallDeploy { deploy, bundle } => self.background.set_deploy(deploy, bundle),
+            Effect::UpdateMembers { members, .. } => {
+                self.transport.set_peers(members.iter().map(|member| (member.id, member.peer_address.as_str())));
+            }
+            Effect::ClearCopyFlag => self.disk.clear_copy_flag(),
+        })?;
+        // Sockets come first: a follower's round trip and sync take longer than the local sync.
+        self.transport.flush();
+        batches.drain(..).for_each(|batch| self.disk.append_log(batch));
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {
+        let Dispatcher { node, clock, .. } = &mut self.dispatcher;
+        let now = clock.read_now();
+        match input {
+            Input::LogSynced { durable_sequence, duration, byte_count } => {
+                self.report.log_syncs_total += 1;
+                self.report.log_sync_seconds_total += duration.as_secs_f64();
+                self.report.log_written_bytes_total += byte_count as u64;
+                node.handle_log_sync(now, durable_sequence);
+            }
+            Input::CheckpointApplied { duration } => {
+                self.report.checkpoints_total += 1;
+                self.report.checkpoint_seconds_total += duration.as_secs_f64();
+                node.handle_checkpoint_done(now);
+            }
+            Input::JobFetch(job, needs) if self.background.record_fetch(job) => node.handle_job_fetch(now, job, needs),
+            Input::JobFinished(job, result) if self.background.record_result(job) => {
+                node.handle_job_result(now, result)
+            }
+            Input::JobFetch(..) | Input::JobFinished(..) => {}
+            Input::GetReport(sender) => drop(sender.send(self.build_report())),
+            Input::BeginShutdown if self.shutdown.deadline.is_none() => {
+                tracing::info!("handing over leaderships");
+                self.shutdown.deadline = Some(Instant::now() + SHUTDOWN_TIMEOUT);
+                node.begin_shutdown(now);
+            }
+            Input::BeginShutdown => {}
+            Input::HttpStopped => self.shutdown.is_http_stopped = true,
+            Input::Stop => self.shutdown.is_immediate = true,
+            Input::Fail(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn is_stopped(&self) -> bool {
+        let Shutdown { deadline, is_http_stopped, is_immediate } = self.shutdown;
+        let Some(deadline) = deadline.filter(|_| !is_immediate) else { return is_immediate };
+        let is_handed_over = self.dispatcher.node.is_shutdown_complete();
+        let is_expired = Instant::now() >= deadline;
+        if is_expired {
+            tracing::warn!(is_handed_over, is_http_stopped, timeout = ?SHUTDOWN_TIMEOUT, "the graceful stop timed out");
+        }
+        is_expired || (is_handed_over && is_http_stopped)
+    }
+
+    fn answer_server_requests(&mut self) {
+        while let Some((connection, request_id, request)) = self.dispatcher.server_requests.pop() {
+            let document = match request {
+                AdminRequest::Server(ServerRequest::ReadConsole { first_sequence }) => {
+                    serde_json::json!(self.console.read_records(first_sequence))
+                }
+                _ => self.build_report(),
+            };
+            let body = ResponseBody::Admin(document.to_string());
+            self.transport.send_response(connection, &Response { request_id, body });
+        }
+    }
+
+    /// Returns the node's report with the server's in the field `server`.
+    fn build_report(&mut self) -> serde_json::Value {
+        let Dispatcher { node, clock, sampler, .. } = &mut self.dispatcher;
+        let now = clock.read_now();
+        let mut document = serde_json::json!(node.get_report(now));
+        document["server"] = serde_json::json!(ServerReport {
+            is_ready: node.is_ready() && self.shutdown.deadline.is_none(),
+            uptime_seconds: now.monotonic.as_secs_f64(),
+            cpu_seconds_total: process::get_process_cpu_seconds(),
+            protocol_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),
+            resident_memory_bytes: process::get_resident_memory_bytes().unwrap_or(0),
+            log_retained_bytes: self.log.get_retained_bytes(),
+            background_thread_count: self.background.get_thread_count(),
+            stuck_executions_total: self.background.get_stuck_count(),
+            request_durations: sampler.get_histogram().clone(),
+            transport: self.transport.get_report().clone(),
+            ..self.report
+        });
+        document
+    }
+}

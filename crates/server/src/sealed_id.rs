@@ -1,0 +1,112 @@
+//! The ids that the HTTP API assigns to calls that have none.
+//!
+//! All HTTP callers of a node share its client session. Whoever knew the session could name the next callers' numbers,
+//! and cancel their calls with an outcome request. So the id that a caller sees is the session and the number under
+//! deterministic authenticated encryption (SIV, with BLAKE3 as the pseudorandom function), bound to the reference.
+//!
+//! To every client a sealed id is an idempotency key. The node that receives one turns it back into the numbered id,
+//! so it works on any node and through either protocol. A text that fails authentication stays an ordinary key.
+
+use vatline_model::{
+    Reference, SessionId, TransactionId,
+    client::{CallKind, RequestBody},
+};
+
+const PREFIX: &str = "vth1_";
+const TAG_BYTES: usize = 16;
+/// The session and the number.
+const PLAINTEXT_BYTES: usize = 24;
+
+#[derive(Clone)]
+pub struct IdKey {
+    authentication_key: [u8; 32],
+    encryption_key: [u8; 32],
+}
+
+impl IdKey {
+    pub fn new(cluster_key: &[u8; 32]) -> Self {
+        Self {
+            authentication_key: blake3::derive_key("vatline sealed id 1 authentication", cluster_key),
+            encryption_key: blake3::derive_key("vatline sealed id 1 encryption", cluster_key),
+        }
+    }
+
+    pub fn seal_id(&self, target: &Reference, session: SessionId, number: u64) -> String {
+        let mut bytes = [0; PLAINTEXT_BYTES];
+        bytes[..16].copy_from_slice(&session.0);
+        bytes[16..].copy_from_slice(&number.to_le_bytes());
+        let tag = self.compute_tag(target, &bytes);
+        self.apply_keystream(&tag, &mut bytes);
+        format!("{PREFIX}{}{}", hex::encode(tag), hex::encode(bytes))
+    }
+
+    fn unseal_id(&self, target: &Reference, text: &str) -> Option<TransactionId> {
+        let sealed = hex::decode(text.strip_prefix(PREFIX)?).ok()?;
+        let (tag, ciphertext) = sealed.split_first_chunk::<TAG_BYTES>()?;
+        let mut bytes: [u8; PLAINTEXT_BYTES] = ciphertext.try_into().ok()?;
+        self.apply_keystream(tag, &mut bytes);
+        let (session, number) = (SessionId(*bytes.first_chunk()?), u64::from_le_bytes(*bytes.last_chunk()?));
+        let is_authentic = constant_time_eq::constant_time_eq_16(tag, &self.compute_tag(target, &bytes));
+        is_authentic.then_some(TransactionId::Numbered { session, number })
+    }
+
+    /// Replaces a sealed id in `request` with the numbered id.
+    pub fn unseal_request(&self, request: &mut RequestBody) {
+        let (target, id) = match request {
+            RequestBody::Call(call) => (&call.target, &mut call.id),
+            RequestBody::Outcome { target, id } => (&*target, id),
+            _ => return,
+        };
+        if let TransactionId::Keyed(text) = id
+            && let Some(numbered_id) = self.unseal_id(&target.reference, text)
+        {
+            *id = numbered_id;
+            // As with any key, the result stays available to whoever repeats the call.
+            if let RequestBody::Call(call) = request {
+                call.kind = CallKind::Retained;
+            }
+        }
+    }
+
+    fn compute_tag(&self, target: &Reference, plaintext: &[u8]) -> [u8; TAG_BYTES] {
+        let mut hasher = blake3::Hasher::new_keyed(&self.authentication_key);
+        postcard::to_io(target, hasher.update(plaintext)).expect("a hasher accepts every write");
+        *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+
+    fn apply_keystream(&self, tag: &[u8], bytes: &mut [u8; PLAINTEXT_BYTES]) {
+        let keystream = blake3::keyed_hash(&self.encryption_key, tag);
+        bytes.iter_mut().zip(keystream.as_bytes()).for_each(|(byte, key_byte)| *byte ^= key_byte);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{ClassId, ObjectId, TimelineId};
+
+    use super::*;
+
+    const TARGET: Reference =
+        Reference { timeline: TimelineId(3), object: ObjectId([4; 12]), class: ClassId(5), facet: None };
+    const FIXTURE: &str = "vth1_f1c2906a3e10246feec745118b489067cf7e5264bb6053614f47b399c39f02bf43005a41dad0c00e";
+
+    #[test]
+    fn the_format_is_stable() {
+        let key = IdKey::new(&[1; 32]);
+        assert_eq!(key.seal_id(&TARGET, SessionId([2; 16]), 7), FIXTURE);
+        let expected = TransactionId::Numbered { session: SessionId([2; 16]), number: 7 };
+        assert_eq!(key.unseal_id(&TARGET, FIXTURE), Some(expected));
+    }
+
+    #[test]
+    fn another_key_reference_or_text_does_not_unseal() {
+        let key = IdKey::new(&[1; 32]);
+        assert_eq!(IdKey::new(&[9; 32]).unseal_id(&TARGET, FIXTURE), None);
+        assert_eq!(key.unseal_id(&Reference { object: ObjectId([0; 12]), ..TARGET }, FIXTURE), None);
+        for index in PREFIX.len()..FIXTURE.len() {
+            let mut text = FIXTURE.to_owned();
+            text.replace_range(index..=index, if &FIXTURE[index..=index] == "0" { "1" } else { "0" });
+            assert_eq!(key.unseal_id(&TARGET, &text), None);
+        }
+    }
+}

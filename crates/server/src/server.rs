@@ -1,0 +1,272 @@
+//! Starts and stops the threads of one node.
+
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    path::Path,
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+};
+
+use anyhow::{Context, anyhow};
+use socket2::{Domain, Socket, Type};
+use tokio::{runtime::Runtime, sync::watch};
+use vatline_client::{Client, ClientConfig, Seed};
+use vatline_model::{Engine, Lane, admin::server::ServerReport};
+use vatline_node::{Node, Storage};
+use vatline_script::{ConsoleSink, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
+use vatline_storage::{DataDirectory, DataDirectoryOptions};
+use vatline_value::ClusterKey;
+
+use crate::{
+    background::{BackgroundPool, CreateEngine},
+    certificates::{Identity, NodeTls, build_https_config},
+    clock::Clock,
+    config::{Config, read_text_file},
+    console_log::ConsoleLog,
+    credential::{generate_random_bytes, read_cluster_key},
+    disk_threads::DiskThreads,
+    http::{Gateway, build_router, serve_http},
+    inbox::{Inbox, Input},
+    process,
+    protocol::{Dispatcher, ProtocolThread, Shutdown},
+    sealed_id::IdKey,
+    transport::Transport,
+};
+
+const LISTEN_BACKLOG: i32 = 4096;
+const MAX_HTTP_THREAD_COUNT: usize = 2;
+
+/// Creates an engine on the calling thread. The engine passes its console output to the sink.
+pub type EngineFactory = Arc<dyn Fn(Lane, ConsoleSink) -> Box<dyn Engine> + Send + Sync>;
+
+/// What a program that embeds a node can replace.
+#[derive(Clone)]
+pub struct ServerOptions {
+    pub create_engine: EngineFactory,
+    /// The settings on top of which the configuration's are applied.
+    pub settings: vatline_node::Settings,
+}
+
+impl Default for ServerOptions {
+    fn default() -> Self {
+        let create_engine = |lane, sink| -> Box<dyn Engine> {
+            let mut engine = ScriptEngine::new(lane);
+            engine.set_console_sink(sink);
+            Box::new(engine)
+        };
+        Self { create_engine: Arc::new(create_engine), settings: vatline_node::Settings::default() }
+    }
+}
+
+/// Controls a running node from any thread.
+#[derive(Clone)]
+pub struct ServerHandle {
+    inbox: Inbox,
+    is_stopping: watch::Sender<bool>,
+    console: ConsoleLog,
+}
+
+impl ServerHandle {
+    /// Hands over the node's leaderships, finishes its HTTP requests, and then stops it, within a few seconds.
+    pub fn stop_gracefully(&self) {
+        self.inbox.send_input(Input::BeginShutdown);
+        self.is_stopping.send_replace(true);
+    }
+
+    /// Stops the node at the end of its current iteration. Like a crash, this loses no acknowledged commit.
+    pub fn stop_immediately(&self) {
+        self.inbox.send_input(Input::Stop);
+    }
+
+    pub fn console(&self) -> &ConsoleLog {
+        &self.console
+    }
+}
+
+/// A running node. It installs no signal handler and no log subscriber, so one process can hold several. Dropping it
+/// stops the node immediately.
+pub struct Server {
+    handle: ServerHandle,
+    protocol_thread: Option<JoinHandle<anyhow::Result<()>>>,
+    http_runtime: Option<Runtime>,
+}
+
+impl Server {
+    /// Recovers the data directory, and returns when the node listens. It may not have joined the cluster yet.
+    pub fn start(config: Config, options: ServerOptions) -> anyhow::Result<Self> {
+        config.validate()?;
+        process::raise_file_descriptor_limit();
+        let security = &config.security;
+        let ca_certificate = read_text_file(&security.authority_certificate_file)?;
+        let identity = read_identity(&security.certificate_file, &security.private_key_file)?;
+        let tls = NodeTls::new(config.node_id, &ca_certificate, &identity)
+            .with_context(|| format!("cannot use {}", security.certificate_file.display()))?;
+        let https = match (config.http.is_tls_enabled(), &config.http.certificate_file, &config.http.private_key_file) {
+            (false, ..) => None,
+            (true, Some(certificate), Some(key)) => Some(build_https_config(&read_identity(certificate, key)?)?),
+            (true, ..) => Some(build_https_config(&identity)?),
+        };
+        let cluster_key = read_cluster_key(&security.cluster_key_file)?;
+        let seeds = vec![Seed { id: config.node_id, address: config.address.to_string() }];
+        let client = Client::new(ClientConfig { seeds, ca_certificate, operator_credential: None })?;
+
+        // Both ports are bound now, so that a conflict is reported at once, and listen only after recovery, so that
+        // clients and peers are refused instead of kept waiting.
+        let node_socket = bind_socket(config.get_listen_address())?;
+        let http_socket = bind_socket(config.http.get_listen_address())?;
+        let http_thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_HTTP_THREAD_COUNT);
+        let console = ConsoleLog::new();
+
+        // The engine, and so the node, cannot move between threads.
+        let (inbox_sender, inbox_receiver) = mpsc::channel();
+        let startup =
+            Startup { config: config.clone(), options, cluster_key, tls, node_socket, console: console.clone() };
+        let protocol_thread = thread::Builder::new()
+            .name("protocol".into())
+            .stack_size(4 * REQUIRED_THREAD_STACK_BYTES)
+            .spawn(move || {
+                let protocol = startup.recover_node()?;
+                inbox_sender.send(protocol.inbox.clone()).expect("`start` waits for the inbox");
+                protocol.run()
+            })?;
+        let Ok(inbox) = inbox_receiver.recv() else {
+            return Err(join_protocol_thread(protocol_thread).expect_err("the thread ended before it started"));
+        };
+        let (is_stopping, stop_receiver) = watch::channel(false);
+        let handle = ServerHandle { inbox: inbox.clone(), is_stopping, console };
+        let mut server = Self { handle, protocol_thread: Some(protocol_thread), http_runtime: None };
+
+        let listener = start_listening(http_socket, config.http.get_listen_address())?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(http_thread_count)
+            .thread_name("http")
+            .enable_all()
+            .build()?;
+        let runtime = server.http_runtime.insert(runtime);
+        let listener = {
+            let _context = runtime.enter();
+            tokio::net::TcpListener::from_std(listener)?
+        };
+        let scheme = if https.is_some() { "https" } else { "http" };
+        let router = build_router(Gateway::new(client, IdKey::new(&cluster_key), inbox.clone()));
+        runtime.spawn(async move {
+            serve_http(listener, https, router, stop_receiver).await;
+            inbox.send_input(Input::HttpStopped);
+        });
+        let http_url = format!("{scheme}://{}", config.http.address);
+        tracing::info!(node_id = %config.node_id, address = %config.address, %http_url, "listening");
+        Ok(server)
+    }
+
+    pub fn handle(&self) -> &ServerHandle {
+        &self.handle
+    }
+
+    /// Blocks until the node has stopped and released its data directory. An error is the reason why it failed.
+    pub fn wait(mut self) -> anyhow::Result<()> {
+        join_protocol_thread(self.protocol_thread.take().expect("only `wait` and `drop` take the thread"))
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.handle.stop_immediately();
+        if let Some(runtime) = self.http_runtime.take() {
+            runtime.shutdown_background();
+        }
+        if let Some(Err(error)) = self.protocol_thread.take().map(join_protocol_thread) {
+            tracing::error!("the node failed: {error:#}");
+        }
+    }
+}
+
+fn join_protocol_thread(thread: JoinHandle<anyhow::Result<()>>) -> anyhow::Result<()> {
+    thread.join().map_err(|_| anyhow!("the protocol thread panicked"))?
+}
+
+/// What the protocol thread needs in order to start.
+struct Startup {
+    config: Config,
+    options: ServerOptions,
+    cluster_key: [u8; 32],
+    tls: NodeTls,
+    node_socket: Socket,
+    console: ConsoleLog,
+}
+
+impl Startup {
+    fn recover_node(self) -> anyhow::Result<ProtocolThread> {
+        let Self { config, options, cluster_key, tls, node_socket, console } = self;
+        let mut clock = Clock::new();
+        let mut directory_options = DataDirectoryOptions::new(&config.cluster_id, config.node_id);
+        directory_options.cache_bytes = config.storage.block_cache_bytes;
+        let DataDirectory { condition, log, store } = DataDirectory::open(&config.data_directory, &directory_options)?;
+
+        let engine_console = console.clone();
+        let create_engine: CreateEngine = Arc::new(move |lane| {
+            let console = engine_console.clone();
+            (options.create_engine)(lane, Box::new(move |line| console.append_line(line)))
+        });
+        let node_config = vatline_node::Config {
+            node_id: config.node_id,
+            initial_members: config.members.iter().map(Into::into).collect(),
+            cluster_key: ClusterKey::new(cluster_key),
+            seed: generate_random_bytes(),
+            settings: config.apply_to_settings(options.settings),
+        };
+        let storage = Storage { condition, log: log.get_handle(), store: store.clone() };
+        let node = Node::recover(clock.read_now(), node_config, storage, create_engine(Lane::Inline))?;
+        let (data_directory, duration) = (config.data_directory.display(), clock.read_now().monotonic);
+        tracing::info!(%data_directory, ?condition, ?duration, version = env!("CARGO_PKG_VERSION"), "recovered");
+
+        let listener = start_listening(node_socket, config.get_listen_address())?;
+        let operator_digest = config.security.operator_credential_digest;
+        let transport = Transport::new(config.node_id, listener, tls, operator_digest, config.network)?;
+        let inbox = Inbox::new(transport.get_waker());
+        Ok(ProtocolThread {
+            dispatcher: Dispatcher::new(node, clock, IdKey::new(&cluster_key)),
+            transport,
+            log: log.get_handle(),
+            disk: DiskThreads::start(config.data_directory, log, store, &inbox)?,
+            background: BackgroundPool::new(config.execution.background_thread_count, create_engine, inbox.clone()),
+            inbox,
+            console,
+            report: ServerReport::default(),
+            shutdown: Shutdown::default(),
+        })
+    }
+}
+
+fn read_identity(certificate_file: &Path, private_key_file: &Path) -> anyhow::Result<Identity> {
+    Ok(Identity { certificate: read_text_file(certificate_file)?, private_key: read_text_file(private_key_file)? })
+}
+
+/// Fails with the error that a node would have if it listened on `address`.
+pub fn check_listen_address(address: SocketAddr) -> anyhow::Result<()> {
+    bind_socket(address).map(drop)
+}
+
+fn bind_socket(address: SocketAddr) -> anyhow::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    // A restart must not wait for the previous process's connections to leave TIME_WAIT.
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into()).map_err(|error| describe_listen_error(address, error))?;
+    Ok(socket)
+}
+
+fn start_listening(socket: Socket, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    socket.listen(LISTEN_BACKLOG).map_err(|error| describe_listen_error(address, error))?;
+    socket.set_nonblocking(true)?;
+    Ok(socket.into())
+}
+
+fn describe_listen_error(address: SocketAddr, error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::AddrInUse => anyhow!(
+            "cannot listen on {address}: port {} is already in use; stop the process that uses it, or choose another port",
+            address.port()
+        ),
+        _ => anyhow!("cannot listen on {address}: {error}"),
+    }
+}

@@ -1,0 +1,133 @@
+//! Client connections: the server side of [`vatline_model::client`].
+
+use std::time::Instant;
+
+use vatline_model::{
+    ConnectionId, ErrorCode, Failure,
+    client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, Request, Response, ResponseBody, Welcome},
+};
+
+use super::{CLIENT_TIME_BUDGET, Connection, Handler, MAX_HELLO_BYTES, Role, StreamError, Transport, get_index};
+
+/// The `request_id` of the refusal that precedes closing a connection, when no id could be decoded.
+pub const CONNECTION_ERROR_REQUEST_ID: u64 = u64::MAX;
+/// A client with this many unread response bytes is not read until it catches up.
+const BACKLOG_BYTES: usize = 4 << 20;
+/// A client with this many unread response bytes is disconnected.
+const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// The most requests of one client before the next client is served.
+const REQUEST_QUANTUM: usize = 64;
+
+pub(super) fn is_backlogged(connection: &Connection) -> bool {
+    matches!(connection.role, Role::Client { .. }) && connection.stream.output.len() >= BACKLOG_BYTES
+}
+
+impl Transport {
+    /// Queues `response`, or drops it if the connection is closed.
+    pub fn send_response(&mut self, id: ConnectionId, response: &Response) {
+        let Some(connection) = self.find_connection(id) else { return };
+        connection.stream.output.push_message(response);
+        let output_bytes = connection.stream.output.len();
+        if output_bytes > MAX_OUTPUT_BYTES {
+            let message = format!("unread_response_bytes={output_bytes} exceeds max_bytes={MAX_OUTPUT_BYTES}");
+            self.close_connection(id, &StreamError::Protocol(message));
+        } else {
+            self.queue_write(id);
+        }
+    }
+
+    pub(super) fn receive_client_hello(&mut self, id: ConnectionId) -> Result<(), StreamError> {
+        let stream = &self.connections[get_index(id)].stream;
+        let result = match stream.peek_frame(MAX_HELLO_BYTES) {
+            Ok(None) => return Ok(()),
+            Ok(Some(frame)) => self.check_hello(frame),
+            Err(error) => Err(Failure::new(ErrorCode::InvalidRequest, format!("malformed hello: {error}"))),
+        };
+        let connection = &mut self.connections[get_index(id)];
+        connection.stream.output.push_message::<Welcome>(&result.clone().map(|_| self.node));
+        let is_operator = result.map_err(|failure| StreamError::Protocol(failure.message))?;
+        connection.stream.consume_frame();
+        connection.role = Role::Client { is_operator };
+        self.report.client_connection_count += 1;
+        self.report.connections_established_total += 1;
+        Ok(())
+    }
+
+    /// Returns whether the client is an operator.
+    fn check_hello(&self, frame: &[u8]) -> Result<bool, Failure> {
+        let build_failure = |error| Failure::new(ErrorCode::InvalidRequest, format!("malformed hello: {error}"));
+        // The version comes first, because another version may lay out the rest differently.
+        let (protocol_version, _) = postcard::take_from_bytes::<u32>(frame).map_err(build_failure)?;
+        if protocol_version != PROTOCOL_VERSION {
+            let message = format!("protocol_version={protocol_version} is not the node's, {PROTOCOL_VERSION}");
+            return Err(Failure::new(ErrorCode::InvalidRequest, message));
+        }
+        let hello: Hello = postcard::from_bytes(frame).map_err(build_failure)?;
+        let max_count = self.config.max_client_connections;
+        match hello.operator_credential {
+            Some(credential) if self.operator_digest.is_digest_of(&credential) => Ok(true),
+            Some(_) => Err(Failure::new(ErrorCode::PermissionDenied, "operator_credential is not this cluster's")),
+            None if self.report.client_connection_count >= max_count => {
+                Err(Failure::new(ErrorCode::Overloaded, format!("the node has max_client_connections={max_count}")))
+            }
+            None => Ok(false),
+        }
+    }
+
+    pub(super) fn dispatch_requests(
+        &mut self,
+        id: ConnectionId,
+        is_operator: bool,
+        handler: &mut impl Handler,
+    ) -> Result<(), StreamError> {
+        let stream = &mut self.connections[get_index(id)].stream;
+        let deadline = self.now + CLIENT_TIME_BUDGET;
+        for _ in 0..REQUEST_QUANTUM {
+            let (request_id, code, error) = match stream.peek_frame(MAX_FRAME_BYTES) {
+                Ok(None) => break,
+                Ok(Some(frame)) => match postcard::from_bytes::<Request>(frame) {
+                    Ok(request) => {
+                        stream.consume_frame();
+                        self.report.client_requests_total += 1;
+                        handler.handle_request(self.now, id, is_operator, request);
+                        // A request can run application code for milliseconds.
+                        self.now = Instant::now();
+                        if self.now >= deadline {
+                            break;
+                        }
+                        continue;
+                    }
+                    Err(error) => {
+                        let request_id = postcard::take_from_bytes(frame).ok().map(|(request_id, _)| request_id);
+                        let error = StreamError::Protocol(format!("malformed request: {error}"));
+                        (request_id, ErrorCode::InvalidRequest, error)
+                    }
+                },
+                Err(error) => (None, ErrorCode::LimitExceeded, error),
+            };
+            stream.output.push_message(&Response {
+                request_id: request_id.unwrap_or(CONNECTION_ERROR_REQUEST_ID),
+                body: ResponseBody::Refused(Failure::new(code, error.to_string())),
+            });
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Disconnects the clients with the largest buffers until all clients together fit in `max_client_buffer_bytes`.
+    pub(super) fn enforce_client_memory_limit(&mut self) {
+        let max_bytes = self.config.max_client_buffer_bytes;
+        while self.report.client_connection_count > 0 {
+            let buffers = self
+                .connections
+                .iter()
+                .filter(|(_, connection)| matches!(connection.role, Role::Client { .. }))
+                .map(|(_, connection)| (connection.stream.get_buffered_bytes(), connection.id));
+            let (total_bytes, largest) = buffers
+                .fold((0, None), |(total_bytes, largest), buffer| (total_bytes + buffer.0, largest.max(Some(buffer))));
+            let Some((_, id)) = largest.filter(|_| total_bytes > max_bytes) else { return };
+            let message = format!("client_buffer_bytes={total_bytes} exceeds max_client_buffer_bytes={max_bytes}");
+            self.close_connection(id, &StreamError::Protocol(message));
+        }
+    }
+}

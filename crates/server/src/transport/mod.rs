@@ -1,0 +1,429 @@
+//! The node's port: peer and client connections on one `mio` event loop.
+//!
+//! One iteration is [`Transport::wait`], [`Transport::receive`], any number of sends, and [`Transport::flush`]. An
+//! accepted connection that presents a node certificate is a peer; any other is a client.
+//!
+//! # Invariants
+//! - No call blocks, except `wait`.
+//! - Every buffer has a maximum. A frame for a peer that is too far behind is dropped whole, which the protocols treat
+//!   as message loss. A client that does not read its responses is not read either, and is finally disconnected.
+//! - An error closes only the connection on which it occurred.
+//! - Each iteration serves every ready peer, and clients round-robin within a time budget, so that no client can delay
+//!   heartbeats or starve another client.
+
+mod clients;
+mod peers;
+mod resolver;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::VecDeque,
+    io, mem,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use mio::{
+    Events, Interest, Poll, Token, Waker,
+    net::{TcpListener, TcpStream},
+};
+use slab::Slab;
+use socket2::{SockRef, TcpKeepalive};
+use vatline_model::{ConnectionId, NodeId, admin::server::TransportReport, client::Request};
+
+use self::{
+    peers::PeerTable,
+    resolver::Resolver,
+    stream::{FramedStream, StreamError},
+};
+use crate::{certificates::NodeTls, config::NetworkConfig, credential::CredentialDigest};
+
+const LISTENER_TOKEN: Token = Token(usize::MAX);
+const WAKER_TOKEN: Token = Token(usize::MAX - 1);
+/// The low bits of a [`ConnectionId`] are the index in the connection table, and the others count connections.
+const INDEX_BITS: u32 = 24;
+
+/// The granularity of the transport's own timeouts.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+const BUFFER_RELEASE_INTERVAL: Duration = Duration::from_secs(2);
+/// From the TCP connection to the first frame.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_HELLO_BYTES: usize = 4096;
+/// The most that one connection reads per iteration.
+const READ_BYTES: usize = 256 << 10;
+/// The time per iteration for clients and handshakes, after which they yield to peers, timers and the flush.
+const CLIENT_TIME_BUDGET: Duration = Duration::from_millis(2);
+const MAX_ACCEPTS_PER_ITERATION: usize = 16;
+
+/// Receives what the transport reads.
+pub trait Handler {
+    /// An error closes the connection.
+    fn handle_peer_frame(&mut self, now: Instant, peer: NodeId, frame: &[u8]) -> Result<(), String>;
+    fn handle_peer_event(&mut self, now: Instant, peer: NodeId, event: PeerEvent);
+    fn handle_request(&mut self, now: Instant, connection: ConnectionId, is_operator: bool, request: Request);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerEvent {
+    Connected,
+    /// The peer closed, reset or refused the connection, so its process has probably ended.
+    Reset,
+    /// The connection timed out or failed for another reason. Frames may have been lost.
+    Failed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// Accepted, and waiting for the first frame.
+    Accepted,
+    /// Dialed, and waiting for the first frame.
+    Dialing(NodeId),
+    Peer(NodeId),
+    Client {
+        is_operator: bool,
+    },
+}
+
+struct Connection {
+    id: ConnectionId,
+    role: Role,
+    stream: FramedStream,
+    remote_address: SocketAddr,
+    created_at: Instant,
+    last_received_at: Instant,
+    is_queued_for_read: bool,
+    is_queued_for_write: bool,
+}
+
+pub struct Transport {
+    node: NodeId,
+    config: NetworkConfig,
+    tls: NodeTls,
+    operator_digest: CredentialDigest,
+    poll: Poll,
+    events: Events,
+    waker: Arc<Waker>,
+    listener: TcpListener,
+    is_listener_ready: bool,
+    /// Set after a failed `accept`, such as one without a free file descriptor. The next sweep retries.
+    is_accept_suspended: bool,
+    connections: Slab<Connection>,
+    connection_sequence: u64,
+    peers: PeerTable,
+    resolver: Resolver,
+    readable_peers: VecDeque<ConnectionId>,
+    readable_clients: VecDeque<ConnectionId>,
+    writable: Vec<ConnectionId>,
+    /// Events that [`Self::receive`] has yet to deliver.
+    peer_events: Vec<(NodeId, PeerEvent)>,
+    scratch: Box<[u8]>,
+    /// The time at which the current phase of the iteration began.
+    now: Instant,
+    last_sweep_at: Instant,
+    last_buffer_release_at: Instant,
+    report: TransportReport,
+}
+
+fn get_index(id: ConnectionId) -> usize {
+    (id.0 & ((1 << INDEX_BITS) - 1)) as usize
+}
+
+impl Transport {
+    pub fn new(
+        node: NodeId,
+        listener: std::net::TcpListener,
+        tls: NodeTls,
+        operator_digest: CredentialDigest,
+        config: NetworkConfig,
+    ) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        let mut listener = TcpListener::from_std(listener);
+        let poll = Poll::new()?;
+        poll.registry().register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+        let now = Instant::now();
+        Ok(Self {
+            node,
+            config,
+            tls,
+            operator_digest,
+            poll,
+            events: Events::with_capacity(1024),
+            resolver: Resolver::new(waker.clone()),
+            waker,
+            listener,
+            is_listener_ready: false,
+            is_accept_suspended: false,
+            connections: Slab::new(),
+            connection_sequence: 0,
+            peers: PeerTable::new(node),
+            readable_peers: VecDeque::new(),
+            readable_clients: VecDeque::new(),
+            writable: Vec::new(),
+            peer_events: Vec::new(),
+            scratch: vec![0; READ_BYTES].into(),
+            now,
+            last_sweep_at: now,
+            last_buffer_release_at: now,
+            report: TransportReport::default(),
+        })
+    }
+
+    /// Returns the waker with which other threads end [`Self::wait`].
+    pub fn get_waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    pub fn get_report(&self) -> &TransportReport {
+        &self.report
+    }
+
+    /// Blocks until a socket is ready, the waker is used or `timeout` has passed, unless work is left over.
+    pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        let has_work = !self.readable_peers.is_empty()
+            || !self.readable_clients.is_empty()
+            || !self.writable.is_empty()
+            || !self.peer_events.is_empty()
+            || (self.is_listener_ready && !self.is_accept_suspended);
+        let timeout = if has_work { Duration::ZERO } else { timeout.min(SWEEP_INTERVAL) };
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => self.report.loop_iterations_total += 1,
+        }
+
+        let events = mem::replace(&mut self.events, Events::with_capacity(0));
+        for event in &events {
+            match event.token() {
+                LISTENER_TOKEN => self.is_listener_ready = true,
+                WAKER_TOKEN => {}
+                Token(id) => {
+                    let id = ConnectionId(id as u64);
+                    let Some(connection) = self.find_connection(id) else { continue };
+                    connection.stream.handle_readiness(event);
+                    self.queue_read(id);
+                    self.queue_write(id);
+                }
+            }
+        }
+        self.events = events;
+        Ok(())
+    }
+
+    /// Reads the ready connections, runs the transport's timeouts, and passes all resulting events to `handler`.
+    pub fn receive(&mut self, handler: &mut impl Handler) {
+        self.now = Instant::now();
+        self.deliver_peer_events(handler);
+        while let Some(resolution) = self.resolver.poll_resolution() {
+            self.handle_resolution(resolution);
+        }
+        self.accept_connections();
+
+        for _ in 0..self.readable_peers.len() {
+            let id = self.readable_peers.pop_front().expect("the length was counted");
+            self.read_connection(id, handler);
+        }
+        if !self.readable_clients.is_empty() {
+            self.now = Instant::now();
+            let deadline = self.now + CLIENT_TIME_BUDGET;
+            while self.now < deadline
+                && let Some(id) = self.readable_clients.pop_front()
+            {
+                self.read_connection(id, handler);
+                self.now = Instant::now();
+            }
+        }
+        if self.now >= self.last_sweep_at + SWEEP_INTERVAL {
+            self.sweep();
+        }
+        self.deliver_peer_events(handler);
+    }
+
+    /// Writes each connection that has output, normally with one system call.
+    pub fn flush(&mut self) {
+        let mut writable = mem::take(&mut self.writable);
+        for id in writable.drain(..) {
+            let Some(connection) = self.find_connection(id) else { continue };
+            connection.is_queued_for_write = false;
+            match connection.stream.write_socket() {
+                Ok(byte_count) => {
+                    self.report.socket_writes_total += u64::from(byte_count > 0);
+                    self.report.sent_bytes_total += byte_count as u64;
+                    // A client that was not read because of its backlog may be readable again.
+                    self.queue_read(id);
+                }
+                Err(error) => self.close_connection(id, &error),
+            }
+        }
+        writable.append(&mut self.writable);
+        self.writable = writable;
+    }
+
+    fn find_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        self.connections.get_mut(get_index(id)).filter(|connection| connection.id == id)
+    }
+
+    fn queue_read(&mut self, id: ConnectionId) {
+        let Some(connection) = self.find_connection(id) else { return };
+        if connection.is_queued_for_read || !connection.stream.has_input() || clients::is_backlogged(connection) {
+            return;
+        }
+        connection.is_queued_for_read = true;
+        match connection.role {
+            Role::Peer(_) => self.readable_peers.push_back(id),
+            Role::Accepted | Role::Dialing(_) | Role::Client { .. } => self.readable_clients.push_back(id),
+        }
+    }
+
+    fn queue_write(&mut self, id: ConnectionId) {
+        let Some(connection) = self.find_connection(id) else { return };
+        if !connection.is_queued_for_write && connection.stream.has_output() {
+            connection.is_queued_for_write = true;
+            self.writable.push(id);
+        }
+    }
+
+    fn deliver_peer_events(&mut self, handler: &mut impl Handler) {
+        for (peer, event) in self.peer_events.drain(..) {
+            handler.handle_peer_event(self.now, peer, event);
+        }
+    }
+
+    fn accept_connections(&mut self) {
+        for _ in 0..MAX_ACCEPTS_PER_ITERATION {
+            if !self.is_listener_ready || self.is_accept_suspended {
+                return;
+            }
+            match self.listener.accept() {
+                Ok((socket, remote_address)) => {
+                    let result = rustls::ServerConnection::new(self.tls.acceptor.clone())
+                        .map_err(StreamError::from)
+                        .and_then(|tls| self.add_connection(socket, remote_address, tls.into(), Role::Accepted));
+                    if let Err(error) = result {
+                        tracing::debug!(%remote_address, %error, "cannot set up an accepted connection");
+                    }
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_listener_ready = false,
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, connection_count = self.connections.len(), "cannot accept a connection");
+                    self.is_accept_suspended = true;
+                }
+            }
+        }
+    }
+
+    fn add_connection(
+        &mut self,
+        mut socket: TcpStream,
+        remote_address: SocketAddr,
+        tls: rustls::Connection,
+        role: Role,
+    ) -> Result<ConnectionId, StreamError> {
+        socket.set_nodelay(true)?;
+        // The kernel's probes keep the network path warm and find dead hosts, and wake neither process.
+        let keepalive = TcpKeepalive::new()
+            .with_time(self.config.keepalive_interval)
+            .with_interval(Duration::from_secs(2))
+            .with_retries(5);
+        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+
+        self.connection_sequence += 1;
+        let id = ConnectionId(self.connection_sequence << INDEX_BITS | self.connections.vacant_key() as u64);
+        self.poll.registry().register(&mut socket, Token(id.0 as usize), Interest::READABLE | Interest::WRITABLE)?;
+        self.connections.insert(Connection {
+            id,
+            role,
+            stream: FramedStream::new(socket, tls),
+            remote_address,
+            created_at: self.now,
+            last_received_at: self.now,
+            is_queued_for_read: false,
+            is_queued_for_write: false,
+        });
+        Ok(id)
+    }
+
+    fn read_connection(&mut self, id: ConnectionId, handler: &mut impl Handler) {
+        let Some(connection) = self.find_connection(id) else { return };
+        connection.is_queued_for_read = false;
+        match self.dispatch_input(id, handler) {
+            Ok(()) => {
+                self.queue_read(id);
+                self.queue_write(id);
+            }
+            Err(error) => self.close_connection(id, &error),
+        }
+    }
+
+    fn dispatch_input(&mut self, id: ConnectionId, handler: &mut impl Handler) -> Result<(), StreamError> {
+        let connection = &mut self.connections[get_index(id)];
+        if !connection.stream.has_frame() {
+            let byte_count = connection.stream.read_socket(&mut self.scratch)?;
+            if byte_count == 0 {
+                return Ok(());
+            }
+            connection.last_received_at = self.now;
+            self.report.socket_reads_total += 1;
+            self.report.received_bytes_total += byte_count as u64;
+        }
+        match connection.role {
+            Role::Peer(peer) => self.dispatch_peer_frames(id, peer, handler),
+            Role::Client { is_operator } => self.dispatch_requests(id, is_operator, handler),
+            Role::Accepted | Role::Dialing(_) if connection.stream.tls.is_handshaking() => Ok(()),
+            Role::Accepted if connection.stream.tls.peer_certificates().is_none() => self.receive_client_hello(id),
+            Role::Accepted | Role::Dialing(_) => self.receive_peer_hello(id),
+        }
+    }
+
+    fn close_connection(&mut self, id: ConnectionId, error: &StreamError) {
+        if self.find_connection(id).is_none() {
+            return;
+        }
+        let mut connection = self.connections.remove(get_index(id));
+        let remote_address = connection.remote_address;
+        if !matches!(error, StreamError::Closed | StreamError::Io(_)) {
+            self.report.connection_errors_total += 1;
+            tracing::warn!(%remote_address, %error, "closing a connection");
+            // One attempt to send the TLS alert or the refusal that tells the other side why.
+            let _ = connection.stream.write_socket();
+        }
+        match connection.role {
+            Role::Accepted => {}
+            Role::Dialing(peer) | Role::Peer(peer) => self.handle_peer_close(peer, &connection, error),
+            Role::Client { .. } => self.report.client_connection_count -= 1,
+        }
+    }
+
+    fn sweep(&mut self) {
+        let elapsed = self.now - mem::replace(&mut self.last_sweep_at, self.now);
+        self.is_accept_suspended = false;
+        self.sweep_peers(elapsed);
+        if self.now >= self.last_buffer_release_at + BUFFER_RELEASE_INTERVAL {
+            self.last_buffer_release_at = self.now;
+            self.sweep_connections();
+        }
+        self.enforce_client_memory_limit();
+    }
+
+    fn sweep_connections(&mut self) {
+        let mut expired = Vec::new();
+        for (_, connection) in &mut self.connections {
+            if self.now - connection.last_received_at >= BUFFER_RELEASE_INTERVAL {
+                connection.stream.release_buffers();
+            }
+            if connection.role == Role::Accepted && self.now - connection.created_at >= HANDSHAKE_TIMEOUT {
+                expired.push(connection.id);
+            }
+        }
+        for id in expired {
+            self.close_connection(id, &build_timeout_error("handshake_timeout", HANDSHAKE_TIMEOUT));
+        }
+    }
+}
+
+fn build_timeout_error(name: &str, timeout: Duration) -> StreamError {
+    io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {name}={timeout:?}")).into()
+}

@@ -1,0 +1,195 @@
+//! Length-prefixed frames over TLS on one non-blocking socket.
+
+use std::io::{self, BufRead, Write};
+
+use bytes::{Buf, BufMut, BytesMut};
+use mio::net::TcpStream;
+use serde::Serialize;
+
+const HEADER_BYTES: usize = 4;
+/// The most ciphertext that waits inside rustls, and thereby the size of one `writev`.
+const MAX_CIPHERTEXT_BYTES: usize = 256 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StreamError {
+    #[error("closed by the other side")]
+    Closed,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("TLS error: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("frame_bytes={frame_bytes} exceeds max_frame_bytes={max_frame_bytes}")]
+    OversizedFrame { frame_bytes: usize, max_frame_bytes: usize },
+    #[error("{0}")]
+    Protocol(String),
+}
+
+/// Frames that wait to be encrypted.
+#[derive(Default)]
+pub struct FrameQueue(BytesMut);
+
+impl FrameQueue {
+    pub fn push_frame(&mut self, body: &[u8]) {
+        self.0.reserve(HEADER_BYTES + body.len());
+        self.0.put_u32_le(body.len() as u32);
+        self.0.extend_from_slice(body);
+    }
+
+    pub fn push_message<T: Serialize>(&mut self, message: &T) {
+        let header_index = self.0.len();
+        self.0.put_u32_le(0);
+        postcard::to_io(message, (&mut self.0).writer()).expect("a protocol message is serializable");
+        let body_bytes = (self.0.len() - header_index - HEADER_BYTES) as u32;
+        self.0[header_index..][..HEADER_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
+    }
+
+    pub fn append(&mut self, other: Self) {
+        self.0.unsplit(other.0);
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+pub struct FramedStream {
+    pub socket: TcpStream,
+    pub tls: rustls::Connection,
+    pub output: FrameQueue,
+    /// Plaintext that starts at a frame boundary. It grows as bytes arrive, never by an announced length.
+    input: BytesMut,
+    /// False once a read has drained the socket, until the next readiness event.
+    is_readable: bool,
+    /// A short read does not prove that the socket is drained if an end of file or an error follows the data.
+    is_closing: bool,
+}
+
+impl FramedStream {
+    pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
+        tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));
+        Self {
+            socket,
+            tls,
+            output: FrameQueue::default(),
+            input: BytesMut::new(),
+            is_readable: false,
+            is_closing: false,
+        }
+    }
+
+    pub fn handle_readiness(&mut self, event: &mio::event::Event) {
+        self.is_closing |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_closing;
+    }
+
+    /// Returns true if [`Self::read_socket`] or [`Self::peek_frame`] can make progress without a new event.
+    pub fn has_input(&self) -> bool {
+        self.is_readable || self.has_frame()
+    }
+
+    pub fn has_frame(&self) -> bool {
+        self.get_frame_length().is_some_and(|frame_bytes| self.input.len() - HEADER_BYTES >= frame_bytes)
+    }
+
+    pub fn has_partial_frame(&self) -> bool {
+        !self.input.is_empty() && !self.has_frame()
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.output.is_empty() || self.tls.wants_write()
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.input.len() + self.output.len()
+    }
+
+    /// Reads the socket at most once, decrypts, and returns the number of bytes read.
+    ///
+    /// The read goes through `scratch` because rustls would ask the socket for only 4 KiB at a time.
+    pub fn read_socket(&mut self, scratch: &mut [u8]) -> Result<usize, StreamError> {
+        if !self.is_readable {
+            return Ok(0);
+        }
+        let byte_count = match io::Read::read(&mut self.socket, scratch) {
+            Ok(0) => return Err(StreamError::Closed),
+            Ok(byte_count) => byte_count,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.is_readable = false;
+                return Ok(0);
+            }
+            Err(error) => return Err(error.into()),
+        };
+        self.is_readable = byte_count == scratch.len() || self.is_closing;
+
+        let mut ciphertext = &scratch[..byte_count];
+        // `read_tls` returns 0 after a `close_notify` alert. The end of file follows.
+        while !ciphertext.is_empty() && self.tls.read_tls(&mut ciphertext)? > 0 {
+            let mut plaintext_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+            let mut reader = self.tls.reader();
+            while plaintext_bytes > 0 {
+                let chunk = reader.fill_buf()?;
+                let chunk_bytes = chunk.len();
+                self.input.extend_from_slice(chunk);
+                reader.consume(chunk_bytes);
+                plaintext_bytes -= chunk_bytes;
+            }
+        }
+        Ok(byte_count)
+    }
+
+    fn get_frame_length(&self) -> Option<usize> {
+        self.input.first_chunk().map(|header| u32::from_le_bytes(*header) as usize)
+    }
+
+    /// Returns the body of the next frame if it is complete. An oversized frame fails as soon as its header arrives.
+    pub fn peek_frame(&self, max_frame_bytes: usize) -> Result<Option<&[u8]>, StreamError> {
+        match self.get_frame_length() {
+            Some(frame_bytes) if frame_bytes > max_frame_bytes => {
+                Err(StreamError::OversizedFrame { frame_bytes, max_frame_bytes })
+            }
+            Some(frame_bytes) => Ok(self.input[HEADER_BYTES..].get(..frame_bytes)),
+            None => Ok(None),
+        }
+    }
+
+    /// Removes the frame that [`Self::peek_frame`] returned.
+    pub fn consume_frame(&mut self) {
+        let frame_bytes = self.get_frame_length().expect("a frame was peeked");
+        self.input.advance(HEADER_BYTES + frame_bytes);
+    }
+
+    /// Encrypts and writes until the output is empty or the socket is full. Returns the number of bytes written.
+    pub fn write_socket(&mut self) -> Result<usize, StreamError> {
+        let mut total_bytes = 0;
+        loop {
+            if !self.output.is_empty() && !self.tls.is_handshaking() {
+                let accepted_bytes = self.tls.writer().write(&self.output.0)?;
+                self.output.0.advance(accepted_bytes);
+            }
+            if !self.tls.wants_write() {
+                return Ok(total_bytes);
+            }
+            match self.tls.write_tls(&mut self.socket) {
+                Ok(byte_count) => total_bytes += byte_count,
+                // `NotConnected` is how some systems report a connection that is still being established.
+                Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::NotConnected) => {
+                    return Ok(total_bytes);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Frees the buffers that are empty, so that an idle connection holds only its TLS state.
+    pub fn release_buffers(&mut self) {
+        for buffer in [&mut self.input, &mut self.output.0] {
+            if buffer.is_empty() {
+                *buffer = BytesMut::new();
+            }
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! The transport on real loopback sockets.
+
+use std::{
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    thread,
+};
+
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore, StreamOwned,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use vatline_model::{
+    ErrorCode,
+    client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, RequestBody, Response, ResponseBody, Welcome},
+};
+
+use super::{peers::MAX_QUEUED_BYTES, *};
+use crate::certificates::{CertificateAuthority, build_provider, get_server_name};
+
+const OPERATOR_CREDENTIAL: &str = "operator secret";
+
+#[derive(Default)]
+struct Recorder {
+    frames: Vec<(NodeId, Vec<u8>)>,
+    peer_events: Vec<(NodeId, PeerEvent)>,
+    requests: Vec<(ConnectionId, bool, Request)>,
+}
+
+impl Handler for Recorder {
+    fn handle_peer_frame(&mut self, _now: Instant, peer: NodeId, frame: &[u8]) -> Result<(), String> {
+        self.frames.push((peer, frame.to_vec()));
+        Ok(())
+    }
+
+    fn handle_peer_event(&mut self, _now: Instant, peer: NodeId, event: PeerEvent) {
+        self.peer_events.push((peer, event));
+    }
+
+    fn handle_request(&mut self, _now: Instant, connection: ConnectionId, is_operator: bool, request: Request) {
+        self.requests.push((connection, is_operator, request));
+    }
+}
+
+struct Endpoint {
+    transport: Transport,
+    recorder: Recorder,
+    address: String,
+}
+
+impl Endpoint {
+    fn new(authority: &CertificateAuthority, node: u32, config: NetworkConfig) -> Self {
+        let node = NodeId(node);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let identity = authority.issue_certificate(node, &[]).unwrap();
+        let tls = NodeTls::new(node, &authority.0.certificate, &identity).unwrap();
+        let digest = CredentialDigest::from_credential(OPERATOR_CREDENTIAL);
+        let transport = Transport::new(node, listener, tls, digest, config).unwrap();
+        Self { transport, recorder: Recorder::default(), address }
+    }
+
+    fn run_iteration(&mut self) {
+        self.transport.wait(Duration::from_millis(1)).unwrap();
+        self.transport.receive(&mut self.recorder);
+        self.transport.flush();
+    }
+
+    fn has_event(&self, node: u32, event: PeerEvent) -> bool {
+        self.recorder.peer_events.contains(&(NodeId(node), event))
+    }
+}
+
+fn build_on_demand_config() -> NetworkConfig {
+    NetworkConfig { warm_connections_per_second: 0, ..NetworkConfig::default() }
+}
+
+fn create_mesh(node_count: u32, config: &NetworkConfig) -> Vec<Endpoint> {
+    let authority = CertificateAuthority::generate().unwrap();
+    let mut endpoints: Vec<_> = (1..=node_count).map(|node| Endpoint::new(&authority, node, config.clone())).collect();
+    let addresses: Vec<_> = endpoints.iter().map(|endpoint| endpoint.address.clone()).collect();
+    for endpoint in &mut endpoints {
+        endpoint.transport.set_peers((1..).map(NodeId).zip(addresses.iter().map(String::as_str)));
+    }
+    endpoints
+}
+
+#[track_caller]
+fn run_until(endpoints: &mut [Endpoint], mut is_done: impl FnMut(&mut [Endpoint]) -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_done(endpoints) {
+        assert!(Instant::now() < deadline, "the condition did not become true");
+        endpoints.iter_mut().for_each(Endpoint::run_iteration);
+    }
+}
+
+#[test]
+fn delivers_small_and_large_frames_in_order_to_a_host_name() {
+    let mut endpoints = create_mesh(2, &build_on_demand_config());
+    let address = endpoints[1].address.replace("127.0.0.1", "localhost");
+    endpoints[0].transport.set_peers([(NodeId(2), address.as_str())]);
+    endpoints[0].transport.send_frame(NodeId(2), b"connect");
+    run_until(&mut endpoints, |endpoints| {
+        // `localhost` can resolve to `::1` first, and a refused dial drops its frames.
+        endpoints[0].transport.send_frame(NodeId(2), &[]);
+        endpoints[0].has_event(2, PeerEvent::Connected)
+    });
+
+    let frames = [vec![1], vec![2; 20 << 20], vec![3; 100]];
+    frames.iter().for_each(|frame| endpoints[1].transport.send_frame(NodeId(1), frame));
+    run_until(&mut endpoints, |endpoints| endpoints[0].recorder.frames.len() == 3);
+    assert!(endpoints[0].recorder.frames == frames.map(|frame| (NodeId(2), frame)));
+}
+
+#[test]
+fn simultaneous_dials_converge_on_one_connection_without_a_reset() {
+    let mut endpoints = create_mesh(2, &build_on_demand_config());
+    endpoints[0].transport.send_frame(NodeId(2), b"from 1");
+    endpoints[1].transport.send_frame(NodeId(1), b"from 2");
+    let have_connections = |endpoints: &[Endpoint], count| {
+        endpoints.iter().all(|endpoint| endpoint.transport.report.peer_connection_count == count)
+    };
+    run_until(&mut endpoints, |endpoints| have_connections(endpoints, 2));
+    run_until(&mut endpoints, |endpoints| have_connections(endpoints, 1));
+    for endpoint in &endpoints {
+        assert_eq!(endpoint.recorder.frames.len(), 1);
+        assert!(endpoint.recorder.peer_events.iter().all(|(_, event)| *event == PeerEvent::Connected));
+    }
+}
+
+#[test]
+fn warms_the_full_mesh_with_one_connection_per_pair() {
+    let mut endpoints = create_mesh(6, &NetworkConfig::default());
+    run_until(&mut endpoints, |endpoints| {
+        endpoints.iter().all(|endpoint| endpoint.transport.report.peer_connection_count == 5)
+    });
+    assert!(endpoints.iter().all(|endpoint| endpoint.transport.report.connections_established_total == 5));
+}
+
+#[test]
+fn reports_a_closed_and_then_a_refused_connection() {
+    let mut endpoints = create_mesh(2, &build_on_demand_config());
+    endpoints[0].transport.send_frame(NodeId(2), b"frame");
+    run_until(&mut endpoints, |endpoints| endpoints[1].recorder.frames.len() == 1);
+    endpoints.pop();
+    run_until(&mut endpoints, |endpoints| endpoints[0].has_event(2, PeerEvent::Reset));
+    endpoints[0].recorder.peer_events.clear();
+    endpoints[0].transport.send_frame(NodeId(2), b"frame");
+    run_until(&mut endpoints, |endpoints| endpoints[0].has_event(2, PeerEvent::Reset));
+}
+
+#[test]
+fn bounds_the_queue_of_a_paused_peer_and_replaces_its_connection() {
+    let config = NetworkConfig { peer_timeout: Duration::from_millis(500), ..build_on_demand_config() };
+    let mut endpoints = create_mesh(2, &config);
+    endpoints[0].transport.send_frame(NodeId(2), b"frame");
+    run_until(&mut endpoints, |endpoints| endpoints[1].recorder.frames.len() == 1);
+
+    let frame = vec![7; 1 << 20];
+    run_until(&mut endpoints[..1], |endpoints| {
+        let transport = &mut endpoints[0].transport;
+        transport.send_frame(NodeId(2), &frame);
+        for (_, connection) in &transport.connections {
+            assert!(connection.stream.output.len() < MAX_QUEUED_BYTES + 2 * frame.len());
+        }
+        endpoints[0].has_event(2, PeerEvent::Failed)
+    });
+    assert!(endpoints[0].transport.report.peer_frames_dropped_total > 0);
+
+    run_until(&mut endpoints, |endpoints| {
+        endpoints[0].transport.send_frame(NodeId(2), b"again");
+        endpoints[1].recorder.frames.last().is_some_and(|(_, frame)| frame == b"again")
+    });
+}
+
+#[test]
+fn keeps_a_connection_whose_frames_flow_one_way() {
+    let mut endpoints = create_mesh(2, &build_on_demand_config());
+    run_until(&mut endpoints, |endpoints| {
+        endpoints[0].transport.send_frame(NodeId(2), b"frame");
+        endpoints[1].transport.report.peer_frames_sent_total == 4
+    });
+    assert_eq!(endpoints[0].recorder.peer_events, [(NodeId(2), PeerEvent::Connected)]);
+    assert!(endpoints[0].recorder.frames.is_empty());
+}
+
+#[test]
+fn refuses_a_node_of_another_cluster() {
+    let mut endpoints = create_mesh(1, &build_on_demand_config());
+    endpoints.push(Endpoint::new(&CertificateAuthority::generate().unwrap(), 2, build_on_demand_config()));
+    let address = endpoints[0].address.clone();
+    endpoints[1].transport.set_peers([(NodeId(1), address.as_str())]);
+    endpoints[1].transport.send_frame(NodeId(1), b"frame");
+    run_until(&mut endpoints, |endpoints| endpoints[1].has_event(1, PeerEvent::Failed));
+    assert!(endpoints[0].recorder.frames.is_empty() && endpoints[0].recorder.peer_events.is_empty());
+}
+
+#[test]
+fn refuses_a_node_id_that_the_certificate_does_not_name() {
+    let mut endpoints = create_mesh(3, &build_on_demand_config());
+    endpoints[1].transport.node = NodeId(3);
+    endpoints[1].transport.send_frame(NodeId(1), b"frame");
+    run_until(&mut endpoints, |endpoints| endpoints[0].transport.report.connection_errors_total == 1);
+    assert!(endpoints[0].recorder.frames.is_empty() && endpoints[0].recorder.peer_events.is_empty());
+}
+
+struct BlockingClient(StreamOwned<ClientConnection, TcpStream>);
+
+impl BlockingClient {
+    fn write_message(&mut self, message: &impl serde::Serialize) {
+        let body = postcard::to_stdvec(message).unwrap();
+        self.0.write_all(&[&(body.len() as u32).to_le_bytes()[..], &body].concat()).unwrap();
+    }
+
+    fn read_message<T: serde::de::DeserializeOwned>(&mut self) -> T {
+        let mut header = [0; 4];
+        self.0.read_exact(&mut header).unwrap();
+        let mut body = vec![0; u32::from_le_bytes(header) as usize];
+        self.0.read_exact(&mut body).unwrap();
+        postcard::from_bytes(&body).unwrap()
+    }
+
+    fn exchange_hello(&mut self, protocol_version: u32, credential: Option<&str>) -> Welcome {
+        self.write_message(&Hello { protocol_version, operator_credential: credential.map(str::to_owned) });
+        self.read_message()
+    }
+
+    fn read_refusal_code(&mut self) -> ErrorCode {
+        let ResponseBody::Refused(failure) = self.read_message::<Response>().body else { panic!("expected a refusal") };
+        assert!(self.0.read(&mut [0]).is_err(), "the connection is closed after the refusal");
+        failure.code
+    }
+}
+
+/// Runs `script` on a thread, with a function that opens connections, and answers each request with `response`.
+fn run_clients(response: ResponseBody, script: impl FnOnce(&dyn Fn() -> BlockingClient) + Send) -> Endpoint {
+    let authority = CertificateAuthority::generate().unwrap();
+    let mut endpoints = [Endpoint::new(&authority, 1, build_on_demand_config())];
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority.0.certificate.as_bytes()).unwrap()).unwrap();
+    let config = Arc::new(
+        ClientConfig::builder_with_provider(build_provider())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth(),
+    );
+    let address = endpoints[0].address.clone();
+    let connect = || {
+        let tls = ClientConnection::new(config.clone(), get_server_name(NodeId(1))).unwrap();
+        BlockingClient(StreamOwned::new(tls, TcpStream::connect(&address).unwrap()))
+    };
+    thread::scope(|scope| {
+        let client_thread = scope.spawn(|| script(&connect));
+        let mut answered_count = 0;
+        run_until(&mut endpoints, |endpoints| {
+            let Endpoint { transport, recorder, .. } = &mut endpoints[0];
+            for (id, _, request) in &recorder.requests[answered_count..] {
+                transport.send_response(*id, &Response { request_id: request.request_id, body: response.clone() });
+            }
+            answered_count = recorder.requests.len();
+            client_thread.is_finished()
+        });
+    });
+    let [endpoint] = endpoints;
+    endpoint
+}
+
+#[test]
+fn checks_the_protocol_version_and_the_operator_credential() {
+    let endpoint = run_clients(ResponseBody::Done, |connect| {
+        assert_eq!(connect().exchange_hello(99, None).unwrap_err().code, ErrorCode::InvalidRequest);
+        let failure = connect().exchange_hello(PROTOCOL_VERSION, Some("wrong")).unwrap_err();
+        assert_eq!(failure.code, ErrorCode::PermissionDenied);
+        for credential in [None, Some(OPERATOR_CREDENTIAL)] {
+            let mut client = connect();
+            assert_eq!(client.exchange_hello(PROTOCOL_VERSION, credential), Ok(NodeId(1)));
+            client.write_message(&Request { request_id: 5, body: RequestBody::Ping });
+            assert_eq!(client.read_message::<Response>(), Response { request_id: 5, body: ResponseBody::Done });
+        }
+    });
+    let operator_flags: Vec<_> = endpoint.recorder.requests.iter().map(|(_, is_operator, _)| *is_operator).collect();
+    assert_eq!(operator_flags, [false, true]);
+}
+
+#[test]
+fn a_bad_frame_closes_only_its_connection() {
+    run_clients(ResponseBody::Done, |connect| {
+        let [mut healthy, mut oversized, mut malformed] = [(); 3].map(|()| {
+            let mut client = connect();
+            client.exchange_hello(PROTOCOL_VERSION, None).unwrap();
+            client
+        });
+        oversized.0.write_all(&(MAX_FRAME_BYTES as u32 + 1).to_le_bytes()).unwrap();
+        assert_eq!(oversized.read_refusal_code(), ErrorCode::LimitExceeded);
+        malformed.write_message(&(7_u8, 99_u8));
+        assert_eq!(malformed.read_refusal_code(), ErrorCode::InvalidRequest);
+        let mut plaintext = connect().0.sock;
+        plaintext.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        plaintext.read_to_end(&mut Vec::new()).unwrap();
+
+        healthy.write_message(&Request { request_id: 1, body: RequestBody::Ping });
+        assert_eq!(healthy.read_message::<Response>().request_id, 1);
+    });
+}
+
+#[test]
+fn a_client_that_reads_late_receives_every_response() {
+    const REQUEST_COUNT: u64 = 2000;
+    run_clients(ResponseBody::Admin("x".repeat(10_000)), |connect| {
+        let mut client = connect();
+        client.exchange_hello(PROTOCOL_VERSION, None).unwrap();
+        (0..REQUEST_COUNT)
+            .for_each(|request_id| client.write_message(&Request { request_id, body: RequestBody::Ping }));
+        for request_id in 0..REQUEST_COUNT {
+            assert_eq!(client.read_message::<Response>().request_id, request_id);
+        }
+    });
+}
