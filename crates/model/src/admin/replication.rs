@@ -2,10 +2,85 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::TimelineId;
+use crate::{ErrorCode, LeaderStatus, NodeId, TimelineId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicationRequest {
+    /// Answered with a [`ReplicaDescription`].
     DescribeReplica { timeline: TimelineId },
+    /// Answered with a [`TurnPage`] of at most `limit` turns. `from_index` defaults to the oldest retained turn.
+    ReadTurns { timeline: TimelineId, from_index: Option<u64>, limit: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaDescription {
+    pub timeline: TimelineId,
+    pub node: NodeId,
+    pub leader: LeaderStatus,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    pub term: u64,
+    pub last_index: u64,
+    pub applied_index: u64,
+    /// The index of the last applied turn. Turns count from 1.
+    pub turn_count: u64,
+    /// Covers all turns and row writes up to `applied_index`. 32 hexadecimal digits.
+    pub digest: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TurnPage {
+    pub turns: Vec<TurnDescription>,
+    /// The oldest turn that this replica can return.
+    pub first_retained_index: u64,
+    /// The index of the last turn that this replica has applied.
+    pub turn_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TurnDescription {
+    pub index: u64,
+    /// Covers this turn, all earlier ones and their row writes. 32 hexadecimal digits.
+    pub digest: String,
+    pub timestamp: Timestamp,
+    pub root: TimelineId,
+    /// The object's id in hexadecimal.
+    pub object: String,
+    pub method: String,
+    pub error: Option<ErrorCode>,
+}
+
+/// The replication layer's part of a node report. Fields that end in `_total` count from the start of the process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicationReport {
+    pub replica_count: u64,
+    pub leader_count: u64,
+    pub leaderless_replica_count: u64,
+    pub peer_count: u64,
+    pub suspected_peer_count: u64,
+    pub cache_bytes: u64,
+    /// Log records that wait for a sync.
+    pub unsynced_bytes: u64,
+    /// Log records that a restart would replay.
+    pub uncheckpointed_bytes: u64,
+    /// Checkpointed entries that stay in memory for lagging followers and for readers of turns.
+    pub retained_entry_bytes: u64,
+    pub campaigns_total: u64,
+    /// Elections that this node won, including transfers to it.
+    pub elections_total: u64,
+    pub leadership_transfers_total: u64,
+    pub suspicions_total: u64,
+    pub entries_proposed_total: u64,
+    pub entry_bytes_proposed_total: u64,
+    pub entries_applied_total: u64,
+    pub retransmissions_total: u64,
+    pub cache_hits_total: u64,
+    pub cache_misses_total: u64,
+    pub checkpoints_total: u64,
+    pub snapshots_sent_total: u64,
+    pub snapshots_installed_total: u64,
+    pub membership_changes_total: u64,
+    /// How often a peer proved that this node's disk was old.
+    pub old_disk_detections_total: u64,
 }

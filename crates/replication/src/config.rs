@@ -1,0 +1,94 @@
+//! Settings.
+
+use std::time::Duration;
+
+use vatline_model::NodeId;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: NodeId,
+    /// Must differ at every start of every node: boot ids and disk incarnations are drawn from it.
+    pub seed: u64,
+    /// Whether the data directory is a copy of the one that the previous process used. Each replica then waits until
+    /// all of its timeline's other nodes have confirmed that the copy is not old.
+    pub is_disk_copied: bool,
+    /// The period of heartbeats and retransmissions. Default 250 ms.
+    pub tick_interval: Duration,
+    /// A peer is suspected at this many ticks without a message. Default 4, minimum 3.
+    pub suspicion_tick_count: u32,
+    /// The delay between the campaigns of successive voters, and the base of the retry backoff. Default 120 ms.
+    pub election_delay: Duration,
+    /// A node whose log has not synced for this long gives up its leaderships and is suspected. Default 1.25 s.
+    pub disk_stall_timeout: Duration,
+    /// How long a batch with `Urgency::Deferred` stays open. Default 100 ms.
+    pub deferred_batch_delay: Duration,
+    /// The longest pause of commits for a leadership transfer, after which it is abandoned. Default 150 ms.
+    pub transfer_timeout: Duration,
+    /// A checkpoint starts at this many bytes of log records. It bounds the restart time. Default 64 MiB.
+    pub checkpoint_bytes: usize,
+    /// A checkpoint starts this long after the first record that it covers. Default 10 s.
+    pub checkpoint_interval: Duration,
+    /// The size of the row cache of all led timelines. Rows that wait for a checkpoint can exceed it. Default 256 MiB.
+    pub cache_bytes: usize,
+    /// Checkpointed entries kept for readers of turns and for future leaders. Default 32 MiB.
+    pub history_bytes: usize,
+    /// Further entries kept for lagging followers, which otherwise need snapshots. Default 256 MiB.
+    pub catch_up_bytes: usize,
+    /// A timeline is backlogged above this many bytes of uncommitted entries. Default 32 MiB.
+    pub max_uncommitted_bytes: usize,
+    /// All timelines are backlogged above this many bytes of unsynced log records. Default 64 MiB.
+    pub max_unsynced_bytes: usize,
+    /// All timelines are backlogged above this many bytes of records without a checkpoint. Default 384 MiB.
+    pub max_uncheckpointed_bytes: usize,
+    /// The approximate size of a snapshot message. Default 512 KiB.
+    pub snapshot_chunk_bytes: usize,
+    /// The rate at which this node sends snapshots. Default 32 MiB/s.
+    pub snapshot_bytes_per_second: usize,
+}
+
+impl Config {
+    pub fn new(node: NodeId, seed: u64) -> Self {
+        Self {
+            node,
+            seed,
+            is_disk_copied: false,
+            tick_interval: Duration::from_millis(250),
+            suspicion_tick_count: 4,
+            election_delay: Duration::from_millis(120),
+            disk_stall_timeout: Duration::from_millis(1250),
+            deferred_batch_delay: Duration::from_millis(100),
+            transfer_timeout: Duration::from_millis(150),
+            checkpoint_bytes: 64 << 20,
+            checkpoint_interval: Duration::from_secs(10),
+            cache_bytes: 256 << 20,
+            history_bytes: 32 << 20,
+            catch_up_bytes: 256 << 20,
+            max_uncommitted_bytes: 32 << 20,
+            max_unsynced_bytes: 64 << 20,
+            max_uncheckpointed_bytes: 384 << 20,
+            snapshot_chunk_bytes: 512 << 10,
+            snapshot_bytes_per_second: 32 << 20,
+        }
+    }
+
+    /// Returns a description of the first invalid setting.
+    pub(crate) fn find_invalid_setting(&self) -> Option<String> {
+        let Self { node, tick_interval, election_delay, suspicion_tick_count, .. } = self;
+        let Self { checkpoint_bytes, max_uncheckpointed_bytes, snapshot_bytes_per_second, .. } = self;
+        if node.0 == 0 {
+            Some("node=0 must be at least 1".into())
+        } else if tick_interval.is_zero() || election_delay.is_zero() {
+            Some(format!("tick_interval={tick_interval:?} and election_delay={election_delay:?} must be positive"))
+        } else if *suspicion_tick_count < 3 {
+            Some(format!("suspicion_tick_count={suspicion_tick_count} must be at least 3"))
+        } else if checkpoint_bytes >= max_uncheckpointed_bytes {
+            Some(format!(
+                "checkpoint_bytes={checkpoint_bytes} must be less than max_uncheckpointed_bytes={max_uncheckpointed_bytes}"
+            ))
+        } else if *snapshot_bytes_per_second == 0 {
+            Some("snapshot_bytes_per_second=0 must be positive".into())
+        } else {
+            None
+        }
+    }
+}
