@@ -1,8 +1,10 @@
 //! The `vatline` binary. Each subcommand has one file in [`commands`].
 
 mod commands;
+mod local_cluster;
 mod options;
 mod output;
+mod syntax;
 
 use std::process::ExitCode;
 
@@ -21,28 +23,63 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start and stop a cluster on this machine, or write the configuration for other hosts.
+    #[command(subcommand)]
+    Cluster(commands::cluster::Command),
+    /// Run one node in the foreground.
+    Node(commands::node::Arguments),
+    /// Compile an application and install it on a cluster.
+    Deploy(commands::deploy::Arguments),
+    /// Run a method as one transaction.
+    Call(commands::request::CallArguments),
+    /// Run a method without writes, on one consistent snapshot.
+    Query(commands::request::QueryArguments),
+    /// Ask whether a call committed. A call that has not arrived is aborted.
+    Outcome(commands::request::OutcomeArguments),
+    /// Show the class and the fields of an object.
+    Inspect(commands::inspect::Arguments),
+    /// Show the timeline of an object, and its replicas.
+    Locate(commands::locate::Arguments),
+    /// Show the health of the nodes and the timelines.
+    Status(commands::status::Arguments),
+    /// Show the application's console output.
+    Logs(commands::logs::Arguments),
+    /// List, retry or discard the messages whose handlers failed.
+    #[command(subcommand)]
+    DeadLetters(commands::dead_letters::Command),
     /// Print a completion script for a shell.
     Completions(commands::completions::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Cluster(command) => block_on(commands::cluster::run(command)),
+        Command::Node(arguments) => commands::node::run(arguments),
+        Command::Deploy(arguments) => block_on(commands::deploy::run(arguments)),
+        Command::Call(arguments) => block_on(commands::request::run_call(arguments)),
+        Command::Query(arguments) => block_on(commands::request::run_query(arguments)),
+        Command::Outcome(arguments) => block_on(commands::request::run_outcome(arguments)),
+        Command::Inspect(arguments) => block_on(commands::inspect::run(arguments)),
+        Command::Locate(arguments) => block_on(commands::locate::run(arguments)),
+        Command::Status(arguments) => block_on(commands::status::run(arguments)),
+        Command::Logs(arguments) => block_on(commands::logs::run(arguments)),
+        Command::DeadLetters(command) => block_on(commands::dead_letters::run(command)),
         Command::Completions(arguments) => commands::completions::run(arguments),
     }
 }
 
 /// Runs an asynchronous command on the calling thread.
-#[allow(dead_code)]
 fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
 }
 
 fn main() -> ExitCode {
+    vatline_server::raise_file_descriptor_limit();
     match run_command(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed_output(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", format!("{error:#}").trim_end());
             ExitCode::FAILURE
         }
     }

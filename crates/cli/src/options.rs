@@ -1,7 +1,27 @@
-//! Options that several subcommands share.
-#![allow(dead_code)]
+//! The options of the commands that reach a cluster, and the requests that they share.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, anyhow, ensure};
+use futures_util::{StreamExt, stream};
+use serde::de::DeserializeOwned;
+use vatline_client::{CLIENT_CONFIG_FILE, Client, ClientConfig, Destination, Error, OPERATOR_CREDENTIAL_FILE};
+use vatline_model::{
+    ErrorCode, NodeId, Token,
+    admin::{
+        AdminRequest,
+        directory::{DirectoryRequest, MemberState, Membership},
+    },
+};
+use vatline_server::config::read_text_file;
+
+use crate::{output::escape_control_characters, syntax::parse_reference};
+
+/// The file in the cluster directory in which `deploy` keeps the root's token.
+pub const ROOT_TOKEN_FILE: &str = "root.token";
+const MAX_CONCURRENT_REQUESTS: usize = 64;
+/// How long a request to all nodes waits for one of them.
+const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The options of every command that reaches a cluster.
 #[derive(Clone, clap::Args)]
@@ -12,4 +32,92 @@ pub struct ClusterOptions {
     /// Print one JSON document on standard output.
     #[arg(long = "json")]
     pub is_json: bool,
+}
+
+impl ClusterOptions {
+    pub fn load_client_config(&self) -> anyhow::Result<ClientConfig> {
+        ensure!(
+            self.directory.join(CLIENT_CONFIG_FILE).exists(),
+            "{} has no {CLIENT_CONFIG_FILE}: name a cluster's directory with --cluster or VATLINE_CLUSTER, or create a \
+             cluster with `vatline cluster start --nodes 3`",
+            self.directory.display()
+        );
+        Ok(ClientConfig::load(&self.directory)?)
+    }
+
+    /// Creates a client for calls and queries. It connects when it is first used.
+    pub fn create_client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(ClientConfig { operator_credential: None, ..self.load_client_config()? })?)
+    }
+
+    pub fn create_operator_client(&self) -> anyhow::Result<Client> {
+        let config = self.load_client_config()?;
+        let path = self.directory.join(OPERATOR_CREDENTIAL_FILE);
+        ensure!(config.operator_credential.is_some(), "this command needs the credential in {}", path.display());
+        Ok(Client::new(config)?)
+    }
+
+    /// Parses a command's `TOKEN`: a token, `{"$ref": ...}`, `@FILE`, or `root`.
+    pub fn resolve_target(&self, text: &str) -> anyhow::Result<Token> {
+        if text == "root" {
+            let token = read_text_file(&self.directory.join(ROOT_TOKEN_FILE));
+            return parse_reference(&token.context("`root` is known only after `vatline deploy` with this directory")?);
+        }
+        match text.strip_prefix('@') {
+            Some(path) => parse_reference(&read_text_file(path.as_ref())?),
+            None => parse_reference(text),
+        }
+    }
+}
+
+/// Converts a client's error into one that says what to do next.
+pub fn explain_error(error: Error) -> anyhow::Error {
+    let advice = match (&error, error.code()) {
+        (Error::Timeout { id: Some(_), .. }, _) => {
+            "\nRepeat the call with that --id, or run `vatline outcome TOKEN ID`."
+        }
+        (Error::Timeout { .. }, _) | (_, ErrorCode::TimelineUnavailable) => {
+            "\nRun `vatline status`. `vatline cluster start` restarts the stopped nodes of a local cluster."
+        }
+        (_, ErrorCode::Overloaded) => "\nTry again later.",
+        (_, ErrorCode::InvalidArgument) => "\nArguments are read as JSON if possible: write '\"42\"' for the string.",
+        (_, ErrorCode::InvalidReference) => "\nCheck that the token is complete, and that --cluster names its cluster.",
+        _ => "",
+    };
+    let stack = match &error {
+        Error::Aborted(failure) => failure.stack.as_ref().map(|stack| format!("\n{}", stack.trim_end())),
+        _ => None,
+    };
+    anyhow!(escape_control_characters(&format!("{error}{}{advice}", stack.unwrap_or_default())))
+}
+
+pub async fn ask_directory<Reply: DeserializeOwned>(
+    client: &Client,
+    request: DirectoryRequest,
+) -> anyhow::Result<Reply> {
+    client.send_admin_request(Destination::AnyNode, &AdminRequest::Directory(request)).await.map_err(explain_error)
+}
+
+/// Returns the members that have not been removed.
+pub async fn list_node_ids(client: &Client) -> anyhow::Result<Vec<NodeId>> {
+    let memberships: Vec<Membership> = ask_directory(client, DirectoryRequest::ListMembers).await?;
+    let current = memberships.into_iter().filter(|membership| membership.state != MemberState::Removed);
+    Ok(current.map(|membership| membership.member.id).collect())
+}
+
+/// Sends each request to its node, several at a time, and returns the replies in order of node id.
+pub async fn ask_nodes<Reply: DeserializeOwned>(
+    client: &Client,
+    requests: impl IntoIterator<Item = (NodeId, AdminRequest)>,
+) -> Vec<(NodeId, Result<Reply, Error>)> {
+    let client = &client.with_timeout(NODE_TIMEOUT);
+    let mut replies: Vec<_> = stream::iter(requests)
+        .map(
+            |(node, request)| async move { (node, client.send_admin_request(Destination::Node(node), &request).await) },
+        )
+        .buffer_unordered(MAX_CONCURRENT_REQUESTS)
+        .collect()
+        .await;
+    replies.sort_by_key(|(node, _)| *node);
+    replies
 }

@@ -1,5 +1,4 @@
 //! Standard output: lines, JSON documents and tables. Progress and errors go to standard error.
-#![allow(dead_code)]
 
 use std::{
     fmt::Display,
@@ -46,6 +45,22 @@ pub fn print_table(header: &[&str], rows: impl IntoIterator<Item = Vec<String>>)
         column.set_padding((0, 2));
     });
     print_line(table.trim_fmt())
+}
+
+/// Formats milliseconds since the Unix epoch in RFC 3339, in UTC.
+pub fn format_wall_time(wall_time_ms: u64) -> String {
+    let time = chrono::DateTime::from_timestamp_millis(wall_time_ms as i64).unwrap_or_default();
+    time.to_rfc3339_opts(chrono::SecondsFormat::Millis, true)
+}
+
+/// Joins the first `max_count` items with commas, and counts the others.
+pub fn format_list(items: &[impl Display], max_count: usize) -> String {
+    let shown = items.iter().take(max_count).map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    match items.len() {
+        0 => "none".into(),
+        item_count if item_count > max_count => format!("{shown} and {} more", item_count - max_count),
+        _ => shown,
+    }
 }
 
 /// Makes application text safe for a terminal: control characters other than newline and tab become escapes.

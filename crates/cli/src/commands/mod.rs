@@ -1,3 +1,12 @@
 //! One module per subcommand, each with a clap `Arguments` type and a `run` function.
 
+pub mod cluster;
 pub mod completions;
+pub mod dead_letters;
+pub mod deploy;
+pub mod inspect;
+pub mod locate;
+pub mod logs;
+pub mod node;
+pub mod request;
+pub mod status;

@@ -1,0 +1,103 @@
+//! `vatline dead-letters`.
+
+use serde_json::json;
+use vatline_client::Destination;
+use vatline_model::{
+    TimelineId,
+    admin::{
+        AdminRequest,
+        transaction::{DeadLetter, TransactionRequest},
+    },
+};
+
+use crate::{
+    options::{ClusterOptions, ask_nodes, explain_error, list_node_ids},
+    output::{format_wall_time, print_json, print_line, print_table},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List dead letters, oldest first.
+    List(ListArguments),
+    /// Send a dead letter to its receiver again.
+    Retry(ResolveArguments),
+    /// Delete a dead letter.
+    Discard(ResolveArguments),
+}
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    /// List only those of this timeline.
+    #[arg(long, value_name = "ID")]
+    timeline: Option<u32>,
+    #[arg(long, value_name = "COUNT", default_value_t = 100)]
+    limit: u32,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ResolveArguments {
+    /// The TIMELINE column of `list`.
+    timeline: u32,
+    /// The ID column of `list`.
+    id: String,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::List(arguments) => list_dead_letters(arguments).await,
+        Command::Retry(arguments) => resolve_dead_letter(arguments, false).await,
+        Command::Discard(arguments) => resolve_dead_letter(arguments, true).await,
+    }
+}
+
+async fn list_dead_letters(ListArguments { timeline, limit, cluster }: ListArguments) -> anyhow::Result<()> {
+    let client = cluster.create_operator_client()?;
+    let timeline = timeline.map(TimelineId);
+    let request = AdminRequest::Transaction(TransactionRequest::ListDeadLetters { timeline, limit });
+    let mut letters: Vec<DeadLetter> = Vec::new();
+    if let Some(timeline) = timeline {
+        letters = client.send_admin_request(Destination::Leader(timeline), &request).await.map_err(explain_error)?;
+    } else {
+        let requests = list_node_ids(&client).await?.into_iter().map(|node| (node, request.clone()));
+        for (node, reply) in ask_nodes::<Vec<DeadLetter>>(&client, requests).await {
+            match reply {
+                Ok(reply) => letters.extend(reply),
+                Err(error) => eprintln!("warning: the list omits any timeline that node {node} leads: {error}"),
+            }
+        }
+    }
+    // Two nodes can list one timeline while its leader changes.
+    letters.sort_by_cached_key(|letter| (letter.wall_time_ms, letter.timeline, letter.id.clone()));
+    letters.dedup();
+    letters.truncate(limit as usize);
+
+    if cluster.is_json {
+        return print_json(&letters);
+    }
+    if letters.is_empty() {
+        return print_line("There are no dead letters.");
+    }
+    let rows = letters.into_iter().map(|letter| {
+        let DeadLetter { timeline, id, object, method, failure, wall_time_ms, .. } = letter;
+        vec![timeline.to_string(), id, format_wall_time(wall_time_ms), object.to_string(), method, failure.to_string()]
+    });
+    print_table(&["TIMELINE", "ID", "TIME", "OBJECT", "METHOD", "ERROR"], rows)
+}
+
+async fn resolve_dead_letter(arguments: ResolveArguments, is_discarded: bool) -> anyhow::Result<()> {
+    let ResolveArguments { timeline, id, cluster } = arguments;
+    let timeline = TimelineId(timeline);
+    let request = TransactionRequest::ResolveDeadLetter { timeline, id: id.clone(), is_discarded };
+    let _: serde_json::Value = (cluster.create_operator_client()?)
+        .send_admin_request(Destination::Leader(timeline), &AdminRequest::Transaction(request))
+        .await
+        .map_err(explain_error)?;
+    if cluster.is_json {
+        return print_json(&json!({"timeline": timeline, "id": id, "is_discarded": is_discarded}));
+    }
+    print_line(if is_discarded { "Discarded." } else { "Sent again. If it fails again, it is listed under a new id." })
+}

@@ -1,0 +1,83 @@
+//! `vatline deploy`.
+
+use std::{
+    fs::OpenOptions,
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow, ensure};
+use serde_json::json;
+use vatline_client::{Client, format_token};
+use vatline_compiler::Bundle;
+use vatline_model::{
+    DeployNumber, Engine, Lane,
+    admin::directory::{Application, Class, DeployReply, MAX_BUNDLE_BYTES},
+};
+use vatline_script::ScriptEngine;
+
+use crate::{
+    options::{ClusterOptions, ROOT_TOKEN_FILE, explain_error},
+    output::{format_list, print_json, print_line},
+};
+
+const DEPLOY_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The TypeScript module whose default export is the root class.
+    #[arg(value_name = "APP.ts")]
+    entry_path: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn run(Arguments { entry_path, cluster }: Arguments) -> anyhow::Result<()> {
+    let client = cluster.create_operator_client()?;
+    let application = build_application(&vatline_compiler::compile_file(&entry_path)?)?;
+    let reply = deploy_application(&client, application, &cluster.directory).await?;
+    let root = format_token(&reply.root);
+    if cluster.is_json {
+        return print_json(&json!({"root": root, "version": reply.version}));
+    }
+    eprintln!("Deployed version {}. The root's token follows; commands also accept `root` for it.", reply.version);
+    print_line(root)
+}
+
+/// Loads `bundle` in a local engine first, so that an error in its top-level code never reaches the cluster.
+pub fn build_application(bundle: &Bundle) -> anyhow::Result<Application> {
+    let encoded = bundle.encode();
+    let byte_count = encoded.len();
+    ensure!(byte_count <= MAX_BUNDLE_BYTES, "bundle_bytes={byte_count} exceeds max_bundle_bytes={MAX_BUNDLE_BYTES}");
+    ScriptEngine::new(Lane::Background).install_deploy(DeployNumber(1), &encoded).map_err(|failure| {
+        anyhow!("the application fails to load: {}\n{}", failure.message, failure.stack.unwrap_or_default())
+    })?;
+    let classes = bundle.classes.iter().map(|class| Class { name: class.name.clone(), id: class.id }).collect();
+    let root_class = bundle.get_class(bundle.root_class).expect("a bundle has its root class").name.clone();
+    Ok(Application { bundle: encoded, classes, root_class })
+}
+
+/// Deploys, prints warnings, and keeps the root's token in `cluster_directory`.
+pub async fn deploy_application(
+    client: &Client,
+    application: Application,
+    cluster_directory: &Path,
+) -> anyhow::Result<DeployReply> {
+    let reply = client.with_timeout(DEPLOY_TIMEOUT).deploy(application).await.map_err(explain_error)?;
+    if !reply.unreachable_nodes.is_empty() {
+        eprintln!("warning: these nodes install it when they return: {}", format_list(&reply.unreachable_nodes, 20));
+    }
+    if !reply.orphaned_classes.is_empty() {
+        let classes = format_list(&reply.orphaned_classes, 20);
+        eprintln!("warning: objects of removed classes were created meanwhile; deploy these classes again: {classes}");
+    }
+    let path = cluster_directory.join(ROOT_TOKEN_FILE);
+    let result = (OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path))
+        .and_then(|mut file| writeln!(file, "{}", format_token(&reply.root)))
+        .with_context(|| format!("cannot write {}", path.display()));
+    // The deploy has succeeded, and the token is printed too.
+    result.unwrap_or_else(|error| eprintln!("warning: {error:#}"));
+    Ok(reply)
+}

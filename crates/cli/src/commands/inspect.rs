@@ -1,0 +1,45 @@
+//! `vatline inspect`.
+
+use serde_json::Value as Json;
+use vatline_client::Destination;
+use vatline_model::admin::{AdminRequest, transaction::TransactionRequest};
+
+use crate::{
+    options::{ClusterOptions, explain_error},
+    output::{escape_control_characters, print_json, print_line, print_table},
+};
+
+/// A longer value is cut in the table.
+const MAX_VALUE_CHARACTERS: usize = 400;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A token, `root`, or @FILE.
+    #[arg(value_name = "TOKEN")]
+    target: String,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn run(Arguments { target, cluster }: Arguments) -> anyhow::Result<()> {
+    let client = cluster.create_operator_client()?;
+    let target = cluster.resolve_target(&target)?.reference;
+    let request = AdminRequest::Transaction(TransactionRequest::Inspect { target });
+    let object: Json =
+        client.send_admin_request(Destination::Leader(target.timeline), &request).await.map_err(explain_error)?;
+    if cluster.is_json {
+        return print_json(&object);
+    }
+    let class_name = escape_control_characters(object["class"].as_str().unwrap_or("Object"));
+    print_line(format_args!("{class_name} {} in timeline {}\n", target.object, target.timeline))?;
+    let fields = object["fields"].as_object().into_iter().flatten();
+    print_table(&["FIELD", "VALUE"], fields.map(|(name, value)| vec![name.clone(), format_value(value)]))
+}
+
+fn format_value(value: &Json) -> String {
+    let text = value["$ref"].as_str().map_or_else(|| value.to_string(), str::to_owned);
+    match text.char_indices().nth(MAX_VALUE_CHARACTERS) {
+        Some((index, _)) => format!("{}... ({} bytes; see --json)", &text[..index], text.len()),
+        None => text,
+    }
+}

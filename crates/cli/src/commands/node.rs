@@ -1,0 +1,64 @@
+//! `vatline node`: one node in the foreground.
+
+use std::{io, path::PathBuf, thread};
+
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    iterator::Signals,
+};
+use tracing::Level;
+use vatline_server::{
+    Server, ServerOptions,
+    config::{Config, LogFormat, LogLevel, LoggingConfig},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node.toml that `cluster init` wrote, or its directory.
+    #[arg(long = "config", env = "VATLINE_CONFIG", value_name = "FILE", default_value = "node.toml")]
+    config_path: PathBuf,
+    /// Replaces the configuration's data_directory.
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// Validate the configuration, and exit.
+    #[arg(long = "check")]
+    is_check: bool,
+}
+
+pub fn run(Arguments { config_path, data_directory, is_check }: Arguments) -> anyhow::Result<()> {
+    let mut config = Config::load(&if config_path.is_dir() { config_path.join("node.toml") } else { config_path })?;
+    config.data_directory = data_directory.unwrap_or(config.data_directory);
+    if is_check {
+        return Ok(());
+    }
+    install_log_subscriber(config.logging);
+
+    // Registered first, so that a signal during recovery is not lost.
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let server = Server::start(config, ServerOptions::default())?;
+    let handle = server.handle().clone();
+    thread::Builder::new().name("signals".into()).spawn(move || {
+        for (index, _) in signals.forever().enumerate() {
+            if index == 0 { handle.stop_gracefully() } else { handle.stop_immediately() }
+        }
+    })?;
+    server.wait()?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// Sends the structured log of the nodes in this process to standard error.
+pub fn install_log_subscriber(LoggingConfig { level, format }: LoggingConfig) {
+    let level = match level {
+        LogLevel::Error => Level::ERROR,
+        LogLevel::Warn => Level::WARN,
+        LogLevel::Info => Level::INFO,
+        LogLevel::Debug => Level::DEBUG,
+    };
+    // Reporting a failed write would panic when the log's own disk is full.
+    let builder = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr).log_internal_errors(false);
+    match format {
+        LogFormat::Text => builder.with_target(false).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+}

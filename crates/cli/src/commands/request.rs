@@ -1,0 +1,120 @@
+//! `vatline call`, `query` and `outcome`. With `--json` they print the documents of the HTTP API.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use serde_json::json;
+use vatline_client::{
+    CallKind, CallOptions, Client, Error, Outcome, Value, format_token, format_transaction_id, parse_transaction_id,
+};
+use vatline_model::Token;
+use vatline_server::{ApiError, convert_result, describe_commit};
+
+use crate::{
+    options::{ClusterOptions, explain_error},
+    output::{print_json, print_line},
+    syntax::parse_argument,
+};
+
+#[derive(clap::Args)]
+struct Target {
+    /// A token, `root` for the root object, or @FILE for a file that holds a token.
+    #[arg(value_name = "TOKEN")]
+    token: String,
+    /// How long to wait for an answer.
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..))]
+    timeout_ms: u64,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+#[derive(clap::Args)]
+pub struct QueryArguments {
+    #[command(flatten)]
+    target: Target,
+    method: String,
+    /// JSON, JSON5 such as "{title: 'Amen'}", a token, 12n or undefined. Any other text is a string.
+    #[arg(allow_negative_numbers = true)]
+    arguments: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct CallArguments {
+    #[command(flatten)]
+    invocation: QueryArguments,
+    /// An idempotency key: a repeat with the same key returns the first answer and has no effect.
+    #[arg(long)]
+    id: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct OutcomeArguments {
+    #[command(flatten)]
+    target: Target,
+    /// The call's idempotency key, or the id that it was assigned.
+    id: String,
+}
+
+impl Target {
+    fn resolve(&self) -> anyhow::Result<(Client, Token)> {
+        let client = self.cluster.create_client()?.with_timeout(Duration::from_millis(self.timeout_ms));
+        Ok((client, self.cluster.resolve_target(&self.token)?))
+    }
+
+    fn report_error(&self, error: Error, id: Option<String>) -> anyhow::Result<()> {
+        if self.cluster.is_json {
+            print_json(&ApiError::from_client_error(error.clone(), || id).into_document())?;
+        }
+        Err(explain_error(error))
+    }
+}
+
+fn parse_arguments(texts: &[String]) -> anyhow::Result<Vec<Value>> {
+    (1..).zip(texts).map(|(number, text)| parse_argument(text).with_context(|| format!("argument {number}"))).collect()
+}
+
+/// A reference is printed as its bare token, so that a shell can capture it.
+fn print_result(result: &Value) -> anyhow::Result<()> {
+    match result.as_token() {
+        Some(token) => print_line(format_token(&token)),
+        None => print_json(&convert_result(result)),
+    }
+}
+
+pub async fn run_call(CallArguments { invocation, id }: CallArguments) -> anyhow::Result<()> {
+    let QueryArguments { target, method, arguments } = invocation;
+    let (client, token) = target.resolve()?;
+    let id = id.as_deref().map(parse_transaction_id).transpose()?;
+    let options = CallOptions { id, kind: CallKind::Retained, timeout: None };
+    let mut call = client.prepare_call(token, &method, &parse_arguments(&arguments)?, options)?;
+    let id = format_transaction_id(call.id());
+    match call.send().await {
+        Ok(result) if target.cluster.is_json => print_json(&describe_commit(&id, result.as_ref())),
+        Ok(Some(result)) => print_result(&result),
+        Ok(None) => {
+            eprintln!("The call committed earlier, and its result has expired.");
+            Ok(())
+        }
+        Err(error) => target.report_error(error, Some(id)),
+    }
+}
+
+pub async fn run_query(QueryArguments { target, method, arguments }: QueryArguments) -> anyhow::Result<()> {
+    let (client, token) = target.resolve()?;
+    match client.query(token, &method, &parse_arguments(&arguments)?).await {
+        Ok(result) if target.cluster.is_json => print_json(&json!({"result": convert_result(&result)})),
+        Ok(result) => print_result(&result),
+        Err(error) => target.report_error(error, None),
+    }
+}
+
+pub async fn run_outcome(OutcomeArguments { target, id }: OutcomeArguments) -> anyhow::Result<()> {
+    let (client, token) = target.resolve()?;
+    let outcome = match client.get_outcome(token, &parse_transaction_id(&id)?).await {
+        Ok(Outcome::Committed) => "committed",
+        Ok(Outcome::Aborted) => "aborted",
+        Err(Error::Aborted(failure)) => return target.report_error(Error::Refused(failure), None),
+        Err(error) => return target.report_error(error, Some(id)),
+    };
+    if target.cluster.is_json { print_json(&json!({"outcome": outcome, "id": id})) } else { print_line(outcome) }
+}

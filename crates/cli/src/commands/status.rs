@@ -1,0 +1,85 @@
+//! `vatline status`.
+
+use vatline_model::admin::directory::{ClusterStatus, DirectoryRequest, MemberState, NodeStatus};
+
+use crate::{
+    options::{ClusterOptions, ask_directory},
+    output::{format_list, print_json, print_line, print_table},
+};
+
+/// In a larger cluster, the table lists only the nodes that need attention.
+const MAX_LISTED_NODES: usize = 30;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// List every node, however many there are.
+    #[arg(long = "all")]
+    is_complete: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Result<()> {
+    let status: ClusterStatus = ask_directory(&cluster.create_operator_client()?, DirectoryRequest::GetStatus).await?;
+    if cluster.is_json {
+        return print_json(&status);
+    }
+    print_line(format_args!(
+        "Nodes             {} of {} reachable\n\
+         Timelines         {}, {} without a leader, {} moving\n\
+         Unavailable       {}\n\
+         Under-replicated  {}\n\
+         Prepared          {}, the oldest for {} ms\n\
+         Deploy            {}",
+        status.nodes.iter().filter(|node| node.is_reachable).count(),
+        status.nodes.len(),
+        status.timeline_count,
+        status.leaderless_timeline_count,
+        status.moving_timeline_count,
+        format_list(&status.unavailable_timelines, 12),
+        format_list(&status.under_replicated_timelines, 12),
+        status.prepared_count,
+        status.oldest_prepare_age_ms,
+        status.deploy,
+    ))?;
+
+    let is_complete = is_complete || status.nodes.len() <= MAX_LISTED_NODES;
+    let is_listed = |node: &&NodeStatus| is_complete || !node.is_reachable || node.state != MemberState::Active;
+    let rows: Vec<_> = status.nodes.iter().filter(is_listed).map(build_node_row).collect();
+    if !rows.is_empty() {
+        print_line("")?;
+        print_table(&["NODE", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "LEADERS", "COMMITS", "PREPARED"], rows)?;
+    }
+    if !status.contended_cells.is_empty() {
+        let rows = status
+            .contended_cells
+            .into_iter()
+            .map(|cell| vec![cell.timeline.to_string(), cell.object, cell.field, cell.transaction_count.to_string()]);
+        print_line("\nContended fields")?;
+        print_table(&["TIMELINE", "OBJECT", "FIELD", "TRANSACTIONS"], rows)?;
+    }
+    Ok(())
+}
+
+fn build_node_row(node: &NodeStatus) -> Vec<String> {
+    let format_count = |count: Option<u64>| count.map_or("-".into(), |count| count.to_string());
+    let state = match (node.state, node.is_reachable) {
+        (MemberState::Active, true) => "up",
+        (MemberState::Active, false) => "unreachable",
+        (MemberState::Dead, _) => "dead",
+        (MemberState::Draining, true) => "draining",
+        (MemberState::Draining, false) => "draining, unreachable",
+        (MemberState::Removed, _) => "removed",
+    };
+    let report = node.transactions.as_ref();
+    vec![
+        node.member.id.to_string(),
+        node.member.peer_address.clone(),
+        if node.member.failure_domain.is_empty() { "-".into() } else { node.member.failure_domain.clone() },
+        state.into(),
+        node.replica_count.to_string(),
+        format_count(node.leader_count.map(u64::from)),
+        format_count(report.map(|report| report.single_timeline_commits_total + report.cross_timeline_commits_total)),
+        format_count(report.map(|report| report.prepared_count)),
+    ]
+}

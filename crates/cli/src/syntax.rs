@@ -1,0 +1,101 @@
+//! The relaxed syntax of values on the command line. No error repeats its input, which can hold a token.
+
+use anyhow::{Context, bail};
+use serde_json::{Value as Json, json};
+use vatline_client::{Value, parse_token};
+use vatline_model::Token;
+
+const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
+
+/// Parses a token, or the `{"$ref": ...}` of a result.
+pub fn parse_reference(text: &str) -> anyhow::Result<Token> {
+    let tagged = serde_json::from_str::<Json>(text).unwrap_or_default();
+    Ok(parse_token(tagged["$ref"].as_str().or(tagged.as_str()).unwrap_or(text.trim()))?)
+}
+
+/// Parses one argument of a method: JSON, JSON5 in brackets or braces, a token, `12n` or `undefined`. Any other text is
+/// a string.
+pub fn parse_argument(text: &str) -> anyhow::Result<Value> {
+    let is_integer = |text: &str| {
+        let digits = text.strip_prefix('-').unwrap_or(text);
+        !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())
+    };
+    let mut json = match text {
+        "undefined" => return Ok(Value::Undefined),
+        _ if text.starts_with("vt1_") => return Ok(parse_token(text)?.into()),
+        _ if let Some(digits) = text.strip_suffix('n').filter(|digits| is_integer(digits)) => {
+            json!({"$bigint": digits})
+        }
+        _ if text.starts_with(['{', '[']) => {
+            json5::from_str(text).context("invalid JSON5; put a string that starts with a bracket in double quotes")?
+        }
+        _ => match serde_json::from_str(text) {
+            Ok(Json::Number(number))
+                if is_integer(text) && number.as_f64().unwrap_or(0.0).abs() > MAX_SAFE_INTEGER as f64 =>
+            {
+                bail!("the integer is too large for a number; append n for a bigint, or put it in double quotes")
+            }
+            Ok(json) => json,
+            Err(_) => text.into(),
+        },
+    };
+    if !json.is_string() {
+        tag_tokens(&mut json);
+    }
+    Ok(Value::from_json(&json)?)
+}
+
+/// Turns each string that is a token into a reference.
+fn tag_tokens(json: &mut Json) {
+    match json {
+        Json::String(text) if parse_token(text).is_ok() => *json = json!({"$ref": text}),
+        Json::Array(elements) => elements.iter_mut().for_each(tag_tokens),
+        Json::Object(entries) if !entries.contains_key("$ref") => entries.values_mut().for_each(tag_tokens),
+        _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_client::format_token;
+    use vatline_model::{ClassId, ObjectId, Reference, TimelineId};
+
+    use super::*;
+
+    fn build_token_text() -> String {
+        let reference =
+            Reference { timeline: TimelineId(1), object: ObjectId([2; 12]), class: ClassId(3), facet: None };
+        format_token(&Token { reference, mac: [4; 16] })
+    }
+
+    #[test]
+    fn parses_each_form() {
+        let token = build_token_text();
+        for (text, expected) in [
+            ("Ada Lovelace".into(), json!("Ada Lovelace")),
+            ("".into(), json!("")),
+            ("007".into(), json!("007")),
+            ("+15550100".into(), json!("+15550100")),
+            ("-12.5".into(), json!(-12.5)),
+            (r#""42""#.into(), json!("42")),
+            ("true".into(), json!(true)),
+            ("undefined".into(), json!({"$undefined": true})),
+            ("-12n".into(), json!({"$bigint": "-12"})),
+            ("{title: 'Amen', tags: [1, 2,]}".into(), json!({"title": "Amen", "tags": [1, 2]})),
+            (token.clone(), json!({"$ref": token})),
+            (format!("['{token}', {{$ref: '{token}'}}]"), json!([{"$ref": token}, {"$ref": token}])),
+            (format!("\"{token}\""), json!(token)),
+        ] {
+            assert_eq!(parse_argument(&text).unwrap().to_json(), expected, "{text}");
+        }
+    }
+
+    #[test]
+    fn refuses_what_would_change_silently() {
+        let token = build_token_text();
+        for text in ["9007199254740993", &format!("{{title: '{token}'"), &token[..token.len() - 2]] {
+            let message = format!("{:#}", parse_argument(text).unwrap_err());
+            assert!(!message.contains(&token[..20]), "{message}");
+        }
+    }
+}
