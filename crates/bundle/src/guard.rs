@@ -62,12 +62,19 @@ pub enum Guard {
 impl Guard {
     /// Returns the guards that this one refers to.
     pub fn list_children(&self) -> Vec<GuardId> {
+        self.clone().list_children_mut().into_iter().map(|child| *child).collect()
+    }
+
+    /// Like [`Self::list_children`], for renumbering them.
+    pub fn list_children_mut(&mut self) -> Vec<&mut GuardId> {
         match self {
-            Self::Union(members) => members.clone(),
-            Self::Array(element) | Self::Set(element) => vec![*element],
-            Self::Tuple { elements, rest } => elements.iter().chain(rest).copied().collect(),
-            Self::Object { properties, rest } => properties.iter().map(|property| property.1).chain(*rest).collect(),
-            Self::Map { key, value } => vec![*key, *value],
+            Self::Union(members) => members.iter_mut().collect(),
+            Self::Array(element) | Self::Set(element) => vec![element],
+            Self::Tuple { elements, rest } => elements.iter_mut().chain(rest).collect(),
+            Self::Object { properties, rest } => {
+                properties.iter_mut().map(|property| &mut property.1).chain(rest).collect()
+            }
+            Self::Map { key, value } => vec![key, value],
             _ => Vec::new(),
         }
     }

@@ -1,22 +1,76 @@
 //! Compiles a TypeScript application to a [`Bundle`].
+//!
+//! The passes run in this order:
+//! 1. `sources` and `graph` read and parse the entry module and its imports, and resolve names across modules.
+//! 2. `module_state` and `persistence` refuse code that cannot work, with its source position.
+//! 3. `classes` collects the subclasses of `Persistent`, and `guards` derives their argument guards.
+//! 4. `emit` removes the types and generates JavaScript.
+//!
+//! The compiler does not check types, and it never runs application code.
 
-use std::path::Path;
+mod classes;
+mod diagnostics;
+mod emit;
+mod graph;
+mod guards;
+mod module_state;
+mod persistence;
+mod sources;
 
+use std::path::{Path, PathBuf};
+
+use oxc::allocator::Allocator;
 pub use vatline_bundle::Bundle;
+use vatline_bundle::{Module, RUNTIME_MODULE};
 
-/// The reasons why an application was refused. `Display` renders each with its file, line and source excerpt.
-#[derive(Debug, thiserror::Error)]
-#[error("{rendered}")]
-pub struct CompileError {
-    rendered: String,
-}
+pub use crate::diagnostics::{CompileError, Diagnostic};
+use crate::{
+    diagnostics::Report,
+    graph::Graph,
+    sources::{DiskSources, MemorySources, Sources},
+};
+
+/// The specifier of the test API, which the test runner provides.
+pub const TEST_MODULE: &str = "vatline/test";
 
 /// Compiles the file at `entry_path` and its imports.
-pub fn compile_file(_entry_path: &Path) -> Result<Bundle, CompileError> {
-    todo!()
+pub fn compile_file(entry_path: &Path) -> Result<Bundle, CompileError> {
+    compile_file_with_inputs(entry_path).0
+}
+
+/// Like [`compile_file`], and also returns the files that it read, for a caller that watches them.
+pub fn compile_file_with_inputs(entry_path: &Path) -> (Result<Bundle, CompileError>, Vec<PathBuf>) {
+    match DiskSources::new(entry_path) {
+        Ok(mut sources) => (compile_application(&mut sources), sources.into_read_paths()),
+        Err(error) => (Err(error), vec![entry_path.to_owned()]),
+    }
 }
 
 /// Compiles `(relative path, source text)` pairs. The first is the entry module.
-pub fn compile_sources(_sources: &[(&str, &str)]) -> Result<Bundle, CompileError> {
-    todo!()
+pub fn compile_sources(sources: &[(&str, &str)]) -> Result<Bundle, CompileError> {
+    compile_application(&mut MemorySources::new(sources)?)
+}
+
+/// Compiles a test file and its imports. Tests run outside transactions, so the rules for applications do not apply.
+/// The first module is the test file, and modules may import [`TEST_MODULE`].
+pub fn compile_test_file(test_path: &Path) -> Result<Vec<Module>, CompileError> {
+    let allocator = Allocator::default();
+    let graph = Graph::load(&allocator, &mut DiskSources::new(test_path)?, &[RUNTIME_MODULE, TEST_MODULE])?;
+    emit::emit_modules(&graph, None)
+}
+
+fn compile_application(sources: &mut dyn Sources) -> Result<Bundle, CompileError> {
+    let allocator = Allocator::default();
+    let graph = Graph::load(&allocator, sources, &[RUNTIME_MODULE])?;
+    let mut report = Report::default();
+    let class_table = classes::ClassTable::collect(&graph, &mut report);
+    let root_class = class_table.find_root_class(&graph, &mut report);
+    for module in graph.list_runtime_modules() {
+        module_state::check_module(&graph, module, &mut report);
+        persistence::check_module(&graph, module, &mut report);
+    }
+    let (classes, guards) = class_table.describe_classes(&graph, &mut report);
+    report.into_result()?;
+    let modules = emit::emit_modules(&graph, Some(&class_table))?;
+    Ok(Bundle { modules, classes, root_class: root_class.expect("a missing root class is reported"), guards })
 }

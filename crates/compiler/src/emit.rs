@@ -1,0 +1,287 @@
+//! Generates the JavaScript of each module.
+//!
+//! Besides removing types, it rewrites import specifiers to module names, turns `#x` into an ordinary property, adds a
+//! method for each field initializer, exports the persistent classes, and passes every other top-level value to the
+//! engine's `__harden`, which freezes it deeply.
+
+use std::{fmt::Write, path::Path};
+
+use oxc::{
+    allocator::{Allocator, CloneIn, TakeIn},
+    ast::{ast::*, builder::AstBuilder},
+    ast_visit::{VisitMut, walk_mut},
+    codegen::{Codegen, CodegenOptions, CommentOptions},
+    parser::Parser,
+    semantic::SemanticBuilder,
+    span::{SourceType, Span},
+    transformer::{TransformOptions, Transformer},
+};
+use vatline_bundle::{Module, Position, SourceMap};
+
+use crate::{
+    CompileError,
+    classes::{
+        ClassTable, format_initializer_name, format_private_name, get_class_name, get_literal_default, get_member_name,
+        is_stored_field,
+    },
+    diagnostics::Report,
+    graph::{Definition, Graph, Meaning, SourceModule, list_fields, list_methods},
+};
+
+/// Returns the modules that have code, in the order of `graph`. Without `class_table`, they are not for the engine.
+pub(crate) fn emit_modules<'a>(
+    graph: &Graph<'a>,
+    class_table: Option<&ClassTable<'a>>,
+) -> Result<Vec<Module>, CompileError> {
+    let mut report = Report::default();
+    let mut modules = Vec::new();
+    for source in graph.list_runtime_modules() {
+        let mut module = emit_module(graph, source, class_table, &mut report);
+        if let Some(class_table) = class_table {
+            append_epilogue(&mut module.code, graph, source, class_table).expect("writing to a string cannot fail");
+        }
+        modules.push(module);
+    }
+    report.into_result().map(|()| modules)
+}
+
+fn emit_module<'a>(
+    graph: &Graph<'a>,
+    module: &SourceModule<'a>,
+    class_table: Option<&ClassTable<'a>>,
+    report: &mut Report,
+) -> Module {
+    // The analysis borrows the first syntax tree, so the rewrites work on a second one.
+    let allocator = Allocator::default();
+    let mut program = module.file.parse(&allocator).program;
+    let classes =
+        class_table.iter().flat_map(|table| &table.classes).filter(|class| class.module_index == module.index);
+    let mut rewriter = ClassRewriter {
+        allocator: &allocator,
+        builder: AstBuilder::new(&allocator),
+        persistent_spans: classes.map(|class| class.declaration.span).collect(),
+        enclosing_classes: Vec::new(),
+    };
+    rewriter.visit_program(&mut program);
+    rewrite_imports(&allocator, graph, module, &mut program);
+
+    let path = Path::new(&module.file.name);
+    let scoping = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program).semantic.into_scoping();
+    let transformed =
+        Transformer::new(&allocator, path, &TransformOptions::default()).build_with_scoping(scoping, &mut program);
+    report.add_diagnostics(&module.file, transformed.diagnostics.errors().cloned());
+
+    let options = CodegenOptions {
+        comments: CommentOptions::disabled(),
+        source_map_path: Some(path.into()),
+        ..Default::default()
+    };
+    let generated = Codegen::new().with_options(options).build(&program);
+    let to_position = |line, column| Position { line: line + 1, column: column + 1 };
+    let mappings = generated.map.iter().flat_map(|map| map.get_tokens()).map(|token| {
+        (to_position(token.get_dst_line(), token.get_dst_col()), to_position(token.get_src_line(), token.get_src_col()))
+    });
+    let source_map = SourceMap { mappings: mappings.collect() };
+    Module { name: module.file.name.clone(), code: generated.code, source_map }
+}
+
+/// Replaces specifiers with module names, and marks exports of types, which a transformer of one file cannot identify.
+fn rewrite_imports<'a, 'b>(
+    allocator: &'b Allocator,
+    graph: &Graph<'a>,
+    module: &SourceModule<'a>,
+    program: &mut Program<'b>,
+) {
+    let mark_type_exports = |specifiers: &mut [ExportSpecifier<'b>], originals: &[ExportSpecifier<'a>]| {
+        for (specifier, original) in specifiers.iter_mut().zip(originals) {
+            if graph.resolve_export(module.index, original.exported.name().as_str(), Meaning::Value).is_none() {
+                specifier.export_kind = ImportOrExportKind::Type;
+            }
+        }
+    };
+    for (statement, original) in program.body.iter_mut().zip(&module.program.body) {
+        let (source, with_clause, kind) = match (statement, original) {
+            (Statement::ExportNamedDeclaration(export), Statement::ExportNamedDeclaration(original)) => {
+                mark_type_exports(&mut export.specifiers, &original.specifiers);
+                continue;
+            }
+            (Statement::ExportFromDeclaration(export), Statement::ExportFromDeclaration(original)) => {
+                let export = &mut **export;
+                mark_type_exports(&mut export.specifiers, &original.specifiers);
+                (&mut export.source, &mut export.with_clause, &mut export.export_kind)
+            }
+            (Statement::ExportAllDeclaration(export), _) => {
+                let export = &mut **export;
+                (&mut export.source, &mut export.with_clause, &mut export.export_kind)
+            }
+            (Statement::ImportDeclaration(import), _) => {
+                let import = &mut **import;
+                (&mut import.source, &mut import.with_clause, &mut import.import_kind)
+            }
+            _ => continue,
+        };
+        if let Some(dependency) = module.dependencies.get(source.value.as_str()).map(|index| &graph.modules[*index]) {
+            source.value = allocator.alloc_str(&dependency.file.name).into();
+            source.raw = None;
+            *with_clause = None;
+            if !dependency.has_code() {
+                *kind = ImportOrExportKind::Type;
+            }
+        }
+    }
+}
+
+fn append_epilogue<'a>(
+    code: &mut String,
+    graph: &Graph<'a>,
+    module: &SourceModule<'a>,
+    class_table: &ClassTable<'a>,
+) -> std::fmt::Result {
+    for (name, definition) in module.list_definitions() {
+        let has_value = match definition {
+            Definition::Class(_, class) => match class_table.find_class(class) {
+                Some(class) => {
+                    writeln!(code, "export {{ {name} as {} }};", class.get_export_name())?;
+                    false
+                }
+                None => true,
+            },
+            Definition::Function(..) | Definition::Constant(..) | Definition::Enum(..) => true,
+            _ => false,
+        };
+        let scoping = &module.scoping;
+        let is_ambient =
+            scoping.get_root_binding(name.into()).is_some_and(|symbol| scoping.symbol_flags(symbol).is_ambient());
+        if has_value && !is_ambient {
+            writeln!(code, "__harden({name});")?;
+        }
+    }
+    let has_unnamed_default = module.program.body.iter().any(|statement| match statement {
+        Statement::ExportDefaultDeclaration(export) => match &export.declaration {
+            ExportDefaultDeclarationKind::ClassDeclaration(class) => class.id.is_none(),
+            ExportDefaultDeclarationKind::FunctionDeclaration(function) => function.id.is_none(),
+            ExportDefaultDeclarationKind::Identifier(_) => false,
+            declaration => declaration.is_expression(),
+        },
+        _ => false,
+    });
+    if has_unnamed_default {
+        writeln!(code, "import __default from {:?};\n__harden(__default);", module.file.name)?;
+    }
+    if module.index == 0 {
+        // An import that is only used for types has been removed, but the classes of that module must still load.
+        for other in graph.list_runtime_modules().skip(1) {
+            writeln!(code, "import {:?};", other.file.name)?;
+        }
+    }
+    Ok(())
+}
+
+struct ClassRewriter<'a> {
+    allocator: &'a Allocator,
+    builder: AstBuilder<'a>,
+    persistent_spans: Vec<Span>,
+    /// The name and the private names of each class around the current node, the innermost last.
+    enclosing_classes: Vec<(&'a str, Vec<&'a str>)>,
+}
+
+impl<'a> ClassRewriter<'a> {
+    fn make_string(&self, span: Span, text: &str) -> Expression<'a> {
+        Expression::new_string_literal(span, self.allocator.alloc_str(text), None, &self.builder)
+    }
+
+    fn make_private_name(&self, identifier: &PrivateIdentifier<'a>) -> Expression<'a> {
+        let name = identifier.name.as_str();
+        let class = self.enclosing_classes.iter().rfind(|class| class.1.contains(&name));
+        let (class_name, _) = class.expect("the semantic analysis refuses an undeclared private name");
+        self.make_string(identifier.span, &format_private_name(class_name, name))
+    }
+
+    fn rewrite_private_access(&self, member: &mut MemberExpression<'a>) {
+        if let MemberExpression::PrivateFieldExpression(access) = member {
+            let (object, name) = (access.object.take_in(&self.builder), self.make_private_name(&access.field));
+            *member = MemberExpression::new_computed_member_expression(
+                access.span,
+                object,
+                name,
+                access.optional,
+                &self.builder,
+            );
+        }
+    }
+
+    /// Returns the method `"name"() { return value; }`.
+    fn make_initializer(&self, name: &str, value: &Expression<'a>) -> ClassElement<'a> {
+        let mut template =
+            Parser::new(self.allocator, "class C { m() { return 0; } }", SourceType::mjs()).parse().program;
+        SpanEraser.visit_program(&mut template);
+        if let Some(Statement::ClassDeclaration(class)) = template.body.first_mut()
+            && let Some(ClassElement::MethodDefinition(mut method)) = class.body.body.pop()
+            && let Some(Statement::ReturnStatement(statement)) =
+                method.value.body.as_mut().and_then(|body| body.statements.first_mut())
+        {
+            statement.argument = Some(value.clone_in(self.allocator));
+            method.key = self.make_string(Span::default(), name).into();
+            return ClassElement::MethodDefinition(method);
+        }
+        unreachable!("the template is a class with one method")
+    }
+
+    fn add_initializers(&self, class: &mut Class<'a>) {
+        let class_name = get_class_name(class);
+        let parameters = list_methods(class)
+            .flat_map(|method| &method.value.params.items)
+            .filter(|parameter| parameter.has_modifier());
+        let parameters = parameters.filter_map(|parameter| {
+            Some((parameter.pattern.get_identifier_name()?.to_string(), get_literal_default(parameter)?))
+        });
+        let fields = list_fields(class).filter(|field| is_stored_field(field));
+        let fields = fields.filter_map(|field| Some((get_member_name(class_name, &field.key)?, field.value.as_ref()?)));
+        let initializers = parameters
+            .chain(fields)
+            .map(|(name, value)| self.make_initializer(&format_initializer_name(class_name, &name), value));
+        let initializers: Vec<_> = initializers.collect();
+        class.body.body.extend(initializers);
+    }
+}
+
+impl<'a> VisitMut<'a> for ClassRewriter<'a> {
+    fn visit_class(&mut self, class: &mut Class<'a>) {
+        if self.persistent_spans.contains(&class.span) {
+            self.add_initializers(class);
+        }
+        let private_names = class.body.body.iter().filter_map(|element| element.property_key()?.private_name());
+        self.enclosing_classes.push((get_class_name(class), private_names.map(|name| name.as_str()).collect()));
+        walk_mut::walk_class(self, class);
+        self.enclosing_classes.pop();
+    }
+
+    fn visit_property_key(&mut self, key: &mut PropertyKey<'a>) {
+        if let PropertyKey::PrivateIdentifier(identifier) = key {
+            *key = self.make_private_name(identifier).into();
+        }
+        walk_mut::walk_property_key(self, key);
+    }
+
+    fn visit_member_expression(&mut self, member: &mut MemberExpression<'a>) {
+        self.rewrite_private_access(member);
+        walk_mut::walk_member_expression(self, member);
+    }
+
+    fn visit_expression(&mut self, expression: &mut Expression<'a>) {
+        if let Expression::PrivateInExpression(test) = expression {
+            let (name, object) = (self.make_private_name(&test.left), test.right.take_in(&self.builder));
+            *expression = Expression::new_binary_expression(test.span, name, BinaryOperator::In, object, &self.builder);
+        }
+        walk_mut::walk_expression(self, expression);
+    }
+}
+
+/// Removes the positions of generated code, so that it gets no source mapping.
+struct SpanEraser;
+
+impl VisitMut<'_> for SpanEraser {
+    fn visit_span(&mut self, span: &mut Span) {
+        *span = Span::default();
+    }
+}

@@ -1,0 +1,536 @@
+//! The parsed modules of an application, and the resolution of top-level names across them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use oxc::{
+    allocator::Allocator,
+    ast::ast::*,
+    parser::{ParseOptions, Parser, ParserReturn},
+    semantic::{Scoping, SemanticBuilder},
+    span::{SourceType, Span},
+};
+use vatline_bundle::{RUNTIME_EXPORTS, RUNTIME_MODULE};
+
+use crate::{CompileError, diagnostics::Report, sources::Sources};
+
+/// The length of a chain of aliases, parent classes or re-exports beyond which it is taken to be a cycle.
+pub(crate) const MAX_CHAIN_LENGTH: usize = 100;
+
+pub(crate) struct SourceFile<'a> {
+    pub name: String,
+    pub text: &'a str,
+    pub source_type: SourceType,
+}
+
+impl<'a> SourceFile<'a> {
+    fn read(allocator: &'a Allocator, sources: &mut dyn Sources, name: &str) -> Result<Self, CompileError> {
+        let text = sources
+            .read_module(name)
+            .map_err(|reason| CompileError::for_file(name, format!("cannot read the file: {reason}")))?;
+        let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
+        let (prefix, source_type) = match SourceType::from_path(name) {
+            Ok(source_type) if !source_type.is_typescript() || !source_type.is_jsx() => ("", source_type),
+            _ if name.ends_with(".json") => ("export default ", SourceType::mjs()),
+            _ => return Err(CompileError::for_file(name, "expected a .ts, .mts, .js, .mjs or .json file".into())),
+        };
+        let text = allocator.alloc_str(&format!("{prefix}{text}"));
+        Ok(Self { name: name.to_owned(), text, source_type: source_type.with_module(true).with_jsx(false) })
+    }
+
+    pub fn parse(&self, allocator: &'a Allocator) -> ParserReturn<'a> {
+        let options = ParseOptions { preserve_parens: false, parse_regular_expression: true, ..Default::default() };
+        Parser::new(allocator, self.text, self.source_type).with_options(options).parse()
+    }
+
+    /// Returns the line that contains the byte at `offset`. The first line is 1.
+    pub fn get_line(&self, offset: usize) -> usize {
+        self.text.bytes().take(offset).filter(|byte| *byte == b'\n').count() + 1
+    }
+}
+
+/// What a top-level name denotes. The index is that of the declaring module.
+#[derive(Clone, Copy)]
+pub(crate) enum Definition<'a> {
+    Class(usize, &'a Class<'a>),
+    Function(usize, &'a Function<'a>),
+    /// A variable or a default export, with its annotation and its initializer unless it is destructured.
+    Constant(usize, Option<&'a TSType<'a>>, Option<&'a Expression<'a>>),
+    Enum(usize, &'a TSEnumDeclaration<'a>),
+    Alias(usize, &'a TSTypeAliasDeclaration<'a>),
+    Interface(usize, &'a TSInterfaceDeclaration<'a>),
+    /// A namespace import. `None` is a module that the runtime provides.
+    Namespace(Option<usize>),
+    /// An export of a module that the runtime provides.
+    Runtime(&'a str),
+    /// A name that the module neither declares nor imports.
+    Global(&'a str),
+}
+
+/// TypeScript keeps the names of types and of values apart.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Meaning {
+    Type,
+    Value,
+}
+
+impl Definition<'_> {
+    fn has_meaning(&self, meaning: Meaning) -> bool {
+        match self {
+            Self::Function(..) | Self::Constant(..) => meaning == Meaning::Value,
+            Self::Alias(..) | Self::Interface(..) => meaning == Meaning::Type,
+            _ => true,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Binding<'a> {
+    Declared(Definition<'a>),
+    /// Another top-level name of the same module.
+    Local(&'a str),
+    /// The export `name` of the module `specifier`, or its namespace.
+    Imported {
+        specifier: &'a str,
+        name: Option<&'a str>,
+    },
+}
+
+pub(crate) struct SourceModule<'a> {
+    pub index: usize,
+    pub file: SourceFile<'a>,
+    pub program: &'a Program<'a>,
+    pub scoping: Scoping,
+    /// The index of the module that each specifier denotes. Modules that the runtime provides are absent.
+    pub dependencies: BTreeMap<&'a str, usize>,
+    bindings: BTreeMap<&'a str, Vec<Binding<'a>>>,
+    exports: BTreeMap<&'a str, Binding<'a>>,
+    star_exports: Vec<&'a str>,
+    /// The specifier and the name of each named import and re-export.
+    imported_names: Vec<(&'a str, &'a str, Span)>,
+}
+
+impl<'a> SourceModule<'a> {
+    /// Returns false for a declaration file, which generates no code.
+    pub fn has_code(&self) -> bool {
+        !self.file.source_type.is_typescript_definition()
+    }
+
+    /// Iterates over the top-level declarations with their names. An anonymous default export is absent.
+    pub fn list_definitions(&self) -> impl Iterator<Item = (&'a str, Definition<'a>)> {
+        self.bindings.iter().flat_map(|(name, bindings)| {
+            bindings.iter().filter_map(|binding| match binding {
+                Binding::Declared(definition) => Some((*name, *definition)),
+                _ => None,
+            })
+        })
+    }
+
+    /// Returns whether `identifier` denotes a top-level or global name, as opposed to a local variable.
+    pub fn is_module_level(&self, identifier: &IdentifierReference) -> bool {
+        let symbol = identifier.reference_id.get().and_then(|id| self.scoping.get_reference(id).symbol_id());
+        symbol.is_none_or(|symbol| self.scoping.symbol_scope_id(symbol) == self.scoping.root_scope_id())
+    }
+
+    fn bind(&mut self, name: &'a str, binding: Binding<'a>) {
+        self.bindings.entry(name).or_default().push(binding);
+    }
+
+    /// Records the names that `declaration` declares, and returns them.
+    fn bind_declaration(&mut self, declaration: &'a Declaration<'a>) -> Vec<&'a str> {
+        let index = self.index;
+        let mut definitions = Vec::new();
+        let mut define = |id: Option<&BindingIdentifier<'a>>, definition| {
+            definitions.extend(id.map(|id| (id.name.as_str(), definition)));
+        };
+        match declaration {
+            Declaration::VariableDeclaration(variables) => {
+                for declarator in &variables.declarations {
+                    let is_named = declarator.id.is_binding_identifier();
+                    let annotation = get_annotation(&declarator.type_annotation).filter(|_| is_named);
+                    let initializer = declarator.init.as_ref().filter(|_| is_named);
+                    for id in declarator.id.get_binding_identifiers() {
+                        define(Some(id), Definition::Constant(index, annotation, initializer));
+                    }
+                }
+            }
+            Declaration::FunctionDeclaration(function) => {
+                define(function.id.as_ref(), Definition::Function(index, function));
+            }
+            Declaration::ClassDeclaration(class) => define(class.id.as_ref(), Definition::Class(index, class)),
+            Declaration::TSEnumDeclaration(item) => define(Some(&item.id), Definition::Enum(index, item)),
+            Declaration::TSTypeAliasDeclaration(item) => define(Some(&item.id), Definition::Alias(index, item)),
+            Declaration::TSInterfaceDeclaration(item) => define(Some(&item.id), Definition::Interface(index, item)),
+            _ => {}
+        }
+        for (name, definition) in &definitions {
+            self.bind(name, Binding::Declared(*definition));
+        }
+        definitions.into_iter().map(|(name, _)| name).collect()
+    }
+
+    fn bind_import(&mut self, import: &'a ImportDeclaration<'a>) {
+        let specifier = import.source.value.as_str();
+        for item in import.specifiers.iter().flatten() {
+            let name = match item {
+                ImportDeclarationSpecifier::ImportSpecifier(item) => Some(item.imported.name().as_str()),
+                ImportDeclarationSpecifier::ImportDefaultSpecifier(_) => Some("default"),
+                ImportDeclarationSpecifier::ImportNamespaceSpecifier(_) => None,
+            };
+            self.bind(item.local().name.as_str(), Binding::Imported { specifier, name });
+            self.imported_names.extend(name.map(|name| (specifier, name, item.local().span)));
+        }
+    }
+
+    fn bind_default_export(&mut self, export: &'a ExportDefaultDeclarationKind<'a>) {
+        use ExportDefaultDeclarationKind as Kind;
+        let index = self.index;
+        let (id, binding) = match export {
+            Kind::ClassDeclaration(item) => (item.id.as_ref(), Binding::Declared(Definition::Class(index, item))),
+            Kind::FunctionDeclaration(item) => (item.id.as_ref(), Binding::Declared(Definition::Function(index, item))),
+            Kind::TSInterfaceDeclaration(item) => {
+                (Some(&item.id), Binding::Declared(Definition::Interface(index, item)))
+            }
+            Kind::Identifier(identifier) => (None, Binding::Local(identifier.name.as_str())),
+            _ => (None, Binding::Declared(Definition::Constant(index, None, export.as_expression()))),
+        };
+        if let Some(id) = id {
+            self.bind(id.name.as_str(), binding);
+        }
+        self.exports.insert("default", binding);
+    }
+
+    fn bind_statement(&mut self, statement: &'a Statement<'a>) {
+        match statement {
+            Statement::ImportDeclaration(import) => self.bind_import(import),
+            Statement::ExportDefaultDeclaration(export) => self.bind_default_export(&export.declaration),
+            Statement::ExportDeclaration(export) => {
+                for name in self.bind_declaration(&export.declaration) {
+                    self.exports.insert(name, Binding::Local(name));
+                }
+            }
+            Statement::ExportNamedDeclaration(export) => {
+                for item in &export.specifiers {
+                    self.exports.insert(item.exported.name().as_str(), Binding::Local(item.local.name().as_str()));
+                }
+            }
+            Statement::ExportFromDeclaration(export) => {
+                let specifier = export.source.value.as_str();
+                for item in &export.specifiers {
+                    let name = item.local.name().as_str();
+                    self.exports
+                        .insert(item.exported.name().as_str(), Binding::Imported { specifier, name: Some(name) });
+                    self.imported_names.push((specifier, name, item.span));
+                }
+            }
+            Statement::ExportAllDeclaration(export) => {
+                let specifier = export.source.value.as_str();
+                match &export.exported {
+                    Some(name) => {
+                        _ = self.exports.insert(name.name().as_str(), Binding::Imported { specifier, name: None })
+                    }
+                    None => self.star_exports.push(specifier),
+                }
+            }
+            _ => drop(statement.as_declaration().map(|declaration| self.bind_declaration(declaration))),
+        }
+    }
+}
+
+/// The modules and export names that one resolution has visited, so that circular re-exports terminate.
+type VisitedExports<'a> = BTreeSet<(usize, &'a str)>;
+
+pub(crate) struct Graph<'a> {
+    /// The first is the entry module.
+    pub modules: Vec<SourceModule<'a>>,
+}
+
+impl<'a> Graph<'a> {
+    /// Parses the entry module and all that it imports, except `runtime_specifiers`.
+    pub fn load(
+        allocator: &'a Allocator,
+        sources: &mut dyn Sources,
+        runtime_specifiers: &[&str],
+    ) -> Result<Self, CompileError> {
+        let mut report = Report::default();
+        let mut names = vec![sources.get_entry_name()];
+        let mut modules = Vec::new();
+        while let Some(name) = names.get(modules.len()) {
+            let file = SourceFile::read(allocator, sources, name)?;
+            let parsed = file.parse(allocator);
+            report.add_diagnostics(&file, parsed.diagnostics.into_vec());
+            let program = &*allocator.alloc(parsed.program);
+            let analyzed =
+                SemanticBuilder::new_compiler().with_check_syntax_error(true).with_enum_eval(true).build(program);
+            report.add_diagnostics(&file, analyzed.diagnostics.into_vec());
+
+            let mut dependencies = BTreeMap::new();
+            for source in program.body.iter().filter_map(get_import_source) {
+                let specifier = source.value.as_str();
+                if runtime_specifiers.contains(&specifier) {
+                    continue;
+                }
+                match sources.resolve_import(&file.name, specifier) {
+                    Ok(name) => {
+                        let index = names.iter().position(|known| *known == name).unwrap_or(names.len());
+                        names.extend((index == names.len()).then_some(name));
+                        dependencies.insert(specifier, index);
+                    }
+                    Err(reason) => report.add_error(
+                        &file,
+                        source.span,
+                        format!("cannot resolve the import {specifier:?}: {reason}"),
+                        "Import a relative path or an installed ES module. Node.js modules are not available.",
+                    ),
+                }
+            }
+            let mut module = SourceModule {
+                index: modules.len(),
+                file,
+                program,
+                scoping: analyzed.semantic.into_scoping(),
+                dependencies,
+                bindings: BTreeMap::new(),
+                exports: BTreeMap::new(),
+                star_exports: Vec::new(),
+                imported_names: Vec::new(),
+            };
+            program.body.iter().for_each(|statement| module.bind_statement(statement));
+            modules.push(module);
+        }
+        report.into_result()?;
+        let graph = Self { modules };
+        graph.check_imported_names()?;
+        Ok(graph)
+    }
+
+    pub fn list_runtime_modules(&self) -> impl Iterator<Item = &SourceModule<'a>> {
+        self.modules.iter().filter(|module| module.has_code())
+    }
+
+    fn check_imported_names(&self) -> Result<(), CompileError> {
+        let mut report = Report::default();
+        for module in self.list_runtime_modules() {
+            for &(specifier, name, span) in &module.imported_names {
+                let exists = match module.dependencies.get(specifier) {
+                    Some(&index) => [Meaning::Value, Meaning::Type]
+                        .iter()
+                        .any(|meaning| self.resolve_export(index, name, *meaning).is_some()),
+                    // The runtime's types are not listed here, and an import that is only used as a type is removed.
+                    None => {
+                        specifier != RUNTIME_MODULE || RUNTIME_EXPORTS.contains(&name) || !module.is_used_as_value(span)
+                    }
+                };
+                if !exists {
+                    let message = format!("the module {specifier:?} has no export named {name:?}");
+                    report.add_error(&module.file, span, message, "Check the spelling, and that it is an ES module.");
+                }
+            }
+        }
+        report.into_result()
+    }
+
+    /// Resolves a top-level name of the module at `index`.
+    pub fn resolve_name(&self, index: usize, name: &'a str, meaning: Meaning) -> Option<Definition<'a>> {
+        self.resolve_binding(index, Binding::Local(name), meaning, &mut VisitedExports::new())
+    }
+
+    pub fn resolve_export(&self, index: usize, name: &'a str, meaning: Meaning) -> Option<Definition<'a>> {
+        self.search_exports(index, name, meaning, &mut VisitedExports::new())
+    }
+
+    /// Resolves `name` or `namespace.name` in an expression. Returns `None` for a local variable.
+    pub fn resolve_expression(&self, index: usize, expression: &Expression<'a>) -> Option<Definition<'a>> {
+        match expression.get_inner_expression() {
+            Expression::Identifier(identifier) if self.modules[index].is_module_level(identifier) => {
+                self.resolve_name(index, identifier.name.as_str(), Meaning::Value)
+            }
+            Expression::StaticMemberExpression(member) => {
+                let namespace = self.resolve_expression(index, &member.object)?;
+                self.resolve_member(namespace, member.property.name.as_str(), Meaning::Value)
+            }
+            _ => None,
+        }
+    }
+
+    /// Resolves `name` or `namespace.name` in a type. Returns `None` for a type parameter or a local type.
+    pub fn resolve_type_name(&self, index: usize, name: &TSTypeName<'a>, meaning: Meaning) -> Option<Definition<'a>> {
+        match name {
+            TSTypeName::IdentifierReference(identifier) if self.modules[index].is_module_level(identifier) => {
+                self.resolve_name(index, identifier.name.as_str(), meaning)
+            }
+            TSTypeName::QualifiedName(name) => self.resolve_member(
+                self.resolve_type_name(index, &name.left, meaning)?,
+                name.right.name.as_str(),
+                meaning,
+            ),
+            _ => None,
+        }
+    }
+
+    /// Follows names, properties of object literals and static fields to the expression that initializes a constant.
+    /// Returns it with the index of its module, or returns `expression` itself if there is nothing to follow.
+    pub fn find_initializer(&self, index: usize, expression: &'a Expression<'a>) -> (usize, &'a Expression<'a>) {
+        let mut step_count = 0;
+        self.follow_constant(index, expression, &mut step_count)
+    }
+
+    fn follow_constant(
+        &self,
+        index: usize,
+        expression: &'a Expression<'a>,
+        step_count: &mut usize,
+    ) -> (usize, &'a Expression<'a>) {
+        let expression = expression.get_inner_expression();
+        *step_count += 1;
+        let next = match (self.resolve_expression(index, expression), expression) {
+            _ if *step_count > MAX_CHAIN_LENGTH => None,
+            (Some(Definition::Constant(index, _, initializer)), _) => initializer.map(|value| (index, value)),
+            (_, Expression::CallExpression(call)) if call.callee.is_specific_member_access("Object", "freeze") => {
+                call.arguments.first().and_then(Argument::as_expression).map(|argument| (index, argument))
+            }
+            (_, Expression::StaticMemberExpression(member)) => {
+                let name = member.property.name.as_str();
+                match (
+                    self.resolve_expression(index, &member.object),
+                    self.follow_constant(index, &member.object, step_count),
+                ) {
+                    (Some(Definition::Class(index, class)), _) => list_fields(class)
+                        .find(|field| field.r#static && field.key.is_specific_static_name(name))
+                        .and_then(|field| Some((index, field.value.as_ref()?))),
+                    (_, (index, Expression::ObjectExpression(object))) => (object.properties.iter().rev())
+                        .map_while(ObjectPropertyKind::as_property)
+                        .find(|property| property.key.is_specific_static_name(name))
+                        .map(|property| (index, &property.value)),
+                    _ => None,
+                }
+            }
+            _ => None,
+        };
+        next.map_or((index, expression), |(index, next)| self.follow_constant(index, next, step_count))
+    }
+
+    /// Returns `class` and its ancestors, the class first, if it descends from `Persistent`.
+    pub fn find_persistent_lineage(&self, index: usize, class: &'a Class<'a>) -> Option<Vec<(usize, &'a Class<'a>)>> {
+        let mut lineage = vec![(index, class)];
+        while lineage.len() < MAX_CHAIN_LENGTH {
+            let (index, class) = lineage[lineage.len() - 1];
+            let (index, parent) = self.find_initializer(index, &class.heritage.as_ref()?.expression);
+            match self.resolve_expression(index, parent)? {
+                Definition::Runtime("Persistent") => return Some(lineage),
+                Definition::Class(index, parent) => lineage.push((index, parent)),
+                _ => break,
+            }
+        }
+        None
+    }
+
+    pub fn is_persistent(&self, index: usize, class: &'a Class<'a>) -> bool {
+        self.find_persistent_lineage(index, class).is_some()
+    }
+
+    fn resolve_member(&self, namespace: Definition<'a>, name: &'a str, meaning: Meaning) -> Option<Definition<'a>> {
+        match namespace {
+            Definition::Namespace(Some(index)) => self.resolve_export(index, name, meaning),
+            Definition::Namespace(None) => Some(Definition::Runtime(name)),
+            _ => None,
+        }
+    }
+
+    fn resolve_binding(
+        &self,
+        index: usize,
+        binding: Binding<'a>,
+        meaning: Meaning,
+        visited: &mut VisitedExports<'a>,
+    ) -> Option<Definition<'a>> {
+        let module = &self.modules[index];
+        match binding {
+            Binding::Declared(definition) => definition.has_meaning(meaning).then_some(definition),
+            Binding::Local(name) => match module.bindings.get(name) {
+                Some(bindings) => {
+                    bindings.iter().find_map(|binding| self.resolve_binding(index, *binding, meaning, visited))
+                }
+                None => Some(Definition::Global(name)),
+            },
+            Binding::Imported { specifier, name } => match (module.dependencies.get(specifier).copied(), name) {
+                (dependency, None) => Some(Definition::Namespace(dependency)),
+                (Some(dependency), Some(name)) => self.search_exports(dependency, name, meaning, visited),
+                (None, Some(name)) => {
+                    let is_type = specifier == RUNTIME_MODULE && !RUNTIME_EXPORTS.contains(&name);
+                    (meaning == Meaning::Type || !is_type).then_some(Definition::Runtime(name))
+                }
+            },
+        }
+    }
+
+    fn search_exports(
+        &self,
+        index: usize,
+        name: &'a str,
+        meaning: Meaning,
+        visited: &mut VisitedExports<'a>,
+    ) -> Option<Definition<'a>> {
+        if !visited.insert((index, name)) {
+            return None;
+        }
+        let module = &self.modules[index];
+        if let Some(binding) = module.exports.get(name) {
+            return self.resolve_binding(index, *binding, meaning, visited);
+        }
+        // A module that the runtime provides comes last, because any name can be one of its types.
+        let (source_modules, runtime_modules): (Vec<&str>, Vec<&str>) =
+            module.star_exports.iter().partition(|specifier| module.dependencies.contains_key(**specifier));
+        source_modules.into_iter().chain(runtime_modules).filter(|_| name != "default").find_map(|specifier| {
+            self.resolve_binding(index, Binding::Imported { specifier, name: Some(name) }, meaning, visited)
+        })
+    }
+}
+
+impl SourceModule<'_> {
+    /// Returns whether the top-level name that is declared at `span` occurs in an expression.
+    fn is_used_as_value(&self, span: Span) -> bool {
+        let scoping = &self.scoping;
+        let mut symbols = scoping.iter_bindings_in(scoping.root_scope_id());
+        let symbol = symbols.find(|symbol| scoping.symbol_span(*symbol) == span);
+        symbol.is_some_and(|symbol| {
+            scoping.get_resolved_references(symbol).any(|reference| reference.is_value() && !reference.is_type())
+        })
+    }
+}
+
+fn get_import_source<'a>(statement: &'a Statement<'a>) -> Option<&'a StringLiteral<'a>> {
+    match statement {
+        Statement::ImportDeclaration(import) => Some(&import.source),
+        Statement::ExportFromDeclaration(export) => Some(&export.source),
+        Statement::ExportAllDeclaration(export) => Some(&export.source),
+        _ => None,
+    }
+}
+
+pub(crate) fn get_annotation<'a>(
+    annotation: &'a Option<oxc::allocator::Box<'a, TSTypeAnnotation<'a>>>,
+) -> Option<&'a TSType<'a>> {
+    annotation.as_ref().map(|annotation| &annotation.type_annotation)
+}
+
+/// Iterates over the static and instance fields of `class`.
+pub(crate) fn list_fields<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item = &'b PropertyDefinition<'a>> {
+    class.body.body.iter().filter_map(|element| match element {
+        ClassElement::PropertyDefinition(field) => Some(&**field),
+        _ => None,
+    })
+}
+
+/// Iterates over the static and instance methods of `class`, including accessors, overloads and the constructor.
+pub(crate) fn list_methods<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item = &'b MethodDefinition<'a>> {
+    class.body.body.iter().filter_map(|element| match element {
+        ClassElement::MethodDefinition(method) => Some(&**method),
+        _ => None,
+    })
+}
+
+/// Iterates over the constructor parameters of `class` that declare a field.
+pub(crate) fn list_parameter_properties<'a>(class: &'a Class<'a>) -> impl Iterator<Item = &'a FormalParameter<'a>> {
+    let constructors = list_methods(class).filter(|method| method.kind == MethodDefinitionKind::Constructor);
+    constructors.flat_map(|constructor| &constructor.value.params.items).filter(|parameter| parameter.has_modifier())
+}

@@ -1,0 +1,294 @@
+//! Bundles, guards and diagnostics of small applications.
+
+use std::fs;
+
+use vatline_bundle::{Guard, Position, compute_class_id};
+use vatline_compiler::{Bundle, compile_file, compile_sources};
+
+const HEADER: &str = "import { Persistent, Counter, PersistentMap, create, type Ref } from \"vatline\";\n";
+
+/// Compiles `declarations` on line 2 and a root class with `members` on line 3.
+fn compile_root(declarations: &str, members: &str) -> Result<Bundle, vatline_compiler::CompileError> {
+    let source = format!("{HEADER}{declarations}\nexport default class Root extends Persistent {{ {members} }}\n");
+    compile_sources(&[("app.ts", &source)])
+}
+
+fn describe_parameters(bundle: &Bundle, method_name: &str) -> String {
+    let method = bundle.get_class(bundle.root_class).unwrap().get_method(method_name).unwrap();
+    let guards = method.parameters.iter().chain(&method.rest).map(|parameter| bundle.describe_guard(parameter.guard));
+    guards.collect::<Vec<_>>().join(", ").replace("; [key: string]: unknown", "")
+}
+
+#[track_caller]
+fn check_guard(declarations: &str, parameters: &str, expected: &str) {
+    let bundle =
+        compile_root(declarations, &format!("run({parameters}) {{}}")).unwrap_or_else(|error| panic!("{error}"));
+    assert_eq!(describe_parameters(&bundle, "run"), expected);
+    assert_eq!(Bundle::decode(&bundle.encode()).unwrap(), bundle);
+}
+
+#[track_caller]
+fn check_refusal(declarations: &str, members: &str, expected_line: usize, expected_message: &str) {
+    let error = compile_root(declarations, members).expect_err(&format!("{declarations} {members}"));
+    let diagnostic = &error.diagnostics[0];
+    assert!(diagnostic.message.contains(expected_message), "{error}");
+    assert_eq!((diagnostic.file.as_str(), diagnostic.line), ("app.ts", Some(expected_line)), "{error}");
+}
+
+#[test]
+fn guards_follow_annotations() {
+    check_guard(
+        "",
+        "a: number, b?: string, c = 5, ...d: bigint[]",
+        "number, string | undefined, number | undefined, Array<bigint>",
+    );
+    check_guard("", "a: 'x' | -1 | true | null, b, c: (() => void)", "\"x\" | -1 | true | null, unknown, never");
+    check_guard("", "a: [id: number, name?: string, ...rest: Date[]]", "[number, string | undefined, ...Array<Date>]");
+    check_guard("", "a: Map<string, Set<Uint8Array>>", "Map<string, Set<Uint8Array>>");
+    check_guard("", "a: Record<string, number>, b: Record<'x', Date>", "{ [key: string]: number }, { x: Date }");
+    check_guard(
+        "enum E { A, B = 5, C } enum S { X = 'x' }",
+        "a: E, b: S.X, c = E.A",
+        "0 | 5 | 6, \"x\", 0 | 5 | 6 | undefined",
+    );
+    check_guard("type Email = string & { __brand: 'email' };", "a: Email", "string");
+    check_guard("type Box<T, U = T[]> = { one: T; all: U };", "a: Box<number>", "{ one: number; all: Array<number> }");
+    check_guard(
+        "interface A { a: number } interface B extends A { b?: string }",
+        "a: B",
+        "{ b: string | undefined; a: number }",
+    );
+    check_guard("interface A { a: number } interface A { b: Date }", "a: A", "{ a: number; b: Date }");
+}
+
+#[test]
+fn guards_evaluate_type_operators() {
+    let shape = "interface A { a: number; b?: string }";
+    check_guard(
+        shape,
+        "a: Partial<Pick<A, 'a'>>, b: Required<Omit<A, 'a'>>",
+        "{ a: number | undefined }, { b: string }",
+    );
+    check_guard(
+        shape,
+        "a: keyof A, b: NonNullable<A['b']>, c: A & { c: null }",
+        "\"a\" | \"b\", string, { a: number; b: string | undefined; c: null }",
+    );
+    check_guard(shape, "a: { [K in keyof A]: boolean }", "{ a: boolean; b: boolean | undefined }");
+    check_guard("const SIDES = ['buy', 'sell'] as const;", "a: (typeof SIDES)[number]", "\"buy\" | \"sell\"");
+    check_guard(
+        "const FEES = { usd: 1, eur: 2 };",
+        "a: keyof typeof FEES, b: typeof FEES.usd",
+        "\"usd\" | \"eur\", number",
+    );
+    check_guard(
+        "type U = { k: 'a' } | { k: 'b' };",
+        "a: Extract<U, { k: 'b' }>, b: Exclude<U['k'], 'b'>",
+        "{ k: \"b\" }, \"a\"",
+    );
+}
+
+#[test]
+fn recursive_types_have_finite_guards() {
+    let declarations = "type Json = number | Json[] | { [key: string]: Json }; type Tree<T> = { value: T; children: Tree<T>[] }; \
+        interface Base { items: Derived[] } interface Derived extends Base { next?: Partial<Derived> }";
+    let bundle = compile_root(declarations, "run(a: Json, b: Tree<string>, c: Base) {}").unwrap();
+    assert!(bundle.guards.len() < 40, "guard_count={}", bundle.guards.len());
+    for guard in &bundle.guards {
+        if let Guard::Union(members) = guard {
+            assert!(members.iter().all(|member| !matches!(bundle.get_guard(*member), Guard::Union(_) | Guard::Any)));
+        }
+    }
+    check_refusal("type Nested<T> = { inner?: Nested<T[]> };", "run(a: Nested<1>) {}", 2, "expansion does not end");
+}
+
+#[test]
+fn reference_guards_include_subclasses_across_modules() {
+    let accounts = format!(
+        "{HEADER}export class Account extends Persistent {{}} export class Savings extends Account {{}} \
+         export interface Payee {{ account: Ref<Account> }} export type Handle<T> = Ref<T>;"
+    );
+    let entry = format!(
+        "{HEADER}import type {{ Payee, Handle }} from './lib/index.js'; import * as lib from './lib';
+         export default class Root extends Persistent {{
+           pay(payees: Payee[], savings: Handle<lib.Savings>, root: Ref<this>, any: Ref<Persistent>) {{}} }}"
+    );
+    let index = "export * from './accounts'; export { Payee as Renamed } from './accounts';";
+    let bundle =
+        compile_sources(&[("app.ts", &entry), ("lib/index.ts", index), ("lib/accounts.ts", &accounts)]).unwrap();
+    assert_eq!(describe_parameters(&bundle, "pay"), "Array<{ account: Ref<Account> }>, Ref<Savings>, Ref<Root>, Ref");
+    let classes = vec![compute_class_id("Account"), compute_class_id("Savings")];
+    assert!(bundle.guards.contains(&Guard::Reference { class_name: "Account".into(), classes }));
+    assert_eq!(bundle.get_class(compute_class_id("Savings")).unwrap().parent, Some(compute_class_id("Account")));
+    assert!(bundle.modules[0].code.contains("import \"lib/accounts.ts\";"));
+    assert!(!bundle.get_module("lib/index.ts").unwrap().code.contains("Renamed"));
+}
+
+#[test]
+fn class_metadata_lists_callable_methods_and_fields() {
+    let source = format!(
+        "{HEADER}abstract class Base extends Persistent {{ #secret = 1; inherited() {{ return this.#secret; }} hidden() {{}} }}
+         export default class Root extends Base {{
+           static version = 2; declare ambient: number; license?: Ref<Root>; #secret = this?.#get(); tags = ['a'];
+           constructor(public name: string, readonly rating = 0, other = 1) {{ super(); }}
+           open() {{ return #secret in this; }} private hidden() {{}} protected guarded() {{}} _internal() {{}} #get() {{}}
+           migrate() {{}} get size() {{ return 1; }} static build() {{}} overloaded(a: 1): void; overloaded(a: number) {{}} }}"
+    );
+    let bundle = compile_sources(&[("app.ts", &source)]).unwrap();
+    let root = bundle.get_class(bundle.root_class).unwrap();
+    assert_eq!(root.methods.iter().map(|method| &method.name).collect::<Vec<_>>(), ["inherited", "open", "overloaded"]);
+    let fields: Vec<_> = root.fields.iter().map(|field| (field.name.as_str(), field.initializer.is_some())).collect();
+    let expected = [
+        ("#Base.secret", true),
+        ("name", false),
+        ("rating", true),
+        ("license", false),
+        ("#Root.secret", true),
+        ("tags", true),
+    ];
+    assert_eq!(fields, expected);
+    let code = &bundle.modules[0].code;
+    for expected in
+        ["this[\"#Base.secret\"]", "\"#Root.secret\" in this", "this?.[\"#Root.get\"]()", "Root as __class_Root"]
+    {
+        assert!(code.contains(expected), "expected={expected}, code={code}");
+    }
+    for initializer in root.fields.iter().flat_map(|field| &field.initializer) {
+        assert!(code.contains(&format!("{initializer:?}()")), "initializer={initializer}, code={code}");
+    }
+}
+
+#[test]
+fn constants_and_helpers_are_allowed_and_hardened() {
+    let declarations = "const A = 2 ** 10, { B = 1 } = { B: A }; const TABLE = Object.freeze({ a: [1, `${A}`], f: (x: number) => x }); \
+        const enum E { X = 1 << 2 } const NAMES = ['a', 'b'].map((name) => name.toString); const PATTERN = /^a$/i; \
+        function percent(x: number) { return Math.round(x * 100); } const FEE = percent(0.05); declare const ambient: 1; \
+        const INDEX = Object.fromEntries(Object.keys(TABLE).map((key, index) => [key, index])); \
+        class Failure extends Error { static code = 5; } function sum(values: number[]) { let total = 0; values.sort(); return total; }";
+    let bundle = compile_root(declarations, "").unwrap_or_else(|error| panic!("{error}"));
+    let code = &bundle.modules[0].code;
+    for name in ["A", "B", "TABLE", "E", "NAMES", "percent", "Failure", "INDEX"] {
+        assert!(code.contains(&format!("__harden({name});")), "name={name}, code={code}");
+    }
+    assert!(code.contains("E = ") && !code.contains("ambient"), "{code}");
+}
+
+#[test]
+fn module_state_is_refused() {
+    for declarations in [
+        "let count = 0;",
+        "export var count = 0;",
+        "const cache = new Map();",
+        "const state = { dates: [new Date()] };",
+        "const next = (() => { let count = 0; return () => count++; })();",
+        "function make() { let count = 0; return () => count++; } const next = make();",
+        "const counters = [0].map((count) => () => count++);",
+        "const fake = { map() { let count = 0; return () => count++; } }; const next = fake.map();",
+        "function* generate() { yield 1; } const ids = generate();",
+        "const seed = Math.random();",
+        "const start = Date.now();",
+        "const pattern = /a/g;",
+        "class Pool { static #items = new Set(); }",
+        "class Pool { static { } }",
+        "class Pool { static count = 0; static add() { this.count++; } }",
+        "const table = { get next() { return 1; } };",
+        "Error.prepareStackTrace = () => 1;",
+        "await 1;",
+        "function helper() { helper = () => {}; }",
+    ] {
+        check_refusal(declarations, "", 2, "state");
+    }
+    for members in [
+        "run() { state.count++; }",
+        "run() { state.items.push(1); }",
+        "run() { (state as any)['x'] = 1; }",
+        "run() { [state.count] = [1]; }",
+        "run() { delete state.count; }",
+        "run() { Object.assign(state, {}); }",
+        "run() { globalThis.count = 1; }",
+        "static all = []; run() { Root.all.push(1); }",
+    ] {
+        check_refusal("const state = { count: 0, items: [] };", members, 3, "module-level state");
+    }
+}
+
+#[test]
+fn fields_that_cannot_persist_are_refused() {
+    let declarations = "class Point {} class Account extends Persistent {} interface Hooks { onSale(): void }";
+    for (members, expected_message) in [
+        ("handler = () => 1;", "field Root.handler cannot persist, because it holds a function"),
+        ("hooks?: Hooks[];", "a function"),
+        ("pending?: Promise<number>;", "an instance of Promise"),
+        ("#origin = new Point();", "Root.#origin cannot persist, because it holds an instance of class Point"),
+        ("constructor(private owner: Account) { super(); }", "instead of a Ref<Account>"),
+        ("totals = { sales: new Counter(0) };", "a Counter inside another value"),
+        ("totals = new PersistentMap<string, Counter>();", "a Counter inside another value"),
+        ("run() { this.account = create(Account, []); }", "without `await`"),
+        ("run() { return new Account(); }", "`new` cannot create"),
+        ("run() { class Inner extends Account {} }", "top level"),
+        ("run(account: Account) {}", "write Ref<Account>"),
+        ("run(value: Acount) {}", "Acount is neither declared"),
+        ("run() { setTimeout(() => {}, 1); }", "`setTimeout` is not available"),
+        ("run() { return import('./other'); }", "`import()` is not available"),
+    ] {
+        check_refusal(declarations, members, 3, expected_message);
+    }
+}
+
+#[test]
+fn module_errors_name_the_cause() {
+    check_refusal("import { readFile } from 'node:fs';", "", 2, "cannot resolve the import \"node:fs\"");
+    check_refusal("import { missing } from './app';", "", 2, "no export named \"missing\"");
+    check_refusal("import { spawn } from 'vatline';", "run() { spawn(); }", 2, "no export named \"spawn\"");
+    let error = compile_sources(&[("app.ts", "export const x = 1;")]).unwrap_err();
+    assert!(error.to_string().starts_with("app.ts:1: the default export"), "{error}");
+
+    let other = format!("{HEADER}\nexport class Root extends Persistent {{}}");
+    let entry = format!("{HEADER}import './other'; export default class Root extends Persistent {{}}");
+    let error = compile_sources(&[("app.ts", &entry), ("other.ts", &other)]).unwrap_err();
+    assert!(
+        error.to_string().starts_with("other.ts:3: class Root has the same name as class Root at app.ts:2"),
+        "{error}"
+    );
+}
+
+#[test]
+fn diagnostics_show_the_source() {
+    let error = compile_root("let count = 0;", "").unwrap_err().to_string();
+    assert!(error.starts_with("app.ts:2: module-level variable `count` is mutable state"), "{error}");
+    assert!(
+        error.contains("[app.ts:2:5]") && error.contains("2 | let count = 0;") && error.contains("help:"),
+        "{error}"
+    );
+    check_refusal("const = 1;", "", 2, "Unexpected token");
+}
+
+#[test]
+fn source_map_locates_a_throw() {
+    let bundle = compile_root("interface Erased {\n}", "run(): void {\n\n      throw new Error('é'); }").unwrap();
+    let module = &bundle.modules[0];
+    let (line_index, line) = module.code.lines().enumerate().find(|line| line.1.contains("throw")).unwrap();
+    let generated = Position { line: line_index as u32 + 1, column: line.find("new").unwrap() as u32 + 1 };
+    assert_eq!(module.source_map.find_source_position(generated), Some(Position { line: 6, column: 13 }));
+}
+
+#[test]
+fn files_saved_on_windows_give_the_same_bundle() {
+    let entry = format!(
+        "{HEADER}import {{ GREETING }} from './données à part/texte.js';\nimport fees from './fees.json' with {{ type: 'json' }};\n\
+         export default class Marché extends Persistent {{\n  greet() {{ return GREETING + fees.usd; }}\n}}\n"
+    );
+    let files = [
+        ("mon marché.ts", entry.as_str()),
+        ("données à part/texte.ts", "export const GREETING = `ça\nva`;\n"),
+        ("fees.json", "{\n  \"usd\": 1\n}\n"),
+    ];
+    let directory = tempfile::Builder::new().prefix("projet d'été ").tempdir().unwrap();
+    fs::create_dir(directory.path().join("données à part")).unwrap();
+    for (name, text) in files {
+        fs::write(directory.path().join(name), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    }
+    assert_eq!(compile_file(&directory.path().join(files[0].0)).unwrap(), compile_sources(&files).unwrap());
+    let error = compile_file(&directory.path().join("absent.ts")).unwrap_err();
+    assert!(error.to_string().contains("absent.ts: cannot read the file"), "{error}");
+}
