@@ -44,6 +44,9 @@ enum Command {
     Status(commands::status::Arguments),
     /// Show the application's console output.
     Logs(commands::logs::Arguments),
+    /// Observe or move a timeline.
+    #[command(subcommand)]
+    Timeline(commands::timeline::Command),
     /// List, retry or discard the messages whose handlers failed.
     #[command(subcommand)]
     DeadLetters(commands::dead_letters::Command),
@@ -63,6 +66,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Locate(arguments) => block_on(commands::locate::run(arguments)),
         Command::Status(arguments) => block_on(commands::status::run(arguments)),
         Command::Logs(arguments) => block_on(commands::logs::run(arguments)),
+        Command::Timeline(command) => block_on(commands::timeline::run(command)),
         Command::DeadLetters(command) => block_on(commands::dead_letters::run(command)),
         Command::Completions(arguments) => commands::completions::run(arguments),
     }

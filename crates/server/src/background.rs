@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use vatline_model::{DeployNumber, Engine, ErrorCode, Failure, Lane};
 use vatline_node::{BackgroundJob, Fetched, JobId, JobResult};
-use vatline_script::{Limits, REQUIRED_THREAD_STACK_BYTES};
+use vatline_script::REQUIRED_THREAD_STACK_BYTES;
 
 use crate::{
     inbox::{Inbox, Input},
@@ -72,10 +72,10 @@ pub struct BackgroundPool {
 }
 
 impl BackgroundPool {
-    pub fn new(max_thread_count: usize, create_engine: CreateEngine, inbox: Inbox) -> Self {
+    pub fn new(max_thread_count: usize, stuck_timeout: Duration, create_engine: CreateEngine, inbox: Inbox) -> Self {
         Self {
             max_thread_count,
-            stuck_timeout: Limits::for_lane(Lane::Background).cpu_time * 3 / 2,
+            stuck_timeout,
             create_engine,
             inbox,
             deploy: None,

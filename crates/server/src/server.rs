@@ -6,6 +6,7 @@ use std::{
     path::Path,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use anyhow::{Context, anyhow};
@@ -14,7 +15,7 @@ use tokio::{runtime::Runtime, sync::watch};
 use vatline_client::{Client, ClientConfig, Seed};
 use vatline_model::{Engine, Lane, admin::server::ServerReport};
 use vatline_node::{Node, Storage};
-use vatline_script::{ConsoleSink, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
+use vatline_script::{ConsoleSink, Limits, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
 use vatline_storage::{DataDirectory, DataDirectoryOptions};
 use vatline_value::ClusterKey;
 
@@ -46,6 +47,8 @@ pub struct ServerOptions {
     pub create_engine: EngineFactory,
     /// The settings on top of which the configuration's are applied.
     pub settings: vatline_node::Settings,
+    /// The CPU time after which the watchdog fails a background execution. It must exceed the engine's own limit.
+    pub stuck_timeout: Duration,
 }
 
 impl Default for ServerOptions {
@@ -55,7 +58,11 @@ impl Default for ServerOptions {
             engine.set_console_sink(sink);
             Box::new(engine)
         };
-        Self { create_engine: Arc::new(create_engine), settings: vatline_node::Settings::default() }
+        Self {
+            create_engine: Arc::new(create_engine),
+            settings: vatline_node::Settings::default(),
+            stuck_timeout: Limits::for_lane(Lane::Background).cpu_time * 3 / 2,
+        }
     }
 }
 
@@ -229,7 +236,12 @@ impl Startup {
             transport,
             log: log.get_handle(),
             disk: DiskThreads::start(config.data_directory, log, store, &inbox)?,
-            background: BackgroundPool::new(config.execution.background_thread_count, create_engine, inbox.clone()),
+            background: BackgroundPool::new(
+                config.execution.background_thread_count,
+                options.stuck_timeout,
+                create_engine,
+                inbox.clone(),
+            ),
             inbox,
             console,
             report: ServerReport::default(),

@@ -10,3 +10,4 @@ pub mod logs;
 pub mod node;
 pub mod request;
 pub mod status;
+pub mod timeline;

@@ -1,0 +1,120 @@
+//! `vatline timeline`.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use vatline_client::{Client, Destination};
+use vatline_model::{
+    NodeId, TimelineId,
+    admin::{
+        AdminRequest,
+        directory::{DirectoryRequest, Location},
+        replication::{ReplicationRequest, TurnPage},
+    },
+};
+
+use crate::{
+    options::{ClusterOptions, ask_directory, explain_error},
+    output::print_line,
+};
+
+const PAGE_TURN_COUNT: u32 = 1000;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print a timeline's turns, one JSON line each, with a chained digest.
+    Turns(TurnsArguments),
+}
+
+#[derive(clap::Args)]
+pub struct TurnsArguments {
+    #[arg(value_name = "ID")]
+    timeline: u32,
+    /// Start at this turn, counting from 1 [default: the oldest retained turn].
+    #[arg(long = "from", value_name = "INDEX")]
+    from_index: Option<u64>,
+    /// Keep printing new turns, through failovers.
+    #[arg(short = 'f', long = "follow")]
+    is_following: bool,
+    /// Read the replica on this node [default: the leader].
+    #[arg(long, value_name = "ID")]
+    node: Option<u32>,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Turns(arguments) => print_turns(arguments).await,
+    }
+}
+
+async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
+    let TurnsArguments { timeline, from_index, is_following, node, cluster } = arguments;
+    let client = cluster.create_operator_client()?.with_timeout(PAGE_TIMEOUT);
+    let mut reader = TurnReader { client, timeline: TimelineId(timeline), fixed_node: node.map(NodeId), node: None };
+    let mut next_index = from_index.map(|index| index.max(1));
+    let mut page = reader.read_page(next_index).await?;
+    let last_index = if is_following { u64::MAX } else { page.turn_count };
+    let mut is_failing = false;
+    loop {
+        let first_retained_index = page.first_retained_index;
+        if let Some(index) = next_index {
+            ensure!(
+                index >= first_retained_index,
+                "turn index={index} is no longer retained: the oldest is first_retained_index={first_retained_index}"
+            );
+        }
+        for turn in page.turns.iter().take_while(|turn| turn.index <= last_index) {
+            print_line(serde_json::to_string(turn)?)?;
+            next_index = Some(turn.index + 1);
+        }
+        if *next_index.get_or_insert(first_retained_index) > last_index {
+            return Ok(());
+        }
+        if page.turns.is_empty() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        page = loop {
+            match reader.read_page(next_index).await {
+                Ok(page) => break page,
+                Err(error) if !is_following => return Err(error),
+                Err(error) if !std::mem::replace(&mut is_failing, true) => eprintln!("warning: retrying: {error}"),
+                Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        };
+        is_failing = false;
+    }
+}
+
+struct TurnReader {
+    client: Client,
+    timeline: TimelineId,
+    fixed_node: Option<NodeId>,
+    /// The node that answered last.
+    node: Option<NodeId>,
+}
+
+impl TurnReader {
+    async fn read_page(&mut self, from_index: Option<u64>) -> anyhow::Result<TurnPage> {
+        let timeline = self.timeline;
+        let node = match self.fixed_node.or(self.node.take()) {
+            Some(node) => node,
+            None => {
+                let location: Location = ask_directory(&self.client, DirectoryRequest::Locate { timeline }).await?;
+                location.leader.with_context(|| {
+                    format!("timeline={timeline} has no leader: try again, or read one replica with --node")
+                })?
+            }
+        };
+        let request = ReplicationRequest::ReadTurns { timeline, from_index, limit: PAGE_TURN_COUNT };
+        let page: TurnPage =
+            (self.client.send_admin_request(Destination::Node(node), &AdminRequest::Replication(request)))
+                .await
+                .map_err(explain_error)?;
+        self.node = Some(node);
+        Ok(page)
+    }
+}
