@@ -21,7 +21,7 @@ pub enum DirectoryRequest {
     /// Starts to move `timeline` to `replicas`, the first of which is its preferred leader, unless it is there or on
     /// its way. Answered with a [`Progress`]; repeat the request until that is complete.
     MoveTimeline { timeline: TimelineId, replicas: Vec<NodeId> },
-    /// Adds a member. Answered with a [`Progress`], which is complete.
+    /// Adds a member, which receives replicas once it runs. Answered with a [`Progress`], which is complete.
     AddNode(Member),
     /// Starts to move all replicas off `node`, which is removed from the cluster when it has none. Answered with a
     /// [`Progress`]; repeat the request until that is complete.
@@ -45,6 +45,8 @@ pub struct Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MemberState {
+    /// Added, and not yet seen running. It has no replicas.
+    Joining,
     Active,
     /// Unreachable for so long that its replicas are rebuilt elsewhere. It becomes active again when it returns.
     Dead,

@@ -1,0 +1,116 @@
+//! The answering side of surveys.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatline_model::{
+    DeployNumber, Failure, Key, KeySpace, LeaderStatus, NodeId, TimelineId, Timelines,
+    admin::transaction::TransactionReport, decode_counter,
+};
+
+use vatline_replication::Replicator;
+
+use crate::{
+    context::Context,
+    map::Version,
+    message::{Answer, Body, CheckPurpose, ExchangeId, Question, StatusAnswer},
+};
+
+/// Beyond this, questions are dropped, and their senders repeat them.
+const MAX_WAITING_QUESTIONS: usize = 1024;
+
+#[derive(Default)]
+pub struct Answerer {
+    /// Each question waits for the next flush, and for the map to reach its version.
+    questions: BTreeMap<(NodeId, ExchangeId), (Version, Question)>,
+    install_failure: Option<(DeployNumber, Failure)>,
+}
+
+impl Answerer {
+    /// Returns true if the question was already waiting.
+    pub fn add_question(&mut self, sender: NodeId, id: ExchangeId, version: Version, question: Question) -> bool {
+        self.questions.len() >= MAX_WAITING_QUESTIONS
+            || self.questions.insert((sender, id), (version, question)).is_some()
+    }
+
+    pub fn set_install_failure(&mut self, deploy: DeployNumber, failure: Failure) {
+        self.install_failure = Some((deploy, failure));
+    }
+
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        replicator: &mut Replicator,
+        load: u64,
+        get_transaction_report: impl FnOnce() -> TransactionReport,
+    ) {
+        // An installation is confirmed only after the node has taken the event.
+        if !context.events.is_empty() && !self.questions.is_empty() {
+            return context.wake_now();
+        }
+        let version = context.map.version();
+        let mut get_transaction_report = Some(get_transaction_report);
+        let mut status = None;
+        for ((sender, id), (_, question)) in self.questions.extract_if(.., |_, (asked, _)| *asked <= version) {
+            let answer = match question {
+                Question::Status => {
+                    if let Some(get_transaction_report) = get_transaction_report.take() {
+                        status = Some(describe_node(context, replicator, get_transaction_report()));
+                    }
+                    Answer::Status(Box::new(status.clone().expect("the first question set it")))
+                }
+                Question::Leader(timeline) => Answer::Leader {
+                    status: replicator.get_leader_status(timeline),
+                    is_serving: context.led_timelines.contains(&timeline),
+                },
+                Question::StoredClasses(classes) => find_stored_classes(context, replicator, &classes),
+                Question::Installation(deploy) => Answer::Installation(match &self.install_failure {
+                    Some((failed_deploy, failure)) if *failed_deploy == deploy => Err(failure.clone()),
+                    _ => Ok(()),
+                }),
+                Question::Load => Answer::Load(load),
+            };
+            context
+                .send(sender, Body::Answer { id, version, suspects: replicator.suspected_peers().collect(), answer });
+        }
+    }
+}
+
+fn describe_node(context: &Context, replicator: &Replicator, transactions: TransactionReport) -> StatusAnswer {
+    let voting = replicator.replicas().filter(|status| status.is_voter).map(|status| status.timeline);
+    let has_quorum = |&timeline: &TimelineId| replicator.get_leader_status(timeline) != LeaderStatus::NoQuorum;
+    let mut working_timelines: Vec<_> = voting.filter(has_quorum).collect();
+    working_timelines.sort_unstable();
+    StatusAnswer {
+        working_timelines,
+        led_timelines: context.led_timelines.iter().copied().collect(),
+        deploy: context.map.deploy_number(),
+        transactions,
+    }
+}
+
+fn find_stored_classes(context: &Context, replicator: &mut Replicator, classes: &[String]) -> Answer {
+    let led_timelines: Vec<_> = context.led_timelines.range(TimelineId(1)..).copied().collect();
+    let mut stored_classes = BTreeSet::new();
+    for &timeline in &led_timelines {
+        let counts = replicator.read_row(timeline, &Key::new(KeySpace::ClassCount));
+        stored_classes.extend(classes.iter().filter(|class| decode_counter(counts.get_column(class.as_bytes())) > 0));
+    }
+    Answer::StoredClasses { led_timelines, classes: stored_classes.into_iter().cloned().collect() }
+}
+
+/// Answers [`Body::CheckClaims`] for those of `timelines` that this node leads.
+pub fn check_claims(
+    context: &mut Context,
+    replicator: &mut Replicator,
+    sender: NodeId,
+    purpose: CheckPurpose,
+    timelines: Vec<TimelineId>,
+) {
+    let (unclaimed, claimed): (Vec<_>, Vec<_>) = timelines
+        .into_iter()
+        .filter(|timeline| context.led_timelines.contains(timeline))
+        .partition(|&timeline| replicator.read_row(timeline, &Key::new(KeySpace::VatClaim)).is_empty());
+    if !claimed.is_empty() || !unclaimed.is_empty() {
+        context.send(sender, Body::Claims { purpose, claimed, unclaimed });
+    }
+}

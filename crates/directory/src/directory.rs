@@ -1,0 +1,405 @@
+//! One node's directory layer: routes inputs to its parts.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{SeedableRng, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
+use vatline_model::{
+    ConnectionId, DeployNumber, Failure, NodeId, Now, Placement, TimelineEvent, TimelineId, Timelines,
+    admin::{
+        directory::{DirectoryRequest, Member, MemberState},
+        transaction::TransactionReport,
+    },
+    client::{Response, Topology},
+};
+use vatline_replication::Replicator;
+
+use crate::{
+    Config, Message, StartError,
+    answers::{Answerer, check_claims},
+    context::{Context, IDLE_TICK},
+    exchanges::{Exchanges, redirect_command},
+    gossip::{Gossip, send_update},
+    hosting::Hosting,
+    leader::Leader,
+    map::{Changes, ClusterMap, RECORD_KEY_PREFIX, RecordError, RecordKey, Version},
+    message::{Body, CheckPurpose, Command, ExchangeId},
+    operations::Operations,
+    planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map},
+    pool::Pool,
+};
+
+const DEPLOY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each check is a log entry of the directory, so calls of a method that does not exist must not cause one each.
+const DEPLOY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The maximum number of timelines in one [`Topology`].
+const MAX_TOPOLOGY_TIMELINE_COUNT: u32 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// Answers a [`Directory::handle_request`].
+    Respond { connection: ConnectionId, response: Response },
+    /// The node must install this code before the next flush. Also raised at startup.
+    InstallDeploy { deploy: DeployNumber, bundle: Bytes },
+    /// Answers every earlier [`Directory::check_for_deploy`]. A newer deploy was raised as `InstallDeploy` before.
+    DeployChecked { deploy: DeployNumber },
+    /// [`Directory::get_members`] or [`Directory::get_peers`] has changed. Also raised at startup.
+    MembersChanged,
+}
+
+/// The directory's part of a node report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DirectoryReport {
+    pub map_version: u64,
+    pub member_count: u64,
+    pub timeline_count: u64,
+    pub moving_timeline_count: u64,
+    pub spare_vat_count: u64,
+    pub deploy: u64,
+}
+
+enum DeployCheck {
+    Idle,
+    Requested,
+    Running(ExchangeId),
+}
+
+pub struct Directory {
+    context: Context,
+    /// The founding members, until a joining node has a map.
+    seed_members: Vec<Member>,
+    gossip: Gossip,
+    exchanges: Exchanges,
+    answerer: Answerer,
+    operations: Operations,
+    hosting: Hosting,
+    /// For [`DEFAULT_REPLICA_COUNT`] and for [`MAX_REPLICA_COUNT`].
+    pools: [Pool; 2],
+    /// Loaded on first use, while this node leads the directory timeline.
+    leader: Option<Leader>,
+    deploy_check: DeployCheck,
+    next_deploy_check: Duration,
+}
+
+impl Directory {
+    /// Loads the stored map, or derives the first one from `config`, and creates the node's replicas.
+    pub fn new(now: Now, config: Config, replicator: &mut Replicator) -> Result<Self, StartError> {
+        config.validate()?;
+        let Config { node_id, initial_members, settings, seed, root_object, sign_reference } = config;
+        let mut context = Context {
+            node_id,
+            settings,
+            now: now.monotonic,
+            map: ClusterMap::default(),
+            led_timelines: Default::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            messages: Default::default(),
+            events: Default::default(),
+            next_tick: Duration::ZERO,
+        };
+        let seeds: Vec<NodeId> = initial_members.iter().map(|member| member.id).collect();
+        let is_founder = seeds.contains(&node_id);
+        let mut directory = Self {
+            gossip: Gossip::new(context.now, seeds),
+            exchanges: Exchanges::new(&mut context),
+            context,
+            seed_members: initial_members,
+            answerer: Answerer::default(),
+            operations: Operations::new(root_object, sign_reference),
+            hosting: Hosting::default(),
+            pools: [DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT].map(Pool::new),
+            leader: None,
+            deploy_check: DeployCheck::Idle,
+            next_deploy_check: Duration::ZERO,
+        };
+        directory.seed_members.sort_by_key(|member| member.id);
+        let values = replicator.take_recovered_node_values().into_iter();
+        let records = values.filter(|(key, _)| key.first() == Some(&RECORD_KEY_PREFIX)).map(|(_, record)| record);
+        let describe_error = |error: RecordError| StartError::UnreadableMap(error.to_string());
+        let changes = directory.context.map.apply_records(records).map_err(describe_error)?;
+        if !changes.records.is_empty() {
+            directory.handle_changes(replicator, &changes);
+        } else if is_founder {
+            let records = build_founding_map(&directory.seed_members).get_delta(Version(0)).records;
+            directory.update_map(replicator, records).map_err(describe_error)?;
+        } else {
+            directory.context.events.push_back(Event::MembersChanged);
+        }
+        Ok(directory)
+    }
+
+    pub fn handle_message(&mut self, now: Now, replicator: &mut Replicator, sender: NodeId, message: Message) {
+        let context = &mut self.context;
+        context.now = now.monotonic;
+        match *message.0 {
+            Body::Gossip(version) => return self.gossip.handle_gossip(context, sender, version),
+            Body::Fetch(version) => return send_update(context, sender, version),
+            Body::Ping if replicator.is_suspected(context.node_id) => return,
+            Body::Ping => return context.send(sender, Body::Pong),
+            Body::CheckClaims(purpose, timelines) => {
+                return check_claims(context, replicator, sender, purpose, timelines);
+            }
+            Body::Update { delta, subtree } => {
+                let is_suspected = |node| replicator.is_suspected(node);
+                if let Some(delta) = self.gossip.handle_update(context, sender, delta, &subtree, is_suspected)
+                    && let Err(error) = self.update_map(replicator, delta.records)
+                {
+                    tracing::error!(%sender, %error, "ignored an update of the cluster map");
+                }
+            }
+            Body::Command { id, version, command } => {
+                self.load_leader(replicator);
+                match &mut self.leader {
+                    Some(leader) => leader.handle_command(&self.context, (sender, id), version, command),
+                    None => redirect_command(&mut self.context, replicator, sender, id),
+                }
+            }
+            Body::Reply { id, version, result } => {
+                self.gossip.observe_version(context, sender, version);
+                self.exchanges.handle_reply(sender, id, version, result);
+            }
+            Body::NotLeader { id, leader } => self.exchanges.handle_not_leader(context, id, leader),
+            Body::Question { id, version, question } => {
+                // The first time, a newer version is probably on its way down the tree.
+                if self.answerer.add_question(sender, id, version, question) {
+                    self.gossip.observe_version(context, sender, version);
+                }
+            }
+            Body::Answer { id, version, suspects, answer } => {
+                self.gossip.observe_version(context, sender, version);
+                self.exchanges.handle_answer(sender, id, version, suspects, answer);
+            }
+            Body::Pong => self.leader.iter_mut().for_each(|leader| leader.handle_pong(sender)),
+            Body::Claims { purpose: CheckPurpose::Confirm, claimed, unclaimed } => {
+                self.pools.iter_mut().for_each(|pool| pool.handle_claims(context, &claimed, &unclaimed));
+            }
+            Body::Claims { purpose: CheckPurpose::Reclaim, claimed, unclaimed } => {
+                self.leader.iter_mut().for_each(|leader| leader.handle_claims(&claimed, &unclaimed));
+            }
+        }
+        self.context.wake_now();
+    }
+
+    /// Takes the events of **all** timelines. It is cheap for the `Committed` events of vats.
+    #[inline]
+    pub fn handle_timeline_event(&mut self, now: Now, event: TimelineEvent) {
+        match event {
+            TimelineEvent::Committed { timeline: TimelineId::DIRECTORY, batch } => {
+                self.leader.iter_mut().for_each(|leader| leader.handle_commit(batch));
+                self.context.wake_now();
+            }
+            TimelineEvent::Committed { .. } => {}
+            TimelineEvent::LeadershipGained { timeline, .. } => self.handle_leadership(now, timeline, true),
+            TimelineEvent::LeadershipLost { timeline } => self.handle_leadership(now, timeline, false),
+        }
+    }
+
+    /// Starts an operator's request, which is answered by [`Event::Respond`].
+    pub fn handle_request(&mut self, now: Now, connection: ConnectionId, request_id: u64, request: DirectoryRequest) {
+        self.context.now = now.monotonic;
+        self.operations.handle_request(&mut self.context, &mut self.exchanges, (connection, request_id), request);
+        self.context.wake_now();
+    }
+
+    /// Asks whether there is a newer deploy. [`Event::DeployChecked`] follows, after about 1 s without the directory.
+    pub fn check_for_deploy(&mut self, now: Now) {
+        if let DeployCheck::Idle = self.deploy_check {
+            self.context.now = now.monotonic;
+            self.deploy_check = DeployCheck::Requested;
+            self.gossip.request_fetch(&mut self.context);
+            self.context.wake_at(self.next_deploy_check);
+        }
+    }
+
+    /// Reports that [`Event::InstallDeploy`] failed, so that the deploy's reply says so.
+    pub fn handle_install_failure(&mut self, deploy: DeployNumber, failure: Failure) {
+        self.answerer.set_install_failure(deploy, failure);
+    }
+
+    /// Stops starting moves and transfers, before a graceful stop.
+    pub fn begin_shutdown(&mut self) {
+        self.hosting.begin_shutdown();
+    }
+
+    /// Handles timeouts and queued work. Call it before replication's flush; it returns at once if nothing is due.
+    /// `get_transaction_report` is called only when a status request needs it.
+    pub fn flush(
+        &mut self,
+        now: Now,
+        replicator: &mut Replicator,
+        get_transaction_report: impl FnOnce() -> TransactionReport,
+    ) {
+        self.context.now = now.monotonic;
+        if self.context.now < self.context.next_tick {
+            return;
+        }
+        self.context.next_tick = self.context.now + IDLE_TICK;
+        self.run_leader(replicator);
+        self.run_deploy_check();
+        let Self { context, exchanges, .. } = self;
+        self.answerer.tick(context, replicator, self.hosting.get_load(), get_transaction_report);
+        self.operations.tick(context, exchanges, replicator);
+        self.pools.iter_mut().for_each(|pool| pool.tick(context, exchanges));
+        self.hosting.tick(context, exchanges, replicator);
+        self.gossip.tick(context, |node| replicator.is_suspected(node));
+        exchanges.send_requests(context, replicator);
+    }
+
+    /// Returns the monotonic time at which [`Self::flush`] is next due. It can be in the past.
+    pub fn get_next_timeout(&self) -> Duration {
+        self.context.next_tick
+    }
+
+    /// Returns the next message to send. The recipient can be this node.
+    pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {
+        self.context.messages.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.context.events.pop_front()
+    }
+
+    /// Returns the known part of the requested range.
+    pub fn get_topology(&self, first_timeline: TimelineId, timeline_count: u32) -> Topology {
+        let end = first_timeline.0.saturating_add(timeline_count.min(MAX_TOPOLOGY_TIMELINE_COUNT));
+        let timelines = (first_timeline.0..end.min(self.get_timeline_count())).map(TimelineId);
+        Topology {
+            nodes: self.get_members().map(|member| (member.id, member.client_address.clone())).collect(),
+            first_timeline,
+            replicas: timelines.map(|timeline| self.get_replicas(timeline).to_vec()).collect(),
+        }
+    }
+
+    /// Returns the nodes that can be sent messages, in ascending order of id.
+    pub fn get_members(&self) -> impl Iterator<Item = &Member> {
+        let members = self.context.map.members().filter(|membership| membership.state != MemberState::Removed);
+        members.map(|membership| &membership.member).chain(&self.seed_members)
+    }
+
+    /// Returns the nodes that share a copyset with this one.
+    pub fn get_peers(&self) -> &[NodeId] {
+        self.gossip.peers()
+    }
+
+    /// Returns true once this node is a member in its map and has compared that map with a peer's, or has tried for 1 s.
+    pub fn is_ready(&self) -> bool {
+        self.gossip.has_started() && self.context.map.get_member(self.context.node_id).is_some()
+    }
+
+    pub fn get_report(&self) -> DirectoryReport {
+        let map = &self.context.map;
+        DirectoryReport {
+            map_version: map.version().0,
+            member_count: self.get_members().count() as u64,
+            timeline_count: map.timeline_count().into(),
+            moving_timeline_count: map.moving_timelines().len() as u64,
+            spare_vat_count: self.pools.iter().map(Pool::get_spare_count).sum::<usize>() as u64,
+            deploy: map.deploy_number().0.into(),
+        }
+    }
+
+    fn handle_leadership(&mut self, now: Now, timeline: TimelineId, is_leader: bool) {
+        self.context.now = now.monotonic;
+        if is_leader {
+            self.context.led_timelines.insert(timeline);
+        } else {
+            self.context.led_timelines.remove(&timeline);
+        }
+        if timeline == TimelineId::DIRECTORY {
+            self.leader = None;
+            self.context.wake_now();
+        }
+        self.hosting.handle_leadership(&self.context, timeline);
+    }
+
+    /// Applies and stores `records`. They are stored before any replica is created or removed because of them.
+    fn update_map(&mut self, replicator: &mut Replicator, records: Vec<Bytes>) -> Result<(), RecordError> {
+        let changes = self.context.map.apply_records(records)?;
+        for (key, record) in &changes.records {
+            replicator.put_node_value(key.encode(), Some(record.clone()));
+        }
+        self.handle_changes(replicator, &changes);
+        Ok(())
+    }
+
+    fn handle_changes(&mut self, replicator: &mut Replicator, changes: &Changes) {
+        let context = &mut self.context;
+        if changes.contains(|key| matches!(key, RecordKey::Members(_) | RecordKey::Copysets)) {
+            self.seed_members = Vec::new();
+            self.gossip.handle_members_changed(context);
+            context.events.push_back(Event::MembersChanged);
+        }
+        if let Some(deploy) = context.map.deploy().filter(|_| changes.contains(|key| key == RecordKey::Deploy)) {
+            let bundle = deploy.application.bundle.clone();
+            context.events.push_back(Event::InstallDeploy { deploy: deploy.number, bundle });
+        }
+        for &timeline in &changes.timelines {
+            self.hosting.handle_assignment(context, replicator, timeline);
+        }
+    }
+
+    fn load_leader(&mut self, replicator: &mut Replicator) {
+        // A joining node can be elected before it has a map. Then the rows alone provide it.
+        if self.leader.is_none() && self.context.led_timelines.contains(&TimelineId::DIRECTORY) {
+            self.leader = Some(Leader::load(&self.context, replicator));
+        }
+    }
+
+    fn run_leader(&mut self, replicator: &mut Replicator) {
+        self.load_leader(replicator);
+        if let Some(delta) = self.leader.as_ref().and_then(Leader::get_committed_delta) {
+            self.update_map(replicator, delta.records.clone()).expect("this node encoded the records");
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.tick(&mut self.context, replicator);
+        }
+    }
+
+    fn run_deploy_check(&mut self) {
+        let Self { context, exchanges, .. } = self;
+        match self.deploy_check {
+            DeployCheck::Idle => {}
+            DeployCheck::Requested if context.poll_timer(&mut self.next_deploy_check, DEPLOY_CHECK_INTERVAL) => {
+                let id = exchanges.start_call(context, Command::Synchronize, DEPLOY_CHECK_TIMEOUT);
+                self.deploy_check = DeployCheck::Running(id);
+            }
+            DeployCheck::Requested => context.wake_at(self.next_deploy_check),
+            DeployCheck::Running(id) => {
+                if exchanges.take_reply(context, id).is_some() {
+                    self.deploy_check = DeployCheck::Idle;
+                    context.events.push_back(Event::DeployChecked { deploy: context.map.deploy_number() });
+                }
+            }
+        }
+    }
+}
+
+fn get_pool_index(replica_count: Option<u8>) -> usize {
+    replica_count.is_some_and(|count| count > DEFAULT_REPLICA_COUNT).into()
+}
+
+impl Placement for Directory {
+    #[inline]
+    fn get_replicas(&self, timeline: TimelineId) -> &[NodeId] {
+        self.context.map.get_hosts(timeline)
+    }
+
+    fn get_timeline_count(&self) -> u32 {
+        self.context.map.timeline_count()
+    }
+
+    fn request_refresh(&mut self) {
+        self.gossip.request_fetch(&mut self.context);
+    }
+
+    fn take_spare_vat(&mut self, replica_count: Option<u8>) -> Option<TimelineId> {
+        self.pools[get_pool_index(replica_count)].take_spare(&mut self.context)
+    }
+
+    fn return_spare_vat(&mut self, timeline: TimelineId) {
+        if let Some(assignment) = self.context.map.get_assignment(timeline) {
+            self.pools[get_pool_index(Some(assignment.requested_replica_count))].add_spare(&mut self.context, timeline);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Spreads the cluster map.
+//!
+//! The directory's leader pushes each new version down a tree, which costs one message per node. Nodes that miss it
+//! catch up by comparing versions with one peer per second, or at once when they see a sign of a newer map.
+
+use std::time::Duration;
+
+use rand::{Rng, seq::IndexedRandom};
+use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
+
+use crate::{
+    context::Context,
+    map::{Delta, Version},
+    message::Body,
+    planning::get_copyset_peers,
+};
+
+const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
+/// The minimum interval between fetches.
+const FETCH_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a starting node tries to compare its map before it reports that it is ready anyway.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
+const TREE_FANOUT: usize = 12;
+
+pub struct Gossip {
+    /// The founding members, for a node that has no map yet.
+    seeds: Vec<NodeId>,
+    peers: Vec<NodeId>,
+    next_gossip: Duration,
+    next_fetch: Duration,
+    is_fetch_requested: bool,
+    /// `None` once the node has compared its map with another, or has timed out.
+    startup_deadline: Option<Duration>,
+}
+
+impl Gossip {
+    pub fn new(now: Duration, seeds: Vec<NodeId>) -> Self {
+        Self {
+            seeds,
+            peers: Vec::new(),
+            next_gossip: now + GOSSIP_INTERVAL,
+            next_fetch: now,
+            is_fetch_requested: false,
+            startup_deadline: Some(now + STARTUP_TIMEOUT),
+        }
+    }
+
+    pub fn peers(&self) -> &[NodeId] {
+        &self.peers
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.startup_deadline.is_none()
+    }
+
+    pub fn handle_members_changed(&mut self, context: &Context) {
+        let peers = get_copyset_peers(&context.map, &[context.node_id]);
+        self.peers = peers.into_iter().filter(|&node| node != context.node_id).collect();
+    }
+
+    pub fn request_fetch(&mut self, context: &mut Context) {
+        self.is_fetch_requested = true;
+        context.wake_at(self.next_fetch);
+    }
+
+    /// Handles the news that `sender` has `version`.
+    pub fn observe_version(&mut self, context: &mut Context, sender: NodeId, version: Version) {
+        if version <= context.map.version() {
+            return;
+        }
+        if context.poll_timer(&mut self.next_fetch, FETCH_INTERVAL) {
+            context.send(sender, Body::Fetch(context.map.version()));
+        } else {
+            self.request_fetch(context);
+        }
+    }
+
+    pub fn handle_gossip(&mut self, context: &mut Context, sender: NodeId, version: Version) {
+        send_missing_records(context, sender, version);
+        self.observe_version(context, sender, version);
+    }
+
+    /// Forwards `delta`, and returns it if it can be applied.
+    pub fn handle_update(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        delta: Delta,
+        subtree: &[NodeId],
+        is_suspected: impl Fn(NodeId) -> bool,
+    ) -> Option<Delta> {
+        broadcast_delta(context, &delta, subtree, is_suspected);
+        if delta.base > context.map.version() {
+            self.observe_version(context, sender, delta.version);
+            return None;
+        }
+        self.startup_deadline = None;
+        (delta.version > context.map.version()).then_some(delta)
+    }
+
+    pub fn tick(&mut self, context: &mut Context, is_suspected: impl Fn(NodeId) -> bool) {
+        self.startup_deadline.take_if(|deadline| context.now >= *deadline);
+        let version = context.map.version();
+        if self.is_fetch_requested || !self.has_started() {
+            if context.poll_timer(&mut self.next_fetch, FETCH_INTERVAL) {
+                self.is_fetch_requested = false;
+                match self.choose_partner(context, &is_suspected) {
+                    Some(partner) => context.send(partner, Body::Fetch(version)),
+                    None => self.startup_deadline = None,
+                }
+            }
+            context.wake_at(self.next_fetch);
+        }
+        if context.poll_timer(&mut self.next_gossip, GOSSIP_INTERVAL)
+            && let Some(partner) = self.choose_partner(context, &is_suspected)
+        {
+            context.send(partner, Body::Gossip(version));
+        }
+    }
+
+    /// Usually returns a peer. Sometimes it is any node, so that a group of peers cannot stay behind together.
+    fn choose_partner(&self, context: &mut Context, is_suspected: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let mut candidates: Vec<NodeId> = self.peers.iter().copied().filter(|&node| !is_suspected(node)).collect();
+        if candidates.is_empty() || context.rng.random_ratio(1, 16) {
+            candidates = context.map.get_nodes_in(&[MemberState::Active, MemberState::Draining]);
+        }
+        if context.map.get_hosts(TimelineId::DIRECTORY).is_empty() {
+            candidates.clone_from(&self.seeds);
+        }
+        candidates.retain(|&node| node != context.node_id);
+        candidates.choose(&mut context.rng).copied()
+    }
+}
+
+pub fn send_update(context: &mut Context, recipient: NodeId, base: Version) {
+    let delta = context.map.get_delta(base);
+    context.send(recipient, Body::Update { delta, subtree: Vec::new() });
+}
+
+/// Brings `recipient` up to date if `version`, which is its version, is older than this node's.
+pub fn send_missing_records(context: &mut Context, recipient: NodeId, version: Version) {
+    if version < context.map.version() {
+        send_update(context, recipient, version);
+    }
+}
+
+/// Sends `delta` to `recipients` through a tree. Suspected nodes are not asked to forward it.
+pub fn broadcast_delta(
+    context: &mut Context,
+    delta: &Delta,
+    recipients: &[NodeId],
+    is_suspected: impl Fn(NodeId) -> bool,
+) {
+    for branch in recipients.chunks(recipients.len().div_ceil(TREE_FANOUT).max(1)) {
+        let mut subtree = branch.to_vec();
+        let child = subtree.remove(branch.iter().position(|&node| !is_suspected(node)).unwrap_or(0));
+        context.send(child, Body::Update { delta: delta.clone(), subtree });
+    }
+}

@@ -1,0 +1,67 @@
+//! Hands leaderships back to their preferred nodes, where clients look first.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatline_model::TimelineId;
+use vatline_replication::Replicator;
+
+use super::suspects::SuspectReporter;
+use crate::context::{BUSY_TICK, Context};
+
+/// How long the preferred node must have been unsuspected, and this node the leader. It keeps a node that fails
+/// again and again from interrupting its timelines each time.
+const STABLE_TIME: Duration = Duration::from_secs(2);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(16);
+/// Per [`BUSY_TICK`], which makes 800 per second.
+const MAX_TRANSFERS_PER_ROUND: usize = 16;
+
+struct Attempts {
+    next_time: Duration,
+    interval: Duration,
+}
+
+#[derive(Default)]
+pub struct LeadershipReturn {
+    /// The timelines that this node leads in place of another.
+    timelines: BTreeMap<TimelineId, Attempts>,
+    next_round: Duration,
+}
+
+impl LeadershipReturn {
+    pub fn update_timeline(&mut self, context: &Context, timeline: TimelineId) {
+        let is_preferred = context.map.get_hosts(timeline).first().is_none_or(|&node| node == context.node_id);
+        if is_preferred || !context.led_timelines.contains(&timeline) {
+            self.timelines.remove(&timeline);
+        } else {
+            let attempts = Attempts { next_time: context.now + STABLE_TIME, interval: STABLE_TIME / 2 };
+            self.timelines.entry(timeline).or_insert(attempts);
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context, replicator: &mut Replicator, suspects: &SuspectReporter) {
+        if !context.poll_timer(&mut self.next_round, BUSY_TICK) {
+            return;
+        }
+        let mut transfer_count = 0;
+        for (&timeline, attempts) in self.timelines.iter_mut().filter(|(_, attempts)| attempts.next_time <= context.now)
+        {
+            let assignment = context.map.get_assignment(timeline).expect("the timeline has a preferred leader");
+            let preferred = assignment.replicas()[0];
+            if assignment.goal().contains(&preferred)
+                && !suspects.was_suspected_since(preferred, context.now.saturating_sub(STABLE_TIME))
+                && replicator.transfer_leadership(timeline, preferred)
+            {
+                // A transfer that fails has paused the timeline, so failures must become rare.
+                attempts.next_time = context.now + attempts.interval;
+                attempts.interval = (2 * attempts.interval).min(MAX_RETRY_INTERVAL);
+                transfer_count += 1;
+                if transfer_count == MAX_TRANSFERS_PER_ROUND {
+                    break;
+                }
+            }
+        }
+        if transfer_count > 0 {
+            context.wake_at(self.next_round);
+        }
+    }
+}

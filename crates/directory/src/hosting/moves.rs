@@ -1,0 +1,70 @@
+//! Carries out the moves of the timelines that this node leads.
+//!
+//! A move has no state but the map's destination and the timeline's own membership, which records the generation of
+//! its target. So any later leader continues it, and a leader with a stale map cannot reverse it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatline_model::{TimelineId, Timelines};
+use vatline_replication::Replicator;
+
+use crate::{
+    context::{BUSY_TICK, Context},
+    exchanges::{CALL_TIMEOUT, Exchanges},
+    map::Generation,
+    message::{Command, ExchangeId},
+};
+
+/// After this long, a move no longer counts toward `max_concurrent_moves`, so that stuck moves cannot block the rest.
+const SLOW_MOVE_TIME: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct Mover {
+    /// When each unfinished move was started.
+    started_moves: BTreeMap<(TimelineId, Generation), Duration>,
+    next_round: Duration,
+    call: Option<ExchangeId>,
+}
+
+impl Mover {
+    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &mut Replicator) {
+        exchanges.poll_call(context, &mut self.call);
+        if context.map.moving_timelines().is_empty() {
+            return self.started_moves.clear();
+        }
+        if !context.poll_timer(&mut self.next_round, BUSY_TICK) {
+            return context.wake_at(self.next_round);
+        }
+        let (mut finished_moves, mut waiting_moves, mut started_moves) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for &timeline in context.map.moving_timelines().intersection(&context.led_timelines) {
+            let assignment = context.map.get_assignment(timeline).expect("a moving timeline is in the map");
+            let Some(status) = replicator.get_replica_status(timeline) else { continue };
+            let key = (timeline, assignment.generation());
+            let is_target_set = status.membership.generation >= assignment.generation().0;
+            if status.membership.generation == assignment.generation().0 && status.is_settled {
+                finished_moves.push(key);
+            } else if is_target_set || self.started_moves.contains_key(&key) {
+                started_moves.insert(key, self.started_moves.get(&key).copied().unwrap_or(context.now));
+            } else {
+                let is_intact = !assignment.replicas().iter().any(|&node| replicator.is_suspected(node));
+                // An operator is waiting for a pinned timeline. Next come those that have lost a replica.
+                waiting_moves.push((!assignment.is_pinned, is_intact, key));
+            }
+        }
+        let running_count = started_moves.values().filter(|&&start| context.now < start + SLOW_MOVE_TIME).count();
+        waiting_moves.sort_unstable();
+        waiting_moves.truncate(context.settings.max_concurrent_moves.saturating_sub(running_count));
+        started_moves.extend(waiting_moves.iter().map(|&(_, _, key)| (key, context.now)));
+        for &(timeline, generation) in started_moves.keys() {
+            let goal = context.map.get_assignment(timeline).expect("a moving timeline is in the map").goal();
+            replicator.reconfigure(timeline, generation.0, goal);
+        }
+        self.started_moves = started_moves;
+        if running_count + waiting_moves.len() > 0 {
+            context.wake_at(self.next_round);
+        }
+        if self.call.is_none() && !finished_moves.is_empty() {
+            self.call = Some(exchanges.start_call(context, Command::FinishMoves(finished_moves), CALL_TIMEOUT));
+        }
+    }
+}

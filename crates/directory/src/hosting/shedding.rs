@@ -1,0 +1,122 @@
+//! Spreads leaders by load. A busy node compares its load with its peers', and asks the directory to prefer them as
+//! leaders of some of its timelines. A node that is not busy sends nothing.
+//!
+//! The hottest timeline always stays, because a transfer would pause it and only move the problem.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
+use vatline_replication::Replicator;
+
+use crate::{
+    context::Context,
+    exchanges::{CALL_TIMEOUT, Exchanges},
+    message::{Answer, Command, ExchangeId, Question},
+    planning::get_copyset_peers,
+};
+
+const LOAD_WINDOW: Duration = Duration::from_secs(2);
+/// The number of consecutive windows in which an imbalance must show, which is also the pause after shedding.
+const MIN_IMBALANCED_WINDOW_COUNT: u32 = 3;
+/// A peer receives leaderships only if this node's load is this many times its own.
+const IMBALANCE_RATIO: f64 = 1.3;
+/// A peer receives this fraction of the difference in load. It is below a half, because other nodes shed to it too.
+const SHED_FRACTION: f64 = 0.2;
+
+/// A timeline that this node leads.
+pub struct LedTimeline<'a> {
+    pub timeline: TimelineId,
+    pub load: u64,
+    pub replicas: &'a [NodeId],
+}
+
+#[derive(Default)]
+pub struct Shedder {
+    window_start: Duration,
+    /// Writes per second in the last window, for the timelines that had any.
+    loads: BTreeMap<TimelineId, u64>,
+    imbalanced_window_count: u32,
+    survey: Option<ExchangeId>,
+    call: Option<ExchangeId>,
+}
+
+impl Shedder {
+    pub fn get_load(&self) -> u64 {
+        self.loads.values().sum()
+    }
+
+    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &mut Replicator) {
+        exchanges.poll_call(context, &mut self.call);
+        if let Some(answers) = self.survey.and_then(|id| exchanges.take_answers(context, replicator, id)) {
+            self.survey = None;
+            let peer_loads = answers.into_iter().filter_map(|(node, answer)| match answer {
+                Answer::Load(load) => Some((node, load)),
+                _ => None,
+            });
+            self.compare_loads(context, exchanges, peer_loads.collect());
+        }
+        let elapsed = context.now.saturating_sub(self.window_start);
+        if elapsed < LOAD_WINDOW {
+            return;
+        }
+        self.window_start = context.now;
+        let get_rate = |write_count: u64| (write_count as f64 / elapsed.as_secs_f64()) as u64;
+        self.loads = replicator.take_write_counts().into_iter().map(|(id, count)| (id, get_rate(count))).collect();
+        if self.get_load() < context.settings.min_shedding_load.into() {
+            self.imbalanced_window_count = 0;
+        } else if self.survey.is_none() && self.call.is_none() {
+            let mut peers = get_copyset_peers(&context.map, &[context.node_id]);
+            peers.retain(|&node| node != context.node_id && context.map.get_state(node) == Some(MemberState::Active));
+            self.survey = Some(exchanges.start_survey(context, peers, Question::Load, LOAD_WINDOW / 2));
+        }
+    }
+
+    fn compare_loads(&mut self, context: &Context, exchanges: &mut Exchanges, peer_loads: BTreeMap<NodeId, u64>) {
+        let describe_timeline = |&timeline: &TimelineId| {
+            let assignment = context.map.get_assignment(timeline)?;
+            let load = self.loads.get(&timeline).copied().unwrap_or(0);
+            // Leading in place of a failed node is temporary, and no reason to change any preference.
+            let is_settled = assignment.hosts()[0] == context.node_id && assignment.destination().is_none();
+            is_settled.then_some(LedTimeline { timeline, load, replicas: assignment.replicas() })
+        };
+        let leaders = choose_leaders(context.led_timelines.iter().filter_map(describe_timeline).collect(), peer_loads);
+        self.imbalanced_window_count = if leaders.is_empty() { 0 } else { self.imbalanced_window_count + 1 };
+        if self.imbalanced_window_count >= MIN_IMBALANCED_WINDOW_COUNT {
+            tracing::info!(timeline_count = leaders.len(), load = self.get_load(), "shedding leaderships");
+            self.imbalanced_window_count = 0;
+            self.call = Some(exchanges.start_call(context, Command::PreferLeaders(leaders), CALL_TIMEOUT));
+        }
+    }
+}
+
+/// Returns new preferred leaders for some of `timelines`.
+pub fn choose_leaders(mut timelines: Vec<LedTimeline>, peer_loads: BTreeMap<NodeId, u64>) -> Vec<(TimelineId, NodeId)> {
+    timelines.sort_by_key(|led| Reverse(led.load));
+    let Some((hottest, others)) = timelines.split_first() else { return Vec::new() };
+    let own_load = timelines.iter().map(|led| led.load).sum::<u64>() as f64;
+    let mean_peer_load = peer_loads.values().sum::<u64>() as f64 / peer_loads.len().max(1) as f64;
+    // A timeline that outweighs a whole peer gets the node to itself, even from idle timelines, which may wake up.
+    let is_dominant = hottest.load as f64 > (IMBALANCE_RATIO * mean_peer_load).max(own_load / 2.0);
+    // For each peer that can receive leaderships: its load, and the load and the number that it has received.
+    let mut receivers: BTreeMap<NodeId, (u64, u64, usize)> = peer_loads
+        .into_iter()
+        .filter(|&(_, load)| load as f64 * IMBALANCE_RATIO < own_load)
+        .map(|(node, load)| (node, (load, 0, 0)))
+        .collect();
+    let mut leaders = Vec::new();
+    for led in others.iter().filter(|led| is_dominant || led.load > 0) {
+        let fits = |&(load, received_load, _): &(u64, u64, usize)| {
+            is_dominant || (received_load + led.load) as f64 <= (own_load - load as f64) * SHED_FRACTION
+        };
+        let candidates = receivers.iter_mut().filter(|(node, state)| led.replicas.contains(node) && fits(state));
+        let best = candidates.min_by_key(|(_, (load, received_load, count))| {
+            (if led.load == 0 { 0 } else { load + received_load }, *count)
+        });
+        if let Some((&node, (_, received_load, count))) = best {
+            *received_load += led.load;
+            *count += 1;
+            leaders.push((led.timeline, node));
+        }
+    }
+    leaders
+}

@@ -1,0 +1,219 @@
+//! The effect of each command on the leader's map. A command that is refused changes nothing.
+
+use vatline_model::{
+    DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId,
+    admin::directory::{Application, Member, MemberState, Membership, Progress},
+};
+
+use super::Leader;
+use crate::{
+    config::check_node_id,
+    context::Context,
+    map::{Deploy, Generation, is_same_set},
+    message::{Command, Reply},
+    operations::{check_application, refuse_request},
+    planning::{
+        Balancing, DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, limit_replica_count,
+        plan_moves,
+    },
+    pool::MAX_GRANT_SIZE,
+};
+
+/// Every node keeps 8 bytes per timeline in memory, and each timeline costs its hosts a few kilobytes.
+const MAX_TIMELINE_COUNT: u32 = 10_000_000;
+
+impl Leader {
+    pub(super) fn execute_command(
+        &mut self,
+        context: &Context,
+        sender: NodeId,
+        command: Command,
+    ) -> Result<Reply, Failure> {
+        match command {
+            Command::Synchronize => {}
+            Command::GrantSpares { requested_replica_count, count } => {
+                return self.grant_spares(context, requested_replica_count, count as usize);
+            }
+            Command::Deploy { previous, nonce, root_object, application } => {
+                return self.store_deploy(previous, nonce, root_object, application);
+            }
+            Command::MoveTimeline { timeline, replicas } => return self.move_timeline(timeline, &replicas),
+            Command::FinishMoves(moves) => self.finish_moves(&moves),
+            Command::PreferLeaders(leaders) => {
+                for (timeline, leader) in leaders {
+                    if let Some(assignment) = self.map.get_assignment(timeline) {
+                        self.map.set_assignment(timeline, assignment.with_preferred_leader(leader));
+                    }
+                }
+            }
+            Command::AddNode(member) => return self.add_node(member),
+            Command::DrainNode(node) => return self.drain_node(node),
+            Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, &suspects),
+            Command::Activate => {
+                if matches!(self.map.get_state(sender), Some(MemberState::Dead | MemberState::Joining)) {
+                    tracing::info!(node = %sender, "activating a node");
+                    self.health.mark_reachable(sender);
+                    self.map.set_state(sender, MemberState::Active);
+                    plan_moves(&mut self.map, Balancing::Level);
+                }
+            }
+        }
+        Ok(Reply::Done)
+    }
+
+    fn grant_spares(&mut self, context: &Context, requested_replica_count: u8, count: usize) -> Result<Reply, Failure> {
+        let count = count.min(MAX_GRANT_SIZE);
+        let is_reachable = |node| self.health.is_reachable(node);
+        let mut timelines = self.spares.take_free(requested_replica_count, count, |timeline| {
+            let is_healthy =
+                |&node: &NodeId| is_reachable(node) && self.map.get_state(node) == Some(MemberState::Active);
+            self.map.get_hosts(timeline).iter().all(is_healthy)
+        });
+        let new_count = (count - timelines.len()).min((MAX_TIMELINE_COUNT - self.map.timeline_count()) as usize);
+        if new_count > 0 {
+            timelines.extend(add_timelines(&mut self.map, new_count, requested_replica_count, is_reachable));
+        }
+        if timelines.is_empty() {
+            let message = format!("the cluster has reached max_timeline_count={MAX_TIMELINE_COUNT}");
+            return Err(Failure::new(ErrorCode::LimitExceeded, message));
+        }
+        timelines.iter().for_each(|&timeline| self.spares.record_grant(context, timeline));
+        Ok(Reply::Spares(timelines))
+    }
+
+    fn store_deploy(
+        &mut self,
+        previous: DeployNumber,
+        nonce: u64,
+        root_object: ObjectId,
+        application: Application,
+    ) -> Result<Reply, Failure> {
+        if self.map.deploy().is_some_and(|deploy| deploy.nonce == nonce) {
+            return Ok(Reply::Done);
+        }
+        if self.map.deploy_number() != previous {
+            return Ok(Reply::DeployConflict);
+        }
+        let class = check_application(&application, self.map.deploy())?;
+        let first_root = Reference { timeline: ROOT_TIMELINE, object: root_object, class, facet: None };
+        let root = self.map.deploy().map_or(first_root, |deploy| deploy.root);
+        self.map.set_deploy(Deploy { number: DeployNumber(previous.0 + 1), nonce, root, application });
+        Ok(Reply::Done)
+    }
+
+    fn move_timeline(&mut self, timeline: TimelineId, replicas: &[NodeId]) -> Result<Reply, Failure> {
+        let Some(assignment) = self.map.get_assignment(timeline) else {
+            return refuse_request(format!("timeline={timeline} does not exist"));
+        };
+        let present_count = assignment.goal().len();
+        let is_standard_count = [DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT].map(usize::from).contains(&replicas.len());
+        if replicas.len() != present_count && !is_standard_count {
+            return refuse_request(format!(
+                "timeline={timeline} has replica_count={present_count} and cannot move to node_count={}",
+                replicas.len()
+            ));
+        }
+        for (index, &node) in replicas.iter().enumerate() {
+            if replicas[..index].contains(&node) {
+                return refuse_request(format!("node={node} appears twice in the destination"));
+            }
+            match self.map.get_state(node) {
+                Some(MemberState::Active) => {}
+                None | Some(MemberState::Removed) => return refuse_request(format!("node={node} is not a member")),
+                Some(MemberState::Joining) => return refuse_request(format!("node={node} has not started yet")),
+                Some(MemberState::Dead) => return refuse_request(format!("node={node} is dead")),
+                Some(MemberState::Draining) => return refuse_request(format!("node={node} is draining")),
+            }
+        }
+        // A repeated request leaves the order alone, since leaderships may have been shed in the meantime.
+        let is_repeated = assignment.destination().is_some_and(|destination| is_same_set(destination, replicas));
+        let mut moved = if is_repeated { assignment.clone() } else { assignment.with_goal(replicas) };
+        moved.is_pinned = true;
+        if replicas.len() != present_count {
+            moved.requested_replica_count = replicas.len() as u8;
+        }
+        let remaining_count = moved.destination().is_some().into();
+        self.map.set_assignment(timeline, moved);
+        Ok(report_progress(remaining_count))
+    }
+
+    fn finish_moves(&mut self, moves: &[(TimelineId, Generation)]) {
+        for &(timeline, generation) in moves {
+            if let Some(assignment) = self.map.get_assignment(timeline)
+                && assignment.destination().is_some()
+                && assignment.generation() == generation
+            {
+                self.map.set_assignment(timeline, assignment.with_move_finished());
+            }
+        }
+        for node in self.map.get_nodes_in(&[MemberState::Draining]) {
+            self.remove_if_drained(node);
+        }
+    }
+
+    /// Returns the number of timelines that `node` still hosts.
+    fn remove_if_drained(&mut self, node: NodeId) -> u32 {
+        let hosted_count = self.map.count_hosted_timelines(node);
+        if hosted_count == 0 {
+            tracing::info!(%node, "removed a drained node");
+            self.map.set_state(node, MemberState::Removed);
+        }
+        hosted_count
+    }
+
+    fn add_node(&mut self, member: Member) -> Result<Reply, Failure> {
+        let node = member.id;
+        check_node_id(node).or_else(|error| refuse_request(error.to_string()))?;
+        match self.map.get_member(node) {
+            Some(existing) if existing.member == member && existing.state != MemberState::Removed => {
+                return Ok(report_progress(0));
+            }
+            Some(_) => return refuse_request(format!("node={node} is or was a member; choose an unused id")),
+            None => {}
+        }
+        let has_same_address = |other: &&Membership| {
+            other.state != MemberState::Removed && other.member.peer_address == member.peer_address
+        };
+        if let Some(other) = self.map.members().find(has_same_address) {
+            return refuse_request(format!("address={} belongs to node={}", member.peer_address, other.member.id));
+        }
+        self.map.set_member(Membership { member, state: MemberState::Joining });
+        Ok(report_progress(0))
+    }
+
+    fn drain_node(&mut self, node: NodeId) -> Result<Reply, Failure> {
+        match self.map.get_state(node) {
+            None => return refuse_request(format!("node={node} is not a member")),
+            Some(MemberState::Removed) => return Ok(report_progress(0)),
+            Some(MemberState::Draining) => {}
+            Some(_) => {
+                self.check_capacity_without(node)?;
+                self.map.set_state(node, MemberState::Draining);
+                plan_moves(&mut self.map, Balancing::Level);
+            }
+        }
+        Ok(report_progress(self.remove_if_drained(node)))
+    }
+
+    /// Only the directory may lose replicas through a drain, and it keeps three.
+    fn check_capacity_without(&self, node: NodeId) -> Result<(), Failure> {
+        let active_count = self.map.get_nodes_in(&[MemberState::Active]).iter().filter(|&&other| other != node).count();
+        for (timeline, assignment) in self.map.assignments() {
+            let replica_count = match timeline {
+                TimelineId::DIRECTORY => limit_replica_count(DEFAULT_REPLICA_COUNT, assignment.goal().len()),
+                _ => assignment.goal().len(),
+            };
+            if replica_count > active_count && assignment.hosts().contains(&node) {
+                return refuse_request(format!(
+                    "draining node={node} would leave active_node_count={active_count}, and timeline={timeline} needs \
+                     replica_count={replica_count}; add a node first"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn report_progress(remaining_timeline_count: u32) -> Reply {
+    Reply::Progress(Progress { is_complete: remaining_timeline_count == 0, remaining_timeline_count })
+}

@@ -1,0 +1,171 @@
+//! The leader of the directory timeline.
+//!
+//! Commands edit a working copy of the map. The edits are written as one log entry, of which one is in flight at a
+//! time. When it commits, they reach this node's cache and the other nodes, and the commands are answered.
+//!
+//! # Invariants
+//! - No node sees a version that is not committed.
+//! - Every reply, a refusal too, waits for an entry that was proposed after its command arrived. So it reflects every
+//!   earlier command, and a deposed leader never answers.
+
+mod commands;
+mod health;
+mod spares;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use health::Health;
+use spares::Spares;
+use vatline_model::{
+    BatchNumber, Failure, Key, KeyRange, NodeId, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
+    admin::directory::MemberState,
+};
+
+use crate::{
+    context::Context,
+    gossip::{broadcast_delta, send_missing_records},
+    map::{ClusterMap, Delta, RECORD_KEY_PREFIX, Version},
+    message::{Body, Command, ExchangeId, Reply},
+    planning::{Balancing, plan_moves},
+};
+
+/// Each version costs every node a message, so versions are at least this far apart per node of the cluster.
+const VERSION_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);
+
+/// Each caller's version, and the result for it.
+type Replies = BTreeMap<(NodeId, ExchangeId), (Version, Result<Reply, Failure>)>;
+
+struct Proposal {
+    batch: BatchNumber,
+    is_committed: bool,
+    delta: Delta,
+    replies: Replies,
+}
+
+pub struct Leader {
+    map: ClusterMap,
+    spares: Spares,
+    health: Health,
+    /// Replies to the commands that arrived since the last proposal.
+    replies: Replies,
+    proposal: Option<Proposal>,
+    next_version_time: Duration,
+}
+
+impl Leader {
+    /// Reads the directory's rows. The first leader finds none, and writes the founding map from its cache.
+    pub fn load(context: &Context, timelines: &mut impl Timelines) -> Self {
+        let rows = scan_prefix(timelines, RECORD_KEY_PREFIX);
+        let mut map = context.map.clone();
+        let records = rows.iter().map(|(_, row)| row.share_column(&[]).unwrap_or_default());
+        if let Err(error) = map.apply_records(records) {
+            panic!("cannot read the rows of the directory timeline: {error}");
+        }
+        let spares = if rows.is_empty() {
+            for (key, record) in map.get_records_after(Version(0)) {
+                timelines.write_row(TimelineId::DIRECTORY, key.encode(), Row::from_value(&record));
+            }
+            Spares::found(&map)
+        } else {
+            Spares::load(context, &map, timelines)
+        };
+        let health = Health::new(context.now);
+        let mut leader =
+            Self { map, spares, health, replies: Replies::new(), proposal: None, next_version_time: context.now };
+        leader.propose_edits(context, timelines);
+        leader
+    }
+
+    pub fn handle_command(
+        &mut self,
+        context: &Context,
+        (sender, id): (NodeId, ExchangeId),
+        version: Version,
+        command: Command,
+    ) {
+        let is_proposed = self.proposal.as_ref().is_some_and(|proposal| proposal.replies.contains_key(&(sender, id)));
+        if !is_proposed && !self.replies.contains_key(&(sender, id)) {
+            let result = self.execute_command(context, sender, command);
+            self.replies.insert((sender, id), (version, result));
+        }
+    }
+
+    pub fn handle_pong(&mut self, sender: NodeId) {
+        self.health.mark_reachable(sender);
+    }
+
+    pub fn handle_claims(&mut self, claimed: &[TimelineId], unclaimed: &[TimelineId]) {
+        self.spares.handle_claims(&self.map, claimed, unclaimed);
+    }
+
+    pub fn handle_commit(&mut self, batch: BatchNumber) {
+        if let Some(proposal) = &mut self.proposal {
+            proposal.is_committed |= batch >= proposal.batch;
+        }
+    }
+
+    /// Returns the delta of a committed proposal. The caller applies it to the cache before [`Self::tick`].
+    pub fn get_committed_delta(&self) -> Option<&Delta> {
+        self.proposal.as_ref().filter(|proposal| proposal.is_committed).map(|proposal| &proposal.delta)
+    }
+
+    pub fn tick(&mut self, context: &mut Context, timelines: &mut impl Timelines) {
+        if let Some(proposal) = self.proposal.take_if(|proposal| proposal.is_committed) {
+            self.publish_proposal(context, timelines, proposal);
+        }
+        let dead_nodes = self.health.tick(context, &self.map);
+        if !dead_nodes.is_empty() {
+            tracing::warn!(nodes = ?dead_nodes, "rebuilding the replicas of unreachable nodes");
+            dead_nodes.into_iter().for_each(|node| self.map.set_state(node, MemberState::Dead));
+            plan_moves(&mut self.map, Balancing::RepairOnly);
+        }
+        self.spares.check_old_grants(context, &self.map);
+
+        let has_work = self.map.has_edits() || self.spares.has_edits() || !self.replies.is_empty();
+        if self.proposal.is_none() && has_work {
+            let interval = VERSION_INTERVAL_PER_NODE * self.map.members().count() as u32;
+            if !self.map.has_edits() || context.poll_timer(&mut self.next_version_time, interval) {
+                self.propose_edits(context, timelines);
+            } else {
+                context.wake_at(self.next_version_time);
+            }
+        }
+    }
+
+    fn propose_edits(&mut self, context: &Context, timelines: &mut impl Timelines) {
+        for (key, record) in self.map.seal_edits() {
+            timelines.write_row(TimelineId::DIRECTORY, key.encode(), Row::from_value(&record));
+        }
+        self.spares.write_edits(timelines);
+        self.proposal = Some(Proposal {
+            batch: timelines.request_commit(TimelineId::DIRECTORY, Timestamp::default(), Urgency::Immediate),
+            is_committed: false,
+            delta: self.map.get_delta(context.map.version()),
+            replies: std::mem::take(&mut self.replies),
+        });
+    }
+
+    fn publish_proposal(&self, context: &mut Context, timelines: &impl Timelines, proposal: Proposal) {
+        let Proposal { delta, replies, .. } = proposal;
+        if delta.version > delta.base {
+            let mut recipients = context.map.get_nodes();
+            recipients.retain(|&node| node != context.node_id);
+            let is_suspected = |node| {
+                let is_active = self.map.get_state(node) == Some(MemberState::Active);
+                !is_active || timelines.is_suspected(node) || !self.health.is_reachable(node)
+            };
+            broadcast_delta(context, &delta, &recipients, is_suspected);
+        }
+        for ((recipient, id), (version, result)) in replies {
+            if recipient != context.node_id {
+                send_missing_records(context, recipient, version);
+            }
+            context.send(recipient, Body::Reply { id, version: delta.version, result });
+        }
+    }
+}
+
+fn scan_prefix(timelines: &mut impl Timelines, prefix: u8) -> Vec<(Key, Row)> {
+    let range = KeyRange::from_prefix(&Key::from(&[prefix][..]));
+    timelines.scan_rows(TimelineId::DIRECTORY, &Scan::forward(range, u32::MAX))
+}

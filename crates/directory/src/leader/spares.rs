@@ -1,0 +1,122 @@
+//! The timelines that are not known to be claimed as vats.
+//!
+//! Each has a row that says whether it is free or granted. Nodes do not report what became of a grant: when it is
+//! older than any pool keeps it, the directory asks the timeline itself. A timeline that is granted twice is harmless,
+//! because only one transaction can write its claim row.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use vatline_model::{Key, NodeId, Row, TimelineId, Timelines};
+
+use super::scan_prefix;
+use crate::{
+    context::Context,
+    map::ClusterMap,
+    message::{Body, CheckPurpose},
+    planning::ROOT_TIMELINE,
+};
+
+/// A row's key is this byte and the big-endian timeline id.
+const SPARE_KEY_PREFIX: u8 = b's';
+const FREE: &[u8] = b"f";
+const GRANTED: &[u8] = b"g";
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CHECKS_PER_INTERVAL: usize = 2048;
+
+#[derive(Default)]
+pub struct Spares {
+    /// By requested replica count.
+    free: BTreeMap<u8, BTreeSet<TimelineId>>,
+    /// Each granted timeline with the time at which its claim is checked.
+    granted: BTreeMap<TimelineId, Duration>,
+    /// Rows to write. `None` deletes.
+    edits: BTreeMap<TimelineId, Option<&'static [u8]>>,
+    next_check: Duration,
+}
+
+impl Spares {
+    /// Makes every vat of the founding map a free spare, except that of the root object.
+    pub fn found(map: &ClusterMap) -> Self {
+        let mut spares = Self::default();
+        (ROOT_TIMELINE.0 + 1..map.timeline_count()).for_each(|id| spares.mark_free(map, TimelineId(id)));
+        spares
+    }
+
+    pub fn load(context: &Context, map: &ClusterMap, timelines: &mut impl Timelines) -> Self {
+        let mut spares = Self::default();
+        for (key, row) in scan_prefix(timelines, SPARE_KEY_PREFIX) {
+            let timeline = TimelineId(u32::from_be_bytes(key[1..].try_into().expect("a spare's key ends in its id")));
+            if row.get_value() == Some(FREE) {
+                spares.mark_free(map, timeline);
+            } else {
+                spares.record_grant(context, timeline);
+            }
+        }
+        spares.edits.clear();
+        spares
+    }
+
+    fn mark_free(&mut self, map: &ClusterMap, timeline: TimelineId) {
+        let assignment = map.get_assignment(timeline).expect("a spare is in the map");
+        self.free.entry(assignment.requested_replica_count).or_default().insert(timeline);
+        self.edits.insert(timeline, Some(FREE));
+    }
+
+    /// The caller passes each result to [`Self::record_grant`].
+    pub fn take_free(
+        &mut self,
+        requested_replica_count: u8,
+        count: usize,
+        is_usable: impl Fn(TimelineId) -> bool,
+    ) -> Vec<TimelineId> {
+        let free = self.free.entry(requested_replica_count).or_default();
+        free.extract_if(.., |&timeline| is_usable(timeline)).take(count).collect()
+    }
+
+    pub fn record_grant(&mut self, context: &Context, timeline: TimelineId) {
+        self.granted.insert(timeline, context.now + 2 * context.settings.spare_lifetime);
+        self.edits.insert(timeline, Some(GRANTED));
+    }
+
+    pub fn check_old_grants(&mut self, context: &mut Context, map: &ClusterMap) {
+        if !context.poll_timer(&mut self.next_check, CHECK_INTERVAL) {
+            return;
+        }
+        let mut timelines_by_host = BTreeMap::<NodeId, Vec<TimelineId>>::new();
+        let due = self.granted.iter_mut().filter(|(_, check_time)| **check_time <= context.now);
+        for (&timeline, check_time) in due.take(MAX_CHECKS_PER_INTERVAL) {
+            *check_time = context.now + context.settings.spare_lifetime;
+            map.get_hosts(timeline).iter().for_each(|&host| timelines_by_host.entry(host).or_default().push(timeline));
+        }
+        for (host, timelines) in timelines_by_host {
+            context.send(host, Body::CheckClaims(CheckPurpose::Reclaim, timelines));
+        }
+    }
+
+    pub fn handle_claims(&mut self, map: &ClusterMap, claimed: &[TimelineId], unclaimed: &[TimelineId]) {
+        for &timeline in claimed {
+            if self.granted.remove(&timeline).is_some() {
+                self.edits.insert(timeline, None);
+            }
+        }
+        for &timeline in unclaimed {
+            if self.granted.remove(&timeline).is_some() {
+                self.mark_free(map, timeline);
+            }
+        }
+    }
+
+    pub fn has_edits(&self) -> bool {
+        !self.edits.is_empty()
+    }
+
+    pub fn write_edits(&mut self, timelines: &mut impl Timelines) {
+        for (timeline, value) in std::mem::take(&mut self.edits) {
+            let key = Key::from(&[SPARE_KEY_PREFIX][..]).with_suffix(&timeline.0.to_be_bytes());
+            timelines.write_row(TimelineId::DIRECTORY, key, value.map(Row::from_value).unwrap_or_default());
+        }
+    }
+}

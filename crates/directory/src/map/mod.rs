@@ -1,0 +1,266 @@
+//! The cluster map: members, copysets, the assignment of each timeline, and the deployed code.
+//!
+//! The map is a set of records, each stamped with the version in which it last changed. Records are never deleted, so
+//! any node can compute the delta from any older version without a change log.
+//!
+//! # Invariants
+//! - Two maps with the same version have the same content.
+//! - Timeline ids are dense.
+
+mod assignment;
+mod record;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+pub use assignment::*;
+use bytes::Bytes;
+pub use record::*;
+use rustc_hash::FxHashSet;
+use vatline_model::{
+    DeployNumber, NodeId, TimelineId,
+    admin::directory::{MemberState, Membership},
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct ClusterMap {
+    version: Version,
+    record_versions: BTreeMap<RecordKey, Version>,
+    members: BTreeMap<NodeId, Membership>,
+    /// The sets of nodes on which vats with the default replica count are placed. Each is sorted.
+    copysets: Vec<Nodes>,
+    /// Indexed by timeline id. Equal assignments are shared, so a timeline costs 8 bytes.
+    assignments: Vec<Arc<Assignment>>,
+    distinct_assignments: FxHashSet<Arc<Assignment>>,
+    /// The size of `distinct_assignments` after its unused elements were last dropped.
+    purged_assignment_count: usize,
+    moving_timelines: BTreeSet<TimelineId>,
+    deploy: Option<Deploy>,
+    /// Records that were edited since the last [`Self::seal_edits`].
+    edited_records: BTreeSet<RecordKey>,
+}
+
+/// What [`ClusterMap::apply_records`] changed.
+#[derive(Debug, Default)]
+pub struct Changes {
+    pub records: Vec<(RecordKey, Bytes)>,
+    /// The timelines that are new or whose assignment changed.
+    pub timelines: Vec<TimelineId>,
+}
+
+impl Changes {
+    pub fn contains(&self, is_match: impl Fn(RecordKey) -> bool) -> bool {
+        self.records.iter().any(|&(key, _)| is_match(key))
+    }
+}
+
+impl ClusterMap {
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Includes removed nodes.
+    pub fn members(&self) -> impl Iterator<Item = &Membership> {
+        self.members.values()
+    }
+
+    pub fn get_member(&self, node: NodeId) -> Option<&Membership> {
+        self.members.get(&node)
+    }
+
+    pub fn get_state(&self, node: NodeId) -> Option<MemberState> {
+        self.get_member(node).map(|membership| membership.state)
+    }
+
+    /// Returns the nodes in one of `states`, in ascending order.
+    pub fn get_nodes_in(&self, states: &[MemberState]) -> Vec<NodeId> {
+        self.members.iter().filter(|(_, membership)| states.contains(&membership.state)).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the nodes that are not removed, in ascending order.
+    pub fn get_nodes(&self) -> Vec<NodeId> {
+        self.get_nodes_in(&[MemberState::Joining, MemberState::Active, MemberState::Dead, MemberState::Draining])
+    }
+
+    pub fn copysets(&self) -> &[Nodes] {
+        &self.copysets
+    }
+
+    pub fn timeline_count(&self) -> u32 {
+        self.assignments.len() as u32
+    }
+
+    pub fn get_assignment(&self, timeline: TimelineId) -> Option<&Assignment> {
+        self.assignments.get(timeline.0 as usize).map(Arc::as_ref)
+    }
+
+    /// Returns no node for an unknown timeline.
+    pub fn get_hosts(&self, timeline: TimelineId) -> &[NodeId] {
+        self.get_assignment(timeline).map_or(&[], Assignment::hosts)
+    }
+
+    pub fn assignments(&self) -> impl Iterator<Item = (TimelineId, &Assignment)> {
+        (0..).map(TimelineId).zip(self.assignments.iter().map(Arc::as_ref))
+    }
+
+    pub fn count_hosted_timelines(&self, node: NodeId) -> u32 {
+        self.assignments().filter(|(_, assignment)| assignment.hosts().contains(&node)).count() as u32
+    }
+
+    pub fn moving_timelines(&self) -> &BTreeSet<TimelineId> {
+        &self.moving_timelines
+    }
+
+    pub fn deploy(&self) -> Option<&Deploy> {
+        self.deploy.as_ref()
+    }
+
+    pub fn deploy_number(&self) -> DeployNumber {
+        self.deploy().map_or(DeployNumber(0), |deploy| deploy.number)
+    }
+
+    pub fn set_member(&mut self, membership: Membership) {
+        self.edited_records.insert(RecordKey::Members(membership.member.id.0 / MEMBERS_PER_PAGE));
+        self.members.insert(membership.member.id, membership);
+    }
+
+    pub fn set_state(&mut self, node: NodeId, state: MemberState) {
+        self.set_member(Membership { state, ..self.members[&node].clone() });
+    }
+
+    pub fn set_copysets(&mut self, copysets: Vec<Nodes>) {
+        if copysets != self.copysets {
+            self.edited_records.insert(RecordKey::Copysets);
+            self.copysets = copysets;
+        }
+    }
+
+    /// `timeline` exists, or is the next id.
+    pub fn set_assignment(&mut self, timeline: TimelineId, assignment: Assignment) {
+        if self.get_assignment(timeline) != Some(&assignment) {
+            self.edited_records.insert(RecordKey::Timelines(timeline.0 / TIMELINES_PER_PAGE));
+            self.replace_assignment(timeline, assignment);
+        }
+    }
+
+    pub fn add_timeline(&mut self, assignment: Assignment) -> TimelineId {
+        let timeline = TimelineId(self.timeline_count());
+        self.set_assignment(timeline, assignment);
+        timeline
+    }
+
+    pub fn set_deploy(&mut self, deploy: Deploy) {
+        self.edited_records.insert(RecordKey::Deploy);
+        self.deploy = Some(deploy);
+    }
+
+    pub fn has_edits(&self) -> bool {
+        !self.edited_records.is_empty()
+    }
+
+    /// Makes the edits since the last call, if any, the next version, and returns the records that they changed.
+    pub fn seal_edits(&mut self) -> Vec<(RecordKey, Bytes)> {
+        self.version.0 += u64::from(self.has_edits());
+        let keys = std::mem::take(&mut self.edited_records);
+        self.record_versions.extend(keys.iter().map(|&key| (key, self.version)));
+        keys.into_iter().map(|key| (key, self.encode_record(key))).collect()
+    }
+
+    /// Returns the records that changed after `base`, in the order of their keys.
+    pub fn get_records_after(&self, base: Version) -> impl Iterator<Item = (RecordKey, Bytes)> {
+        let changed = self.record_versions.iter().filter(move |&(_, &version)| version > base);
+        changed.map(|(&key, _)| (key, self.encode_record(key)))
+    }
+
+    pub fn get_delta(&self, base: Version) -> Delta {
+        Delta { base, version: self.version, records: self.get_records_after(base).map(|record| record.1).collect() }
+    }
+
+    /// Applies those of `records` that are newer than the map's. They must be a whole delta or a whole map, in the
+    /// order of their keys. After an error the map is unchanged.
+    pub fn apply_records(&mut self, records: impl IntoIterator<Item = Bytes>) -> Result<Changes, RecordError> {
+        let mut newer_records = Vec::new();
+        let mut timeline_count = u64::from(self.timeline_count());
+        for encoded in records {
+            let (version, record) = Record::decode(&encoded)?;
+            if let Record::Timelines { page, assignments } = &record {
+                let first = u64::from(*page) * u64::from(TIMELINES_PER_PAGE);
+                if first > timeline_count || !assignments.iter().all(Assignment::is_well_formed) {
+                    return Err(RecordError::InvalidPage(*page));
+                }
+                timeline_count = timeline_count.max(first + assignments.len() as u64);
+            }
+            if self.record_versions.get(&record.key()) < Some(&version) {
+                newer_records.push((version, record, encoded));
+            }
+        }
+        let mut changes = Changes::default();
+        for (version, record, encoded) in newer_records {
+            self.version = self.version.max(version);
+            self.record_versions.insert(record.key(), version);
+            changes.records.push((record.key(), encoded));
+            match record {
+                Record::Members { members, .. } => {
+                    self.members.extend(members.into_iter().map(|membership| (membership.member.id, membership)));
+                }
+                Record::Copysets(copysets) => self.copysets = copysets,
+                Record::Deploy(deploy) => self.deploy = Some(deploy),
+                Record::Timelines { page, assignments } => {
+                    for (timeline, assignment) in (page * TIMELINES_PER_PAGE..).map(TimelineId).zip(assignments) {
+                        if self.get_assignment(timeline) != Some(&assignment) {
+                            self.replace_assignment(timeline, assignment);
+                            changes.timelines.push(timeline);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(changes)
+    }
+
+    fn replace_assignment(&mut self, timeline: TimelineId, assignment: Assignment) {
+        if assignment.destination().is_some() {
+            self.moving_timelines.insert(timeline);
+        } else {
+            self.moving_timelines.remove(&timeline);
+        }
+        let shared = self.share_assignment(assignment);
+        if timeline.0 == self.timeline_count() {
+            self.assignments.push(shared);
+        } else {
+            self.assignments[timeline.0 as usize] = shared;
+        }
+    }
+
+    fn share_assignment(&mut self, assignment: Assignment) -> Arc<Assignment> {
+        if let Some(shared) = self.distinct_assignments.get(&assignment) {
+            return shared.clone();
+        }
+        if self.distinct_assignments.len() > 2 * self.purged_assignment_count {
+            self.distinct_assignments.retain(|shared| Arc::strong_count(shared) > 1);
+            self.purged_assignment_count = self.distinct_assignments.len();
+        }
+        let shared = Arc::new(assignment);
+        self.distinct_assignments.insert(shared.clone());
+        shared
+    }
+
+    fn encode_record(&self, key: RecordKey) -> Bytes {
+        let record = match key {
+            RecordKey::Members(page) => {
+                let ids = NodeId(page * MEMBERS_PER_PAGE)..NodeId((page + 1) * MEMBERS_PER_PAGE);
+                Record::Members { page, members: self.members.range(ids).map(|entry| entry.1.clone()).collect() }
+            }
+            RecordKey::Copysets => Record::Copysets(self.copysets.clone()),
+            RecordKey::Timelines(page) => {
+                let shared = self.assignments[(page * TIMELINES_PER_PAGE) as usize..].iter();
+                let assignments = shared.take(TIMELINES_PER_PAGE as usize).map(|shared| (**shared).clone()).collect();
+                Record::Timelines { page, assignments }
+            }
+            RecordKey::Deploy => Record::Deploy(self.deploy.clone().expect("a deploy record implies a deploy")),
+        };
+        record.encode(self.record_versions[&key])
+    }
+}

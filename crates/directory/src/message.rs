@@ -1,0 +1,155 @@
+//! What the directory layers of two nodes send to each other. The order of variants and fields is part of the format.
+//!
+//! Every message can be lost, duplicated or late. Senders repeat them, and handlers are idempotent.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vatline_model::{
+    DeployNumber, Failure, LeaderStatus, NodeId, ObjectId, TimelineId,
+    admin::{
+        directory::{Application, Member, Progress},
+        transaction::TransactionReport,
+    },
+};
+
+use crate::map::{Delta, Generation, Version};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Message(pub(crate) Box<Body>);
+
+/// Matches a reply to its request. Ids start at a random value, so that a restarted node ignores old replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ExchangeId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    /// Announces the sender's version. A receiver with a newer map sends `Update`, and one with an older map fetches.
+    Gossip(Version),
+    /// Asks for an `Update`, even an empty one.
+    Fetch(Version),
+    /// The receiver passes `delta` on to `subtree`.
+    Update {
+        delta: Delta,
+        subtree: Vec<NodeId>,
+    },
+    /// To the directory's leader. `version` is the sender's.
+    Command {
+        id: ExchangeId,
+        version: Version,
+        command: Command,
+    },
+    /// Sent after the command's effect has committed. The sender uses it when its map has reached `version`.
+    Reply {
+        id: ExchangeId,
+        version: Version,
+        result: Result<Reply, Failure>,
+    },
+    NotLeader {
+        id: ExchangeId,
+        leader: Option<NodeId>,
+    },
+    /// The receiver answers when its map has reached `version`.
+    Question {
+        id: ExchangeId,
+        version: Version,
+        question: Question,
+    },
+    Answer {
+        id: ExchangeId,
+        version: Version,
+        suspects: Vec<NodeId>,
+        answer: Answer,
+    },
+    /// From the directory's leader to a node that may have failed.
+    Ping,
+    Pong,
+    /// To the hosts of spare vats. Each answers for those that it leads.
+    CheckClaims(CheckPurpose, Vec<TimelineId>),
+    Claims {
+        purpose: CheckPurpose,
+        claimed: Vec<TimelineId>,
+        unclaimed: Vec<TimelineId>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CheckPurpose {
+    /// A pool is about to offer the spares.
+    Confirm,
+    /// The directory granted the spares long ago.
+    Reclaim,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Has no effect, so its reply only brings the sender's map up to date.
+    Synchronize,
+    GrantSpares {
+        requested_replica_count: u8,
+        count: u32,
+    },
+    /// Takes effect only if `previous` is still the latest deploy.
+    Deploy {
+        previous: DeployNumber,
+        nonce: u64,
+        root_object: ObjectId,
+        application: Application,
+    },
+    MoveTimeline {
+        timeline: TimelineId,
+        replicas: Vec<NodeId>,
+    },
+    FinishMoves(Vec<(TimelineId, Generation)>),
+    PreferLeaders(Vec<(TimelineId, NodeId)>),
+    AddNode(Member),
+    DrainNode(NodeId),
+    /// Peers of the sender, each with the time for which it has been suspected.
+    ReportSuspects(Vec<(NodeId, Duration)>),
+    /// The sender is marked as joining or dead, and is running.
+    Activate,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Spares(Vec<TimelineId>),
+    Progress(Progress),
+    /// Another deploy came first.
+    DeployConflict,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Question {
+    Status,
+    Leader(TimelineId),
+    /// Which of these classes have objects in the timelines that the receiver leads?
+    StoredClasses(Vec<String>),
+    Installation(DeployNumber),
+    Load,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Status(Box<StatusAnswer>),
+    Leader {
+        status: LeaderStatus,
+        is_serving: bool,
+    },
+    StoredClasses {
+        led_timelines: Vec<TimelineId>,
+        classes: Vec<String>,
+    },
+    Installation(Result<(), Failure>),
+    /// Writes per second in the timelines that the sender leads.
+    Load(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StatusAnswer {
+    /// The timelines in which the sender is a voter that can reach a majority, in ascending order.
+    pub working_timelines: Vec<TimelineId>,
+    pub led_timelines: Vec<TimelineId>,
+    pub deploy: DeployNumber,
+    pub transactions: TransactionReport,
+}

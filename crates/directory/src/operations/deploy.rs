@@ -1,0 +1,244 @@
+//! Performs a deploy: checks it against the latest one, stores it, and waits until the nodes have installed it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::Rng;
+use vatline_model::{
+    ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
+    admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
+};
+
+use super::refuse_request;
+use crate::{
+    context::Context,
+    exchanges::{Answers, CALL_TIMEOUT, Exchanges},
+    map::Deploy,
+    message::{Answer, Command, ExchangeId, Question, Reply},
+};
+
+/// A node that has not answered within this time, plus [`TIMEOUT_PER_MIB`], counts as unreachable.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+const TIMEOUT_PER_MIB: Duration = Duration::from_secs(2);
+/// How long timelines without a leader can delay the search for objects of dropped classes.
+const CLASS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+const CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+enum Step {
+    Synchronize(ExchangeId),
+    /// `survey` is `None` between two rounds.
+    CheckClasses {
+        survey: Option<ExchangeId>,
+        unchecked: BTreeSet<TimelineId>,
+        next_round: Duration,
+        deadline: Duration,
+    },
+    Store(ExchangeId),
+    Install(ExchangeId),
+    /// Old code ran between the check and the installation, and can have created the first object of a dropped class.
+    RecheckClasses {
+        survey: ExchangeId,
+        unreachable_nodes: Vec<NodeId>,
+    },
+}
+
+pub struct Deployment {
+    application: Application,
+    root_object: ObjectId,
+    nonce: u64,
+    /// The deploy that this one replaces.
+    previous: DeployNumber,
+    dropped_classes: Vec<String>,
+    step: Step,
+}
+
+/// Returns the id of the root class, if `application` can replace `previous`.
+pub fn check_application(application: &Application, previous: Option<&Deploy>) -> Result<ClassId, Failure> {
+    let Application { bundle, classes, root_class } = application;
+    if bundle.len() > MAX_BUNDLE_BYTES {
+        let message = format!("bundle_bytes={} exceeds max_bundle_bytes={MAX_BUNDLE_BYTES}", bundle.len());
+        return Err(Failure::new(ErrorCode::LimitExceeded, message));
+    }
+    if let Some(Application { root_class: deployed, .. }) = previous.map(|deploy| &deploy.application)
+        && deployed != root_class
+    {
+        return refuse_request(format!(
+            "the root object has class {deployed}, so the default export cannot change to class {root_class}"
+        ));
+    }
+    match classes.iter().find(|class| class.name == *root_class) {
+        Some(class) => Ok(class.id),
+        None => refuse_request(format!("root_class={root_class} is not one of the application's classes")),
+    }
+}
+
+impl Deployment {
+    pub fn start(
+        context: &mut Context,
+        exchanges: &mut Exchanges,
+        application: Application,
+        root_object: ObjectId,
+    ) -> Self {
+        let step = Step::Synchronize(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT));
+        let nonce = context.rng.random();
+        Self { application, root_object, nonce, previous: DeployNumber(0), dropped_classes: Vec::new(), step }
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        exchanges: &mut Exchanges,
+        timelines: &impl Timelines,
+        sign_reference: impl Fn(Reference) -> Token,
+    ) -> Option<Result<DeployReply, Failure>> {
+        let (unreachable_nodes, orphaned_classes) = match self.advance(context, exchanges, timelines) {
+            Ok(result) => result?,
+            Err(failure) => return Some(Err(failure)),
+        };
+        let root = sign_reference(context.map.deploy().expect("the deploy is in the map").root);
+        Some(Ok(DeployReply { root, version: self.get_number(), unreachable_nodes, orphaned_classes }))
+    }
+
+    fn get_number(&self) -> DeployNumber {
+        DeployNumber(self.previous.0 + 1)
+    }
+
+    fn get_transfer_time(&self) -> Duration {
+        TIMEOUT_PER_MIB * (self.application.bundle.len() >> 20) as u32
+    }
+
+    /// Returns the unreachable nodes and the orphaned classes when the last step has ended.
+    #[allow(clippy::type_complexity)]
+    fn advance(
+        &mut self,
+        context: &mut Context,
+        exchanges: &mut Exchanges,
+        timelines: &impl Timelines,
+    ) -> Result<Option<(Vec<NodeId>, Vec<String>)>, Failure> {
+        match &mut self.step {
+            Step::Synchronize(id) => {
+                if exchanges.take_reply(context, *id).transpose()?.is_some() {
+                    self.compare_with_previous(context, exchanges)?;
+                }
+            }
+            Step::CheckClasses { survey: survey @ None, next_round, .. } => {
+                if context.poll_timer(next_round, CLASS_CHECK_INTERVAL) {
+                    *survey = Some(start_class_survey(context, exchanges, &self.dropped_classes));
+                }
+                context.wake_at(*next_round);
+            }
+            Step::CheckClasses { survey: survey @ Some(_), unchecked, deadline, .. } => {
+                let Some(answers) = survey.and_then(|id| exchanges.take_answers(context, timelines, id)) else {
+                    return Ok(None);
+                };
+                *survey = None;
+                context.wake_now();
+                check_dropped_classes(&collect_stored_classes(answers, unchecked))?;
+                match unchecked.first() {
+                    None => self.start_storing(context, exchanges),
+                    Some(timeline) if context.now >= *deadline => {
+                        let classes = self.dropped_classes.join(", ");
+                        let message = format!(
+                            "the deploy drops class {classes}, and timeline={timeline} has no leader that can tell \
+                             whether it stores such objects"
+                        );
+                        return Err(Failure::new(ErrorCode::TimelineUnavailable, message));
+                    }
+                    Some(_) => {}
+                }
+            }
+            Step::Store(id) => match exchanges.take_reply(context, *id) {
+                None => {}
+                Some(Ok(Reply::DeployConflict)) => self.compare_with_previous(context, exchanges)?,
+                Some(Ok(_)) => {
+                    let question = Question::Installation(self.get_number());
+                    let timeout = SURVEY_TIMEOUT + self.get_transfer_time();
+                    self.step =
+                        Step::Install(exchanges.start_survey(context, context.map.get_nodes(), question, timeout));
+                }
+                Some(Err(Failure { code: ErrorCode::TimelineUnavailable, message, .. })) => {
+                    let message = format!("{message}; the deploy may take effect, and it is safe to repeat");
+                    return Err(Failure::new(ErrorCode::Timeout, message));
+                }
+                Some(Err(failure)) => return Err(failure),
+            },
+            Step::Install(id) => {
+                let Some(answers) = exchanges.take_answers(context, timelines, *id) else { return Ok(None) };
+                check_installations(self.get_number(), &answers)?;
+                let mut unreachable_nodes = context.map.get_nodes();
+                unreachable_nodes.retain(|node| !answers.contains_key(node));
+                if self.dropped_classes.is_empty() {
+                    return Ok(Some((unreachable_nodes, Vec::new())));
+                }
+                let survey = start_class_survey(context, exchanges, &self.dropped_classes);
+                self.step = Step::RecheckClasses { survey, unreachable_nodes };
+            }
+            Step::RecheckClasses { survey, unreachable_nodes } => {
+                return Ok(exchanges.take_answers(context, timelines, *survey).map(|answers| {
+                    (std::mem::take(unreachable_nodes), collect_stored_classes(answers, &mut BTreeSet::new()))
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn compare_with_previous(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> Result<(), Failure> {
+        check_application(&self.application, context.map.deploy())?;
+        self.previous = context.map.deploy_number();
+        let deployed_classes = context.map.deploy().into_iter().flat_map(|deploy| &deploy.application.classes);
+        let is_kept = |name: &String| self.application.classes.iter().any(|class| class.name == *name);
+        self.dropped_classes = deployed_classes.map(|class| class.name.clone()).filter(|name| !is_kept(name)).collect();
+        if self.dropped_classes.is_empty() {
+            self.start_storing(context, exchanges);
+        } else {
+            let unchecked = (1..context.map.timeline_count()).map(TimelineId).collect();
+            let deadline = context.now + CLASS_CHECK_TIMEOUT;
+            self.step = Step::CheckClasses { survey: None, unchecked, next_round: context.now, deadline };
+            context.wake_now();
+        }
+        Ok(())
+    }
+
+    fn start_storing(&mut self, context: &Context, exchanges: &mut Exchanges) {
+        let Self { previous, nonce, root_object, .. } = *self;
+        let command = Command::Deploy { previous, nonce, root_object, application: self.application.clone() };
+        self.step = Step::Store(exchanges.start_call(context, command, CALL_TIMEOUT + self.get_transfer_time()));
+    }
+}
+
+fn start_class_survey(context: &Context, exchanges: &mut Exchanges, classes: &[String]) -> ExchangeId {
+    exchanges.start_survey(context, context.map.get_nodes(), Question::StoredClasses(classes.to_vec()), SURVEY_TIMEOUT)
+}
+
+/// Returns the classes that have objects, and removes the timelines that were searched from `unchecked`.
+fn collect_stored_classes(answers: Answers, unchecked: &mut BTreeSet<TimelineId>) -> Vec<String> {
+    let mut stored_classes = BTreeSet::new();
+    for answer in answers.into_values() {
+        if let Answer::StoredClasses { led_timelines, classes } = answer {
+            stored_classes.extend(classes);
+            for timeline in led_timelines {
+                unchecked.remove(&timeline);
+            }
+        }
+    }
+    stored_classes.into_iter().collect()
+}
+
+fn check_dropped_classes(stored_classes: &[String]) -> Result<(), Failure> {
+    if stored_classes.is_empty() {
+        return Ok(());
+    }
+    refuse_request(format!(
+        "the deploy drops class {}, which has stored objects; keep the class, or destroy its objects first",
+        stored_classes.join(", ")
+    ))
+}
+
+fn check_installations(deploy: DeployNumber, answers: &Answers) -> Result<(), Failure> {
+    for (node, answer) in answers {
+        if let Answer::Installation(Err(failure)) = answer {
+            let message = format!("node={node} cannot install deploy={deploy}: {}", failure.message);
+            return Err(Failure { message, ..failure.clone() });
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! Operators' requests, on the node that received them. Only those that change the map need the directory's leader.
+
+mod deploy;
+mod locate;
+mod status;
+
+use std::time::Duration;
+
+use deploy::Deployment;
+pub use deploy::check_application;
+use locate::Locator;
+use serde::Serialize;
+use vatline_model::{
+    ConnectionId, ErrorCode, Failure, ObjectId, Reference, Timelines, Token,
+    admin::directory::DirectoryRequest,
+    client::{Response, ResponseBody},
+};
+
+use crate::{
+    Event,
+    context::Context,
+    exchanges::{CALL_TIMEOUT, Exchanges},
+    message::{Command, ExchangeId, Question, Reply},
+};
+
+const MAX_RUNNING_OPERATIONS: usize = 64;
+/// A node that has not answered a status survey within this time counts as unreachable.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A JSON document, or the reason for a refusal.
+type Outcome = Result<String, Failure>;
+
+enum Operation {
+    Status(ExchangeId),
+    Locate(Locator),
+    Deploy(Box<Deployment>),
+    /// A command whose reply is a `Progress`.
+    Command(ExchangeId),
+}
+
+pub struct Operations {
+    running: Vec<(ConnectionId, u64, Operation)>,
+    root_object: ObjectId,
+    sign_reference: Box<dyn Fn(Reference) -> Token + Send>,
+}
+
+impl Operations {
+    pub fn new(root_object: ObjectId, sign_reference: Box<dyn Fn(Reference) -> Token + Send>) -> Self {
+        Self { running: Vec::new(), root_object, sign_reference }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        exchanges: &mut Exchanges,
+        (connection, request_id): (ConnectionId, u64),
+        request: DirectoryRequest,
+    ) {
+        if self.running.len() >= MAX_RUNNING_OPERATIONS {
+            let message = format!("node={} is running {MAX_RUNNING_OPERATIONS} operator requests", context.node_id);
+            return respond(context, connection, request_id, Err(Failure::new(ErrorCode::Overloaded, message)));
+        }
+        let mut start_command = |command| Operation::Command(exchanges.start_call(context, command, CALL_TIMEOUT));
+        let operation = match request {
+            DirectoryRequest::MoveTimeline { timeline, replicas } => {
+                start_command(Command::MoveTimeline { timeline, replicas })
+            }
+            DirectoryRequest::AddNode(member) => start_command(Command::AddNode(member)),
+            DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
+            DirectoryRequest::Locate { timeline } => Operation::Locate(Locator::start(context, exchanges, timeline)),
+            DirectoryRequest::GetStatus => {
+                let nodes = context.map.get_nodes();
+                Operation::Status(exchanges.start_survey(context, nodes, Question::Status, STATUS_TIMEOUT))
+            }
+            DirectoryRequest::Deploy(application) => {
+                Operation::Deploy(Box::new(Deployment::start(context, exchanges, application, self.root_object)))
+            }
+            DirectoryRequest::ListMembers => {
+                let members = encode_json(&context.map.members().collect::<Vec<_>>());
+                return respond(context, connection, request_id, Ok(members));
+            }
+        };
+        self.running.push((connection, request_id, operation));
+    }
+
+    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, timelines: &impl Timelines) {
+        self.running.retain_mut(|(connection, request_id, operation)| {
+            let outcome = match operation {
+                Operation::Status(id) => exchanges
+                    .take_answers(context, timelines, *id)
+                    .map(|answers| Ok(encode_json(&status::build_status(&context.map, answers)))),
+                Operation::Locate(locator) => locator.poll(context, exchanges, timelines).map(encode_result),
+                Operation::Deploy(deployment) => {
+                    deployment.poll(context, exchanges, timelines, &self.sign_reference).map(encode_result)
+                }
+                Operation::Command(id) => exchanges.take_reply(context, *id).map(|result| match result? {
+                    Reply::Progress(progress) => Ok(encode_json(&progress)),
+                    reply => refuse_request(format!("the directory sent an unexpected reply={reply:?}")),
+                }),
+            };
+            outcome.map(|outcome| respond(context, *connection, *request_id, outcome)).is_none()
+        });
+    }
+}
+
+pub fn refuse_request<T>(message: String) -> Result<T, Failure> {
+    Err(Failure::new(ErrorCode::InvalidRequest, message))
+}
+
+fn encode_json(document: &impl Serialize) -> String {
+    serde_json::to_string(document).expect("a reply is serializable")
+}
+
+fn encode_result(result: Result<impl Serialize, Failure>) -> Outcome {
+    result.map(|document| encode_json(&document))
+}
+
+fn respond(context: &mut Context, connection: ConnectionId, request_id: u64, outcome: Outcome) {
+    let body = outcome.map_or_else(ResponseBody::Refused, ResponseBody::Admin);
+    context.events.push_back(Event::Respond { connection, response: Response { request_id, body } });
+}

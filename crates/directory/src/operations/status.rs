@@ -1,0 +1,83 @@
+//! Combines the nodes' answers into the status of the cluster.
+//!
+//! A replica counts only if its own node says that it works, so nothing here trusts a leader's view of a follower, and
+//! nothing needs the directory's majority.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use vatline_model::{
+    NodeId, TimelineId,
+    admin::directory::{ClusterStatus, MemberState, NodeStatus},
+};
+
+use crate::{
+    exchanges::Answers,
+    map::{ClusterMap, get_majority},
+    message::{Answer, StatusAnswer},
+};
+
+const MAX_CONTENDED_CELLS: usize = 20;
+
+pub fn build_status(map: &ClusterMap, answers: Answers) -> ClusterStatus {
+    let answers: BTreeMap<NodeId, Box<StatusAnswer>> = answers
+        .into_iter()
+        .filter_map(|(node, answer)| if let Answer::Status(status) = answer { Some((node, status)) } else { None })
+        .collect();
+    let count_working = |timeline: TimelineId, nodes: &[NodeId]| {
+        let answers = nodes.iter().filter_map(|node| answers.get(node));
+        answers.filter(|answer| answer.working_timelines.binary_search(&timeline).is_ok()).count()
+    };
+    let (mut unavailable_timelines, mut under_replicated_timelines) = (Vec::new(), Vec::new());
+    let mut leaderless_timeline_count = 0;
+    let mut replica_counts = BTreeMap::<NodeId, u32>::new();
+    for (timeline, assignment) in map.assignments() {
+        assignment.hosts().iter().for_each(|&node| *replica_counts.entry(node).or_default() += 1);
+        // The map does not say how far a move has come, so either configuration can be the one in force.
+        let configurations = std::iter::once(assignment.replicas()).chain(assignment.destination());
+        let (mut has_majority, mut is_complete) = (false, false);
+        for nodes in configurations {
+            let working_count = count_working(timeline, nodes);
+            has_majority |= working_count >= get_majority(nodes.len());
+            is_complete |= working_count >= assignment.goal().len();
+        }
+        if !has_majority {
+            unavailable_timelines.push(timeline);
+        }
+        if !is_complete {
+            under_replicated_timelines.push(timeline);
+        }
+        let mut host_answers = assignment.hosts().iter().filter_map(|node| answers.get(node));
+        if !host_answers.any(|answer| answer.led_timelines.binary_search(&timeline).is_ok()) {
+            leaderless_timeline_count += 1;
+        }
+    }
+
+    let reports = || answers.values().map(|answer| &answer.transactions);
+    let mut contended_cells: Vec<_> = reports().flat_map(|report| report.contended_cells.clone()).collect();
+    contended_cells.sort_by_key(|cell| Reverse(cell.transaction_count));
+    contended_cells.truncate(MAX_CONTENDED_CELLS);
+    let nodes = map.members().filter(|membership| membership.state != MemberState::Removed).map(|membership| {
+        let answer = answers.get(&membership.member.id);
+        NodeStatus {
+            member: membership.member.clone(),
+            state: membership.state,
+            is_reachable: answer.is_some(),
+            replica_count: replica_counts.get(&membership.member.id).copied().unwrap_or(0),
+            leader_count: answer.map(|answer| answer.led_timelines.len() as u32),
+            deploy: answer.map(|answer| answer.deploy),
+            transactions: answer.map(|answer| answer.transactions.clone()),
+        }
+    });
+    ClusterStatus {
+        nodes: nodes.collect(),
+        timeline_count: map.timeline_count(),
+        unavailable_timelines,
+        under_replicated_timelines,
+        prepared_count: reports().map(|report| report.prepared_count).sum(),
+        oldest_prepare_age_ms: reports().map(|report| report.oldest_prepare_age_ms).max().unwrap_or(0),
+        leaderless_timeline_count,
+        moving_timeline_count: map.moving_timelines().len() as u32,
+        deploy: map.deploy_number(),
+        contended_cells,
+    }
+}

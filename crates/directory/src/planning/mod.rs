@@ -1,0 +1,118 @@
+//! Decides where timelines belong. Every function here only edits a [`ClusterMap`]; leaders carry the edits out.
+
+mod copysets;
+mod domains;
+mod rebalancing;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use copysets::{COPYSET_SIZE, build_copysets};
+use domains::Domains;
+pub use rebalancing::{Balancing, plan_moves};
+use vatline_model::{
+    NodeId, TimelineId,
+    admin::directory::{Member, MemberState, Membership},
+};
+
+use crate::map::{Assignment, ClusterMap, Nodes, get_majority, put_first};
+
+pub const DEFAULT_REPLICA_COUNT: u8 = 3;
+pub const MAX_REPLICA_COUNT: u8 = 5;
+/// The vat of the root object. It is never a spare.
+pub const ROOT_TIMELINE: TimelineId = TimelineId(1);
+
+/// Returns version 1 of the map, which is a function of the set of `members`.
+pub fn build_founding_map(members: &[Member]) -> ClusterMap {
+    let mut map = ClusterMap::default();
+    for member in members {
+        map.set_member(Membership { member: member.clone(), state: MemberState::Active });
+    }
+    let domains = Domains::new(&map, map.get_nodes());
+    map.set_copysets(if members.len() < COPYSET_SIZE { get_singletons(&domains) } else { build_copysets(&domains) });
+    add_timelines(&mut map, 1, MAX_REPLICA_COUNT, |_| true);
+    // Transactions choose their witnesses among the existing timelines, which must therefore cover the cluster.
+    let vat_count = (3 * members.len()).clamp(4, members.len().max(32));
+    add_timelines(&mut map, vat_count, DEFAULT_REPLICA_COUNT, |_| true);
+    map.seal_edits();
+    map
+}
+
+/// Adds `count` timelines. Consecutive ids take turns over the leaders and, for each leader, over its copysets.
+/// Copysets with a node that is not `is_reachable` are used only if there are no others.
+pub fn add_timelines(
+    map: &mut ClusterMap,
+    count: usize,
+    requested_replica_count: u8,
+    is_reachable: impl Fn(NodeId) -> bool,
+) -> Vec<TimelineId> {
+    let mut healthy_nodes = map.get_nodes_in(&[MemberState::Active]);
+    healthy_nodes.retain(|&node| is_reachable(node));
+    let healthy = Domains::new(map, healthy_nodes);
+    let all = Domains::new(map, map.get_nodes_in(&[MemberState::Active, MemberState::Dead]));
+    let replica_count = limit_replica_count(requested_replica_count, all.nodes().len());
+    let candidates = if healthy.nodes().len() >= replica_count { &healthy } else { &all };
+
+    let count_unhealthy = |copyset: &Nodes| copyset.iter().filter(|&&node| !healthy.contains(node)).count();
+    let min_unhealthy_count = map.copysets().iter().map(count_unhealthy).min();
+    let mut copysets_by_leader = BTreeMap::<NodeId, Vec<Nodes>>::new();
+    for copyset in map.copysets().iter().filter(|copyset| Some(count_unhealthy(copyset)) == min_unhealthy_count) {
+        let has_healthy_node = count_unhealthy(copyset) < copyset.len();
+        for &leader in copyset.iter().filter(|&&node| healthy.contains(node) || !has_healthy_node) {
+            copysets_by_leader.entry(leader).or_default().push(copyset.clone());
+        }
+    }
+    let leaders: Vec<_> = copysets_by_leader.into_iter().collect();
+    let add_timeline = |_| {
+        let id = map.timeline_count() as usize;
+        let (round, leader_index) = (id / leaders.len(), id % leaders.len());
+        let (leader, copysets) = &leaders[leader_index];
+        let mut replicas = copysets[(round + leader_index) % copysets.len()].clone();
+        extend_replicas(&mut replicas, replica_count, map, candidates);
+        let goal = put_first(&replicas, *leader);
+        // A timeline starts only when all of its founding nodes are up, so the others join it through a move.
+        let mut founders: Nodes = goal.iter().copied().filter(|&node| healthy.contains(node)).collect();
+        if founders.len() < get_majority(goal.len()) {
+            founders.clone_from(&goal);
+        }
+        map.add_timeline(Assignment::new(founders, requested_replica_count).with_goal(&goal))
+    };
+    (0..count).map(add_timeline).collect()
+}
+
+/// Returns the highest odd count up to `requested_replica_count` that `node_count` nodes allow.
+pub fn limit_replica_count(requested_replica_count: u8, node_count: usize) -> usize {
+    usize::from(requested_replica_count).min(node_count.saturating_sub(1) | 1)
+}
+
+/// Returns the nodes that share a copyset with one of `nodes`, including those nodes themselves.
+pub fn get_copyset_peers(map: &ClusterMap, nodes: &[NodeId]) -> BTreeSet<NodeId> {
+    map.copysets().iter().filter(|copyset| copyset.iter().any(|node| nodes.contains(node))).flatten().copied().collect()
+}
+
+fn get_singletons(domains: &Domains) -> Vec<Nodes> {
+    domains.nodes().iter().map(|&node| Nodes::from_slice(&[node])).collect()
+}
+
+/// Adds candidates to `replicas`, up to `replica_count`: from the least used domains, and preferably existing peers.
+/// The choice depends only on `replicas`, so timelines that share nodes keep sharing them.
+fn extend_replicas(replicas: &mut Nodes, replica_count: usize, map: &ClusterMap, candidates: &Domains) {
+    while replicas.len() < replica_count {
+        let peers = get_copyset_peers(map, replicas);
+        let salt = replicas.iter().map(|node| u64::from(node.0)).sum::<u64>() << 32;
+        let best = candidates.nodes().iter().filter(|node| !replicas.contains(node)).min_by_key(|&&node| {
+            (candidates.count_in_domain(replicas, node), !peers.contains(&node), mix_bits(salt | u64::from(node.0)))
+        });
+        let Some(&node) = best else { return };
+        replicas.push(node);
+    }
+}
+
+/// The output function of SplitMix64.
+fn mix_bits(input: u64) -> u64 {
+    let mut bits = input.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ (bits >> 31)
+}

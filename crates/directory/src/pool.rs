@@ -1,0 +1,123 @@
+//! The spare vats that this node hands to transactions.
+//!
+//! A pool is refilled in proportion to what was recently taken from it, so it grows geometrically while an application
+//! creates vats as fast as it can. A spare is offered only after its leader has confirmed that it is running and
+//! unclaimed. Spares expire, and the directory then reclaims them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use vatline_model::{NodeId, TimelineId};
+
+use crate::{
+    context::Context,
+    exchanges::{CALL_TIMEOUT, Exchanges},
+    message::{Body, CheckPurpose, Command, ExchangeId, Reply},
+};
+
+const MIN_GRANT_SIZE: usize = 4;
+pub const MAX_GRANT_SIZE: usize = 1024;
+/// A grant is twice the number of spares that were taken within this time.
+const DEMAND_WINDOW: Duration = Duration::from_millis(200);
+/// The first and the last delay before a question to a new spare's replicas. It doubles in between.
+const MIN_CHECK_DELAY: Duration = Duration::from_millis(10);
+const MAX_CHECK_DELAY: Duration = Duration::from_secs(4);
+/// Up to this delay, a spare is expected to start, and no other is requested in its place.
+const NORMAL_CHECK_DELAY: Duration = Duration::from_millis(320);
+/// Below this delay, only the preferred leader is asked.
+const FAILOVER_CHECK_DELAY: Duration = Duration::from_millis(80);
+
+struct Check {
+    time: Duration,
+    delay: Duration,
+}
+
+pub struct Pool {
+    requested_replica_count: u8,
+    /// Granted timelines that are not confirmed yet.
+    unconfirmed: BTreeMap<TimelineId, Check>,
+    /// Each spare with its expiry time, oldest first.
+    spares: VecDeque<(TimelineId, Duration)>,
+    /// When the latest spares were taken.
+    take_times: VecDeque<Duration>,
+    /// Whether a spare was asked for since the last tick.
+    is_in_demand: bool,
+    call: Option<ExchangeId>,
+}
+
+impl Pool {
+    pub fn new(requested_replica_count: u8) -> Self {
+        let (unconfirmed, spares, take_times) = Default::default();
+        Self { requested_replica_count, unconfirmed, spares, take_times, is_in_demand: false, call: None }
+    }
+
+    pub fn get_spare_count(&self) -> usize {
+        self.spares.len()
+    }
+
+    pub fn take_spare(&mut self, context: &mut Context) -> Option<TimelineId> {
+        self.is_in_demand = true;
+        if self.call.is_none() {
+            context.wake_now();
+        }
+        let (timeline, _) = self.spares.pop_front()?;
+        if self.take_times.len() == MAX_GRANT_SIZE / 2 {
+            self.take_times.pop_front();
+        }
+        self.take_times.push_back(context.now);
+        Some(timeline)
+    }
+
+    /// The spare is confirmed again, because the transaction may have failed for the reason that it is down.
+    pub fn add_spare(&mut self, context: &mut Context, timeline: TimelineId) {
+        self.unconfirmed.insert(timeline, Check { time: context.now + MIN_CHECK_DELAY, delay: MIN_CHECK_DELAY });
+        context.wake_after(MIN_CHECK_DELAY);
+    }
+
+    pub fn handle_claims(&mut self, context: &Context, claimed: &[TimelineId], unclaimed: &[TimelineId]) {
+        for timeline in claimed {
+            self.unconfirmed.remove(timeline);
+        }
+        let confirmed = unclaimed.iter().filter(|timeline| self.unconfirmed.remove(timeline).is_some());
+        self.spares.extend(confirmed.map(|&timeline| (timeline, context.now + context.settings.spare_lifetime)));
+    }
+
+    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
+        while self.spares.pop_front_if(|(_, expiry)| *expiry <= context.now).is_some() {}
+        while self.take_times.pop_front_if(|time| *time + DEMAND_WINDOW < context.now).is_some() {}
+        if let Some(Ok(Reply::Spares(timelines))) = exchanges.poll_call(context, &mut self.call) {
+            timelines.into_iter().for_each(|timeline| self.add_spare(context, timeline));
+        }
+        self.send_checks(context);
+        if self.call.is_none() && std::mem::take(&mut self.is_in_demand) {
+            let grant_size = (2 * self.take_times.len()).max(MIN_GRANT_SIZE);
+            let starting_count = self.unconfirmed.values().filter(|check| check.delay <= NORMAL_CHECK_DELAY).count();
+            if self.spares.len() + starting_count < grant_size / 2 {
+                let (requested_replica_count, count) = (self.requested_replica_count, grant_size as u32);
+                let command = Command::GrantSpares { requested_replica_count, count };
+                self.call = Some(exchanges.start_call(context, command, CALL_TIMEOUT));
+            }
+        }
+    }
+
+    fn send_checks(&mut self, context: &mut Context) {
+        let mut timelines_by_host = BTreeMap::<NodeId, Vec<TimelineId>>::new();
+        self.unconfirmed.retain(|&timeline, check| {
+            if check.time <= context.now {
+                let host_count = if check.delay < FAILOVER_CHECK_DELAY { 1 } else { usize::MAX };
+                for &host in context.map.get_hosts(timeline).iter().take(host_count) {
+                    timelines_by_host.entry(host).or_default().push(timeline);
+                }
+                check.delay *= 2;
+                check.time = context.now + check.delay;
+            }
+            context.wake_at(check.time);
+            check.delay <= MAX_CHECK_DELAY
+        });
+        for (host, timelines) in timelines_by_host {
+            context.send(host, Body::CheckClaims(CheckPurpose::Confirm, timelines));
+        }
+    }
+}
