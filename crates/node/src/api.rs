@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use vatline_directory::DirectoryReport;
 use vatline_model::{
     ConnectionId, DeployNumber, NodeId,
-    admin::{directory::Member, transaction::TransactionReport},
+    admin::{directory::Member, replication::ReplicationReport, transaction::TransactionReport},
     client::Response,
 };
-use vatline_storage::{Checkpoint, DiskCondition, LogBatch, LogHandle, StateStore, StorageError};
+use vatline_replication::CheckpointJob;
+use vatline_storage::{DiskCondition, LogBatch, LogHandle, StateStore};
 use vatline_transaction::{BackgroundJob, Fetched, JobId};
 use vatline_value::ClusterKey;
 
@@ -24,10 +25,19 @@ pub struct Config {
     pub settings: Settings,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Settings {
+    /// The node sets its `node`, `seed` and `is_disk_copied`.
+    pub replication: vatline_replication::Config,
     pub directory: vatline_directory::Settings,
     pub transaction: vatline_transaction::Settings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let replication = vatline_replication::Config::new(NodeId::default(), 0);
+        Self { replication, directory: Default::default(), transaction: Default::default() }
+    }
 }
 
 /// The opened log and state store from which a node recovers.
@@ -38,7 +48,6 @@ pub struct Storage {
 }
 
 /// Work for the driver, from [`crate::Node::flush`].
-#[derive(Debug)]
 pub enum Effect<'a> {
     /// Pass `frame` whole to [`crate::Node::handle_frame`] on `peer`, or drop it. It has no length prefix.
     SendFrame { peer: NodeId, frame: &'a [u8] },
@@ -46,9 +55,9 @@ pub enum Effect<'a> {
     Respond { connection: ConnectionId, response: Response },
     /// Commit the batches in order, and report progress to [`crate::Node::handle_log_sync`].
     AppendLog(LogBatch),
-    /// Apply the checkpoint to the store, truncate the log below its `log_start`, and then call
-    /// [`crate::Node::handle_checkpoint_done`]. At most one is outstanding.
-    ApplyCheckpoint(Checkpoint),
+    /// Execute the job on the checkpoint thread, and then call [`crate::Node::handle_checkpoint_done`]. At most one is
+    /// outstanding.
+    ApplyCheckpoint(CheckpointJob),
     /// Run the job on an engine of the background lane, and pass its result to [`crate::Node::handle_job_result`]. Its
     /// `fetch` callback goes to [`crate::Node::handle_job_fetch`].
     StartJob(Box<BackgroundJob>),
@@ -58,7 +67,7 @@ pub enum Effect<'a> {
     InstallDeploy { deploy: DeployNumber, bundle: Bytes },
     /// Replaces the address book. `peers` share timelines with this node. It precedes the frames that need it.
     UpdateMembers { members: Vec<Member>, peers: Vec<NodeId> },
-    /// Call [`vatline_storage::DataDirectory::clear_copy_flag`]: the log now records that the disk is a copy.
+    /// Call [`vatline_storage::DataDirectory::clear_copy_flag`]: the peers have checked the copied disk.
     ClearCopyFlag,
 }
 
@@ -66,7 +75,7 @@ pub enum Effect<'a> {
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error(transparent)]
-    Storage(#[from] StorageError),
+    Replication(#[from] vatline_replication::StartError),
     #[error(transparent)]
     Directory(#[from] vatline_directory::StartError),
 }
@@ -86,6 +95,7 @@ pub struct NodeReport {
     pub node: NodeId,
     pub is_ready: bool,
     pub frames: FrameReport,
+    pub replication: ReplicationReport,
     pub directory: DirectoryReport,
     pub transactions: TransactionReport,
 }

@@ -12,8 +12,11 @@
 //! - No input from a client or a peer causes a panic here.
 
 mod api;
+mod frame;
 mod node;
+mod request;
 
 pub use api::*;
 pub use node::Node;
+pub use vatline_replication::CheckpointJob;
 pub use vatline_transaction::{BackgroundJob, Fetched, JobId, JobResult, Needs};

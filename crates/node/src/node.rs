@@ -1,82 +1,311 @@
 //! The composition of the layers.
-#![allow(unused_variables)]
 
 use std::time::Duration;
 
-use vatline_model::{ConnectionId, Engine, NodeId, Now, client::Request};
-use vatline_storage::{LogSequence, StorageError};
-use vatline_transaction::{JobId, JobResult, Needs};
+use vatline_directory::Directory;
+use vatline_model::{
+    ConnectionId, Engine, NodeId, Now, ObjectId, TimelineEvent, TimelineId,
+    client::{Request, Response, ResponseBody},
+};
+use vatline_replication::Replicator;
+use vatline_storage::{DiskCondition, LogSequence, StorageError};
+use vatline_transaction::{Host, JobId, JobResult, Needs, Output, Requester, Transactions};
+use vatline_value::ClusterKey;
 
-use crate::{Config, Effect, FrameError, NodeReport, StartError, Storage};
+use crate::{
+    Config, Effect, FrameError, NodeReport, StartError, Storage,
+    frame::{Message, Outbox, decode_frame},
+    request::{AuthorizedRequest, authorize_request, export_response},
+};
 
-pub struct Node {}
+pub struct Node {
+    id: NodeId,
+    cluster_key: ClusterKey,
+    replicator: Replicator,
+    directory: Directory,
+    transactions: Transactions,
+    engine: Box<dyn Engine>,
+    outbox: Outbox,
+    /// Responses that were ready as soon as their requests arrived.
+    responses: Vec<(ConnectionId, Response)>,
+    /// The transaction layer's requests that the next [`vatline_directory::Event::DeployChecked`] answers.
+    deploy_check_tickets: Vec<u64>,
+    has_copy_flag: bool,
+}
 
 impl Node {
     /// Recovers from `storage`. `engine` runs in [`vatline_model::Lane::Inline`].
     pub fn recover(now: Now, config: Config, storage: Storage, engine: Box<dyn Engine>) -> Result<Self, StartError> {
-        todo!()
+        let Config { node_id, initial_members, cluster_key, seed, settings } = config;
+        let has_copy_flag = storage.condition == DiskCondition::Copied;
+        let replication_config = vatline_replication::Config {
+            node: node_id,
+            seed: u64::from_le_bytes(derive_seed(&seed, "replication")),
+            is_disk_copied: has_copy_flag,
+            ..settings.replication
+        };
+        let mut replicator = Replicator::open(now, replication_config, storage.store, &storage.log)?;
+        let signing_key = cluster_key.clone();
+        let directory_config = vatline_directory::Config {
+            node_id,
+            initial_members,
+            settings: settings.directory,
+            seed: u64::from_le_bytes(derive_seed(&seed, "directory")),
+            root_object: ObjectId(derive_seed(&seed, "root object")),
+            sign_reference: Box::new(move |reference| signing_key.issue_token(reference)),
+        };
+        let mut node = Self {
+            id: node_id,
+            cluster_key,
+            directory: Directory::new(now, directory_config, &mut replicator)?,
+            replicator,
+            transactions: Transactions::new(node_id, settings.transaction, derive_seed(&seed, "transactions")),
+            engine,
+            outbox: Outbox::default(),
+            responses: Vec::new(),
+            deploy_check_tickets: Vec::new(),
+            has_copy_flag,
+        };
+        node.deliver_timeline_events(now);
+        Ok(node)
     }
 
     /// `sender` must be authenticated by the transport.
     pub fn handle_frame(&mut self, now: Now, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
-        todo!()
+        self.outbox.report.frames_received_total += 1;
+        for message in decode_frame(frame) {
+            let message = message?;
+            tracing::trace!(%sender, ?message, "received");
+            match message {
+                Message::Replication(message) => self.replicator.handle_message(now, sender, message),
+                Message::Transaction(message) => {
+                    self.call_transactions(now, |transactions, host| {
+                        transactions.handle_message(host, sender, message)
+                    });
+                }
+                Message::Directory(message) => {
+                    self.directory.handle_message(now, &mut self.replicator, sender, message)
+                }
+            }
+            self.deliver_timeline_events(now);
+        }
+        Ok(())
+    }
+
+    /// Reports a new connection to `peer`. It is optional, and only shortens the handshake of replication.
+    pub fn handle_peer_connect(&mut self, now: Now, peer: NodeId) {
+        self.replicator.handle_connect(now, peer);
+        self.deliver_timeline_events(now);
     }
 
     /// Reports that the connection to `peer` was reset or refused.
     pub fn handle_peer_disconnect(&mut self, now: Now, peer: NodeId) {
-        todo!()
+        self.replicator.handle_disconnect(now, peer);
+        self.deliver_timeline_events(now);
+        self.call_transactions(now, |transactions, host| transactions.handle_peer_disconnect(host, peer));
     }
 
     /// `is_operator` says that the connection presented the operator's credential.
     pub fn handle_request(&mut self, now: Now, connection: ConnectionId, is_operator: bool, request: Request) {
-        todo!()
+        let Request { request_id, body } = request;
+        let body = match authorize_request(&self.cluster_key, is_operator, body) {
+            Ok(AuthorizedRequest::Transaction(request)) => {
+                let requester = Requester { connection, request_id };
+                return self.call_transactions(now, |transactions, host| {
+                    transactions.handle_request(host, requester, request)
+                });
+            }
+            Ok(AuthorizedRequest::Directory(request)) => {
+                return self.directory.handle_request(now, connection, request_id, request);
+            }
+            Ok(AuthorizedRequest::Replication(request)) => {
+                let reply = self.replicator.handle_request(&request);
+                reply.map_or_else(ResponseBody::Refused, |document| ResponseBody::Admin(document.to_string()))
+            }
+            Ok(AuthorizedRequest::Topology { first_timeline, timeline_count }) => {
+                ResponseBody::Topology(self.directory.get_topology(first_timeline, timeline_count))
+            }
+            Ok(AuthorizedRequest::NodeReport) => {
+                ResponseBody::Admin(serde_json::to_string(&self.get_report(now)).expect("a report is serializable"))
+            }
+            Ok(AuthorizedRequest::Ping) => ResponseBody::Done,
+            Err(failure) => ResponseBody::Refused(failure),
+        };
+        self.responses.push((connection, Response { request_id, body }));
     }
 
     /// Reports that all records up to and including `durable_sequence` are on disk.
     pub fn handle_log_sync(&mut self, now: Now, durable_sequence: LogSequence) {
-        todo!()
+        self.replicator.handle_log_sync(now, durable_sequence);
+        self.deliver_timeline_events(now);
     }
 
-    /// Reports that the checkpoint of the last [`Effect::ApplyCheckpoint`] is durable.
+    /// Reports that the job of the last [`Effect::ApplyCheckpoint`] has succeeded.
     pub fn handle_checkpoint_done(&mut self, now: Now) {
-        todo!()
+        self.replicator.handle_checkpoint_done(now);
+        self.deliver_timeline_events(now);
     }
 
     pub fn handle_job_fetch(&mut self, now: Now, job: JobId, needs: Needs) {
-        todo!()
+        self.call_transactions(now, |transactions, host| transactions.handle_job_fetch(host, job, needs));
     }
 
     pub fn handle_job_result(&mut self, now: Now, result: JobResult) {
-        todo!()
+        self.call_transactions(now, |transactions, host| transactions.handle_job_result(host, result));
     }
 
     /// Fires timeouts, runs queued turns for a bounded time, and passes all resulting work to `perform`. After an
     /// error, the node must stop.
-    pub fn flush(&mut self, now: Now, perform: impl FnMut(Effect<'_>)) -> Result<(), StorageError> {
-        todo!()
+    ///
+    /// It makes one pass. Work that the pass leaves puts [`Self::get_deadline`] in the past, so that the driver reads
+    /// its sockets in between.
+    pub fn flush(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) -> Result<(), StorageError> {
+        self.directory.flush(now, &mut self.replicator, || self.transactions.get_report(now));
+        self.drain_directory(now, &mut perform);
+        self.call_transactions(now, Transactions::run);
+        self.replicator.flush(now);
+        self.deliver_timeline_events(now);
+
+        self.drain_replicator(&mut perform);
+        if self.drain_transactions(now, &mut perform) {
+            self.directory.check_for_deploy(now);
+            self.drain_directory(now, &mut perform);
+        }
+        self.outbox.drain_frames(now.monotonic, |peer, frame| perform(Effect::SendFrame { peer, frame }));
+        self.responses.drain(..).for_each(|(connection, response)| perform(Effect::Respond { connection, response }));
+        Ok(())
     }
 
     /// Returns the monotonic time at which [`Self::flush`] is due if no input arrives. It can be in the past.
     pub fn get_deadline(&self) -> Duration {
-        todo!()
+        let layer_deadline = self.replicator.get_next_timeout().min(self.directory.get_next_timeout());
+        layer_deadline.min(self.transactions.get_deadline()).min(self.outbox.get_deadline())
     }
 
     /// Begins to hand over this node's leaderships. The node keeps working.
     pub fn begin_shutdown(&mut self, now: Now) {
-        todo!()
+        self.directory.begin_shutdown();
+        self.replicator.begin_shutdown();
+        self.deliver_timeline_events(now);
     }
 
     /// Returns true when [`Self::begin_shutdown`] has handed over everything that another node can take.
     pub fn is_shutdown_complete(&self) -> bool {
-        todo!()
+        self.replicator.is_handover_complete()
     }
 
-    /// Returns true once the node has joined the cluster and can route requests.
+    /// Returns true once the node has checked its disk and its cluster map with its peers.
     pub fn is_ready(&self) -> bool {
-        todo!()
+        self.replicator.is_ready() && self.directory.is_ready()
     }
 
     pub fn get_report(&self, now: Now) -> NodeReport {
-        todo!()
+        NodeReport {
+            node: self.id,
+            is_ready: self.is_ready(),
+            frames: self.outbox.report.clone(),
+            replication: self.replicator.get_report(),
+            directory: self.directory.get_report(),
+            transactions: self.transactions.get_report(now),
+        }
     }
+
+    fn call_transactions(&mut self, now: Now, call: impl FnOnce(&mut Transactions, &mut Host)) {
+        let (timelines, placement) = (&mut self.replicator, &mut self.directory);
+        call(&mut self.transactions, &mut Host { now, timelines, placement, engine: self.engine.as_mut() });
+    }
+
+    fn deliver_timeline_events(&mut self, now: Now) {
+        while let Some(event) = self.replicator.poll_event() {
+            self.directory.handle_timeline_event(now, event);
+            let (TimelineEvent::LeadershipGained { timeline, .. }
+            | TimelineEvent::LeadershipLost { timeline }
+            | TimelineEvent::Committed { timeline, .. }) = event;
+            if timeline != TimelineId::DIRECTORY {
+                self.call_transactions(now, |transactions, host| transactions.handle_timeline_event(host, event));
+            }
+        }
+    }
+
+    fn drain_replicator(&mut self, perform: &mut impl FnMut(Effect<'_>)) {
+        while let Some(batch) = self.replicator.poll_log_batch() {
+            perform(Effect::AppendLog(batch));
+        }
+        if let Some(job) = self.replicator.poll_checkpoint_job() {
+            perform(Effect::ApplyCheckpoint(job));
+        }
+        while let Some((peer, message)) = self.replicator.poll_message() {
+            self.outbox.push(peer, &Message::Replication(message));
+        }
+        if self.has_copy_flag && self.replicator.is_ready() {
+            self.has_copy_flag = false;
+            perform(Effect::ClearCopyFlag);
+        }
+    }
+
+    /// Returns true if the transaction layer has asked for a deploy check.
+    fn drain_transactions(&mut self, now: Now, perform: &mut impl FnMut(Effect<'_>)) -> bool {
+        let ticket_count = self.deploy_check_tickets.len();
+        for output in self.transactions.drain_outputs() {
+            match output {
+                Output::Send { node, message, is_deferrable: false } => {
+                    self.outbox.push(node, &Message::Transaction(message))
+                }
+                Output::Send { node, message, is_deferrable: true } => {
+                    self.outbox.push_deferrable(now.monotonic, node, &Message::Transaction(message));
+                }
+                Output::Respond { requester: Requester { connection, request_id }, body } => {
+                    let response = Response { request_id, body: export_response(&self.cluster_key, body) };
+                    perform(Effect::Respond { connection, response });
+                }
+                Output::StartJob(job) => perform(Effect::StartJob(job)),
+                Output::ResumeJob { job, fetched } => perform(Effect::ResumeJob { job, fetched }),
+                Output::CheckDeploy { ticket } => self.deploy_check_tickets.push(ticket),
+            }
+        }
+        self.deploy_check_tickets.len() > ticket_count
+    }
+
+    /// Events go first, so that a deploy is installed before any message confirms it.
+    fn drain_directory(&mut self, now: Now, perform: &mut impl FnMut(Effect<'_>)) {
+        loop {
+            self.deliver_timeline_events(now);
+            while let Some(event) = self.directory.poll_event() {
+                self.handle_directory_event(event, perform);
+            }
+            match self.directory.poll_message() {
+                Some((peer, message)) if peer == self.id => {
+                    self.directory.handle_message(now, &mut self.replicator, peer, message);
+                }
+                Some((peer, message)) => self.outbox.push(peer, &Message::Directory(message)),
+                None => return,
+            }
+        }
+    }
+
+    fn handle_directory_event(&mut self, event: vatline_directory::Event, perform: &mut impl FnMut(Effect<'_>)) {
+        use vatline_directory::Event;
+        match event {
+            Event::Respond { connection, response } => perform(Effect::Respond { connection, response }),
+            Event::InstallDeploy { deploy, bundle } => match self.engine.install_deploy(deploy, &bundle) {
+                Ok(()) => perform(Effect::InstallDeploy { deploy, bundle }),
+                Err(failure) => {
+                    tracing::error!(%deploy, %failure, "cannot install the deploy");
+                    self.directory.handle_install_failure(deploy, failure);
+                }
+            },
+            Event::DeployChecked { .. } => {
+                self.deploy_check_tickets.drain(..).for_each(|ticket| self.transactions.handle_deploy_check(ticket));
+            }
+            Event::MembersChanged => {
+                let members = self.directory.get_members().cloned().collect();
+                perform(Effect::UpdateMembers { members, peers: self.directory.get_peers().to_vec() });
+            }
+        }
+    }
+}
+
+/// Derives independent bytes for each `purpose`, so that a public value reveals nothing of a secret one.
+fn derive_seed<const LENGTH: usize>(seed: &[u8; 32], purpose: &str) -> [u8; LENGTH] {
+    *blake3::keyed_hash(seed, purpose.as_bytes()).as_bytes().first_chunk().expect("LENGTH is at most 32")
 }

@@ -12,12 +12,13 @@ use std::{
 };
 
 use anyhow::Context;
-use vatline_storage::{Checkpoint, DataDirectory, LogBatch, LogHandle, LogWriter, StateStore};
+use vatline_node::CheckpointJob;
+use vatline_storage::{DataDirectory, LogBatch, LogHandle, LogWriter, StateStore};
 
 use crate::inbox::{Inbox, Input};
 
 enum StoreTask {
-    ApplyCheckpoint(Checkpoint),
+    ApplyCheckpoint(CheckpointJob),
     ClearCopyFlag,
 }
 
@@ -46,7 +47,7 @@ impl DiskThreads {
         let _ = self.log_sender.send(batch);
     }
 
-    pub fn apply_checkpoint(&self, checkpoint: Checkpoint) {
+    pub fn apply_checkpoint(&self, checkpoint: CheckpointJob) {
         let _ = self.store_sender.send(StoreTask::ApplyCheckpoint(checkpoint));
     }
 
@@ -103,9 +104,8 @@ fn update_store(
     for task in tasks {
         match task {
             StoreTask::ApplyCheckpoint(checkpoint) => {
-                let (started_at, log_start) = (Instant::now(), checkpoint.log_start);
-                store.apply_checkpoint(checkpoint).context("cannot apply a checkpoint")?;
-                log.truncate_below(log_start);
+                let started_at = Instant::now();
+                checkpoint.execute(store, log).context("cannot apply a checkpoint")?;
                 inbox.send_input(Input::CheckpointApplied { duration: started_at.elapsed() });
             }
             StoreTask::ClearCopyFlag => DataDirectory::clear_copy_flag(path)?,

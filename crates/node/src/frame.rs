@@ -1,0 +1,208 @@
+//! The peer frame format, and the per-peer buffers in which frames are built.
+//!
+//! A frame is one byte, [`FORMAT_VERSION`], followed by postcard-encoded messages without separators. The transport
+//! supplies the length and, through TLS, the integrity check.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use vatline_model::NodeId;
+
+use crate::{FrameError, FrameReport};
+
+const FORMAT_VERSION: u8 = 1;
+/// A frame that has reached this size takes no further message. It is also the largest buffer that is kept for reuse.
+const FULL_FRAME_BYTES: usize = 1 << 20;
+/// How long a deferrable message waits for another message to the same peer.
+const MAX_DEFERRAL: Duration = Duration::from_secs(3);
+
+/// The order of the variants is part of the wire format: append only.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Replication(vatline_replication::Message),
+    Transaction(vatline_transaction::PeerMessage),
+    Directory(vatline_directory::Message),
+}
+
+/// Iterates over the messages of a frame. It ends after an error.
+pub(crate) fn decode_frame<'a, M: Deserialize<'a>>(frame: &'a [u8]) -> impl Iterator<Item = Result<M, FrameError>> {
+    let mut remaining = match frame.split_first() {
+        Some((&FORMAT_VERSION, messages)) => Ok(messages),
+        _ => Err(FrameError::UnsupportedVersion { found: frame.first().copied(), supported: FORMAT_VERSION }),
+    };
+    std::iter::from_fn(move || match std::mem::replace(&mut remaining, Ok(&[])) {
+        Ok([]) => None,
+        Ok(bytes) => Some(match postcard::take_from_bytes(bytes) {
+            Ok((message, rest)) => {
+                remaining = Ok(rest);
+                Ok(message)
+            }
+            Err(source) => Err(FrameError::Malformed { offset: frame.len() - bytes.len(), source }),
+        }),
+        Err(error) => Some(Err(error)),
+    })
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Schedule {
+    #[default]
+    Empty,
+    /// All messages are deferrable. The peer is in [`Outbox::deferred_peers`] with this deadline.
+    Deferred(Duration),
+    /// The peer is in [`Outbox::due_peers`].
+    Due,
+}
+
+#[derive(Default)]
+struct PeerBuffer {
+    frame: Vec<u8>,
+    schedule: Schedule,
+}
+
+/// Concatenates the messages for each peer, in order, into one frame per flush.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    buffers: FxHashMap<NodeId, PeerBuffer>,
+    due_peers: Vec<NodeId>,
+    deferred_peers: BTreeSet<(Duration, NodeId)>,
+    full_frames: Vec<(NodeId, Vec<u8>)>,
+    pub report: FrameReport,
+}
+
+impl Outbox {
+    pub fn push(&mut self, peer: NodeId, message: &impl Serialize) {
+        let buffer = self.encode_message(peer, message);
+        match std::mem::replace(&mut buffer.schedule, Schedule::Due) {
+            Schedule::Due => return,
+            Schedule::Deferred(deadline) => drop(self.deferred_peers.remove(&(deadline, peer))),
+            Schedule::Empty => {}
+        }
+        self.due_peers.push(peer);
+    }
+
+    /// Adds a message that waits for the next [`Self::push`] to `peer`, or for [`MAX_DEFERRAL`].
+    pub fn push_deferrable(&mut self, now: Duration, peer: NodeId, message: &impl Serialize) {
+        let buffer = self.encode_message(peer, message);
+        if buffer.schedule == Schedule::Empty {
+            buffer.schedule = Schedule::Deferred(now + MAX_DEFERRAL);
+            self.deferred_peers.insert((now + MAX_DEFERRAL, peer));
+        }
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        if !self.due_peers.is_empty() || !self.full_frames.is_empty() {
+            return Duration::ZERO;
+        }
+        self.deferred_peers.first().map_or(Duration::MAX, |&(deadline, _)| deadline)
+    }
+
+    pub fn drain_frames(&mut self, now: Duration, mut send: impl FnMut(NodeId, &[u8])) {
+        while let Some(&(_, peer)) = self.deferred_peers.first().filter(|(deadline, _)| *deadline <= now) {
+            self.deferred_peers.pop_first();
+            self.due_peers.push(peer);
+        }
+        let mut send = |peer, frame: &[u8]| {
+            self.report.frames_sent_total += 1;
+            self.report.bytes_sent_total += frame.len() as u64;
+            send(peer, frame);
+        };
+        self.full_frames.drain(..).for_each(|(peer, frame)| send(peer, &frame));
+        for peer in self.due_peers.drain(..) {
+            let buffer = self.buffers.get_mut(&peer).expect("a due peer has a buffer");
+            send(peer, &buffer.frame);
+            buffer.schedule = Schedule::Empty;
+            buffer.frame.clear();
+            buffer.frame.shrink_to(FULL_FRAME_BYTES);
+        }
+    }
+
+    fn encode_message(&mut self, peer: NodeId, message: &impl Serialize) -> &mut PeerBuffer {
+        self.report.messages_sent_total += 1;
+        let buffer = self.buffers.entry(peer).or_default();
+        if buffer.frame.len() >= FULL_FRAME_BYTES {
+            self.full_frames.push((peer, std::mem::take(&mut buffer.frame)));
+        }
+        if buffer.frame.is_empty() {
+            buffer.frame.push(FORMAT_VERSION);
+        }
+        postcard::to_io(message, &mut buffer.frame).expect("a message is serializable, and a Vec accepts every write");
+        buffer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{prelude::*, test_runner::RngSeed};
+
+    use super::*;
+
+    const PEER: NodeId = NodeId(2);
+
+    fn drain_frames(outbox: &mut Outbox, now: Duration) -> Vec<(NodeId, Vec<u8>)> {
+        let mut frames = Vec::new();
+        outbox.drain_frames(now, |peer, frame| frames.push((peer, frame.to_vec())));
+        frames
+    }
+
+    #[test]
+    fn messages_to_one_peer_share_a_frame() {
+        let mut outbox = Outbox::default();
+        outbox.push(PEER, &300_u32);
+        outbox.push(NodeId(3), &5_u32);
+        outbox.push(PEER, &7_u32);
+        assert_eq!(outbox.get_deadline(), Duration::ZERO);
+        let frames = drain_frames(&mut outbox, Duration::ZERO);
+        assert_eq!(frames, [(PEER, vec![1, 0xac, 0x02, 7]), (NodeId(3), vec![1, 5])]);
+        assert_eq!(decode_frame::<u32>(&frames[0].1).collect::<Vec<_>>(), [Ok(300), Ok(7)]);
+        assert_eq!(outbox.get_deadline(), Duration::MAX);
+    }
+
+    #[test]
+    fn deferrable_message_waits_for_another_message_or_its_deadline() {
+        let mut outbox = Outbox::default();
+        outbox.push_deferrable(Duration::ZERO, PEER, &10_u8);
+        assert_eq!(drain_frames(&mut outbox, Duration::from_secs(1)), []);
+        outbox.push(PEER, &11_u8);
+        assert_eq!(drain_frames(&mut outbox, Duration::from_secs(1)), [(PEER, vec![1, 10, 11])]);
+        assert_eq!(outbox.get_deadline(), Duration::MAX);
+
+        outbox.push_deferrable(Duration::from_secs(2), PEER, &12_u8);
+        outbox.push_deferrable(Duration::from_secs(4), PEER, &13_u8);
+        assert_eq!(outbox.get_deadline(), Duration::from_secs(5));
+        assert_eq!(drain_frames(&mut outbox, Duration::from_secs(5)), [(PEER, vec![1, 12, 13])]);
+    }
+
+    #[test]
+    fn full_frame_is_split_between_messages_in_order() {
+        let mut outbox = Outbox::default();
+        let messages = ["a", "b", "c"].map(|letter| letter.repeat(FULL_FRAME_BYTES * 2 / 3));
+        messages.iter().for_each(|message| outbox.push(PEER, message));
+        let frames = drain_frames(&mut outbox, Duration::ZERO);
+        let decoded: Result<Vec<String>, _> = frames.iter().flat_map(|(_, frame)| decode_frame(frame)).collect();
+        assert_eq!(frames.len(), 2);
+        assert!(decoded.unwrap() == messages);
+    }
+
+    #[test]
+    fn bad_frames_name_their_cause() {
+        let decode = |frame| decode_frame::<u32>(frame).collect::<Vec<_>>();
+        assert_eq!(decode(&[]), [Err(FrameError::UnsupportedVersion { found: None, supported: 1 })]);
+        assert_eq!(decode(&[2, 0]), [Err(FrameError::UnsupportedVersion { found: Some(2), supported: 1 })]);
+        let source = postcard::Error::DeserializeUnexpectedEnd;
+        assert_eq!(decode(&[1, 5, 0x80]), [Ok(5), Err(FrameError::Malformed { offset: 2, source })]);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn arbitrary_bytes_give_messages_and_at_most_one_final_error(
+            body in prop::collection::vec(prop_oneof![4 => 0..8_u8, 1 => any::<u8>()], 1..80),
+        ) {
+            let frame = [&[FORMAT_VERSION], &body[..]].concat();
+            let results: Vec<_> = decode_frame::<Message>(&frame).collect();
+            prop_assert!(results.split_last().is_some_and(|(_, earlier)| earlier.iter().all(Result::is_ok)));
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The boundary to clients: checks the credentials of a request, and turns the references of a response into tokens.
+
+use std::time::Duration;
+
+use vatline_model::{
+    ErrorCode, Failure, TimelineId,
+    admin::{AdminRequest, directory::DirectoryRequest, replication::ReplicationRequest},
+    client::{Call, CallKind, RequestBody, ResponseBody},
+};
+use vatline_transaction::ClientRequest;
+use vatline_value::{ClusterKey, validate_transaction_id};
+
+/// The maximum length of a method's name, in bytes. The name is stored with each turn.
+const MAX_METHOD_BYTES: usize = 1024;
+
+/// A request whose credentials are valid, by the layer that answers it.
+#[derive(Debug)]
+pub(crate) enum AuthorizedRequest {
+    Transaction(ClientRequest),
+    Directory(DirectoryRequest),
+    Replication(ReplicationRequest),
+    Topology { first_timeline: TimelineId, timeline_count: u32 },
+    NodeReport,
+    Ping,
+}
+
+pub(crate) fn authorize_request(
+    key: &ClusterKey,
+    is_operator: bool,
+    body: RequestBody,
+) -> Result<AuthorizedRequest, Failure> {
+    let request = match body {
+        RequestBody::Call(Call { kind, id, target, method, arguments, acknowledged }) => {
+            if kind == CallKind::CreateRoot {
+                check_operator(is_operator)?;
+            }
+            let target = key.verify_token(&target)?;
+            validate_transaction_id(&id)?;
+            check_method(&method)?;
+            ClientRequest::Call { kind, id, target, method, arguments: key.import_arguments(arguments)?, acknowledged }
+        }
+        RequestBody::Query { target, method, arguments, timeout_ms } => {
+            let (target, timeout) = (key.verify_token(&target)?, Duration::from_millis(timeout_ms.into()));
+            check_method(&method)?;
+            ClientRequest::Query { target, method, arguments: key.import_arguments(arguments)?, timeout }
+        }
+        RequestBody::Outcome { target, id } => {
+            let target = key.verify_token(&target)?;
+            validate_transaction_id(&id)?;
+            ClientRequest::Outcome { target, id }
+        }
+        // The session id is the credential.
+        RequestBody::Acknowledge { timeline, session, numbers } => {
+            ClientRequest::Acknowledge { timeline, session, numbers }
+        }
+        RequestBody::Topology { first_timeline, timeline_count } => {
+            return Ok(AuthorizedRequest::Topology { first_timeline, timeline_count });
+        }
+        RequestBody::Ping => return Ok(AuthorizedRequest::Ping),
+        RequestBody::Admin(json) => {
+            check_operator(is_operator)?;
+            let create_failure =
+                |cause| Failure::new(ErrorCode::InvalidRequest, format!("invalid admin request: {cause}"));
+            match serde_json::from_str(&json).map_err(|error| create_failure(error.to_string()))? {
+                AdminRequest::Transaction(request) => ClientRequest::Admin(request),
+                AdminRequest::Directory(request) => return Ok(AuthorizedRequest::Directory(request)),
+                AdminRequest::Replication(request) => return Ok(AuthorizedRequest::Replication(request)),
+                AdminRequest::GetNodeReport => return Ok(AuthorizedRequest::NodeReport),
+                AdminRequest::Server(_) => return Err(create_failure("this node has no server".to_owned())),
+            }
+        }
+    };
+    Ok(AuthorizedRequest::Transaction(request))
+}
+
+fn check_operator(is_operator: bool) -> Result<(), Failure> {
+    let message = "this request needs the operator's credential, and the connection did not present it";
+    if is_operator { Ok(()) } else { Err(Failure::new(ErrorCode::PermissionDenied, message)) }
+}
+
+fn check_method(method: &str) -> Result<(), Failure> {
+    if method.len() <= MAX_METHOD_BYTES {
+        return Ok(());
+    }
+    let message = format!("method name of byte_count={} exceeds max_method_bytes={MAX_METHOD_BYTES}", method.len());
+    Err(Failure::new(ErrorCode::LimitExceeded, message))
+}
+
+/// Replaces the references in a result with tokens.
+pub(crate) fn export_response(key: &ClusterKey, body: ResponseBody) -> ResponseBody {
+    let export_value = |value| {
+        key.export_value(value).inspect_err(|error| tracing::error!(%error, "the engine returned an invalid value"))
+    };
+    match body {
+        // The commit is reported even if its result cannot be.
+        ResponseBody::Committed { result: Some(result), is_retained } => {
+            ResponseBody::Committed { result: export_value(result).ok(), is_retained }
+        }
+        ResponseBody::QueryResult(result) => export_value(result).map_or_else(
+            |error| ResponseBody::Aborted { failure: error.into(), is_retained: false },
+            ResponseBody::QueryResult,
+        ),
+        body => body,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{ClassId, ObjectId, Reference, Token, TransactionId};
+    use vatline_value::Value;
+
+    use super::*;
+
+    const REFERENCE: Reference =
+        Reference { timeline: TimelineId(1), object: ObjectId([7; 12]), class: ClassId(3), facet: None };
+
+    fn get_key() -> ClusterKey {
+        ClusterKey::new([1; 32])
+    }
+
+    fn create_call(argument: Value) -> Call {
+        Call {
+            kind: CallKind::Retained,
+            id: TransactionId::Keyed("id".into()),
+            target: get_key().issue_token(REFERENCE),
+            method: "deposit".into(),
+            arguments: Value::encode_array(&[argument]).unwrap(),
+            acknowledged: Vec::new(),
+        }
+    }
+
+    fn get_refusal(is_operator: bool, body: RequestBody) -> Option<ErrorCode> {
+        authorize_request(&get_key(), is_operator, body).err().map(|failure| failure.code)
+    }
+
+    #[test]
+    fn tokens_become_references_and_references_become_tokens() {
+        let token = Value::Token(get_key().issue_token(REFERENCE));
+        let request = authorize_request(&get_key(), false, RequestBody::Call(create_call(token.clone())));
+        let Ok(AuthorizedRequest::Transaction(ClientRequest::Call { target, arguments, .. })) = request else {
+            panic!("unexpected request={request:?}");
+        };
+        assert_eq!(target, REFERENCE);
+        assert_eq!(arguments, Value::encode_array(&[Value::Reference(REFERENCE)]).unwrap());
+
+        let exported = Value::encode_array(&[token]).unwrap();
+        let export = |body| export_response(&get_key(), body);
+        assert_eq!(export(ResponseBody::QueryResult(arguments.clone())), ResponseBody::QueryResult(exported.clone()));
+        assert_eq!(
+            export(ResponseBody::Committed { result: Some(arguments), is_retained: true }),
+            ResponseBody::Committed { result: Some(exported), is_retained: true }
+        );
+    }
+
+    #[test]
+    fn tokens_of_another_cluster_are_refused() {
+        let target: Token = ClusterKey::new([2; 32]).issue_token(REFERENCE);
+        let Call { id, method, arguments, .. } = create_call(Value::Null);
+        for body in [
+            RequestBody::Call(Call { target, ..create_call(Value::Null) }),
+            RequestBody::Call(create_call(Value::Token(target))),
+            RequestBody::Call(create_call(Value::Reference(REFERENCE))),
+            RequestBody::Query { target, method, arguments, timeout_ms: 1 },
+            RequestBody::Outcome { target, id },
+        ] {
+            assert_eq!(get_refusal(true, body), Some(ErrorCode::InvalidReference));
+        }
+    }
+
+    #[test]
+    fn operator_requests_need_the_credential() {
+        let create_root = RequestBody::Call(Call { kind: CallKind::CreateRoot, ..create_call(Value::Null) });
+        for body in [create_root, RequestBody::Admin("\"get_node_report\"".into())] {
+            assert_eq!(get_refusal(false, body.clone()), Some(ErrorCode::PermissionDenied));
+            assert_eq!(get_refusal(true, body), None);
+        }
+    }
+
+    #[test]
+    fn malformed_requests_are_refused() {
+        let get_call_refusal = |call| get_refusal(false, RequestBody::Call(call));
+        let call = create_call(Value::Null);
+        let invalid_request = Some(ErrorCode::InvalidRequest);
+        assert_eq!(get_refusal(true, RequestBody::Admin("{".into())), invalid_request);
+        assert_eq!(get_call_refusal(Call { id: TransactionId::Keyed(String::new()), ..call.clone() }), invalid_request);
+        assert_eq!(
+            get_call_refusal(Call { arguments: Value::Null.encode().unwrap(), ..call.clone() }),
+            invalid_request
+        );
+        assert_eq!(get_call_refusal(Call { method: "m".repeat(2000), ..call }), Some(ErrorCode::LimitExceeded));
+    }
+}

@@ -1,0 +1,65 @@
+//! Runs background jobs. A blocking job gets a thread, which runs only while the simulation waits for it.
+
+use std::{
+    collections::BTreeMap,
+    sync::mpsc::{Receiver, Sender, channel},
+    thread,
+};
+
+use bytes::Bytes;
+use vatline_model::{DeployNumber, Engine, Lane};
+use vatline_node::{BackgroundJob, Fetched, JobId, JobResult, Needs};
+
+use crate::workload::ProgramEngine;
+
+pub(super) enum JobProgress {
+    Fetching(JobId, Needs),
+    Finished(JobResult),
+}
+
+#[derive(Default)]
+pub(super) struct Jobs {
+    pub deploy: DeployNumber,
+    /// Dropping the channels ends a job's thread.
+    blocked: BTreeMap<JobId, (Sender<Option<Fetched>>, Receiver<JobProgress>)>,
+}
+
+impl Jobs {
+    pub fn start(&mut self, job: BackgroundJob, is_blocking: bool) -> JobProgress {
+        let mut engine = ProgramEngine::new(Lane::Background);
+        engine.install_deploy(self.deploy, &Bytes::new()).expect("the program engine accepts every bundle");
+        if !is_blocking {
+            return JobProgress::Finished(job.run(&mut engine, &mut |_| None));
+        }
+        let id = job.id();
+        let ((fetched_sender, fetched_receiver), (progress_sender, progress_receiver)) = (channel(), channel());
+        thread::spawn(move || {
+            let result = job.run(&mut engine, &mut |needs| {
+                progress_sender.send(JobProgress::Fetching(id, needs)).ok()?;
+                fetched_receiver.recv().ok()?
+            });
+            // The receiver is gone if the node has crashed.
+            progress_sender.send(JobProgress::Finished(result)).ok();
+        });
+        self.blocked.insert(id, (fetched_sender, progress_receiver));
+        self.wait_for_progress(id)
+    }
+
+    pub fn resume(&mut self, job: JobId, fetched: Option<Fetched>) -> JobProgress {
+        let (sender, _) = self.blocked.get(&job).unwrap_or_else(|| panic!("resumed job={job:?} is not blocked"));
+        sender.send(fetched).expect("a blocked job waits for its fetch");
+        self.wait_for_progress(job)
+    }
+
+    pub fn blocked_count(&self) -> usize {
+        self.blocked.len()
+    }
+
+    fn wait_for_progress(&mut self, job: JobId) -> JobProgress {
+        let progress = self.blocked[&job].1.recv().expect("the job's thread has not panicked");
+        if matches!(progress, JobProgress::Finished(_)) {
+            self.blocked.remove(&job);
+        }
+        progress
+    }
+}

@@ -1,0 +1,343 @@
+//! The simulated hosts and network. It plays the part of the server: it performs each node's effects and feeds the
+//! results back as inputs. It knows nothing of the workload, and injects a fault only when told to.
+
+mod control;
+mod jobs;
+mod machine;
+mod network;
+
+use std::{
+    hash::{Hash, Hasher},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use rand::{Rng, rngs::SmallRng};
+use rustc_hash::FxHasher;
+use vatline_model::{
+    NodeId,
+    admin::directory::Member,
+    client::{Request, Response},
+};
+use vatline_node::{Effect, NodeReport, Settings};
+use vatline_storage::DiskCondition;
+use vatline_value::ClusterKey;
+
+pub use control::Crash;
+pub use machine::{DataDirectory, Machine, WALL_CLOCK_ORIGIN};
+pub use network::{Network, Noise};
+
+use self::machine::{Input, Process};
+use crate::{draw_duration, queue::EventQueue};
+
+/// The simulated cost of one iteration of a node's loop. Inputs that arrive within it share a flush.
+const MIN_LOOP_TIME: Duration = Duration::from_micros(20);
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub node_count: u32,
+    pub settings: Settings,
+    /// The mean one-way latency.
+    pub network_latency: Duration,
+    pub max_sync_time: Duration,
+    pub max_loop_time: Duration,
+    /// Whether a background job blocks for its fetches, as in the server, or is executed again.
+    pub are_jobs_blocking: bool,
+}
+
+impl ClusterOptions {
+    pub fn new(node_count: u32) -> Self {
+        Self {
+            node_count,
+            settings: Settings::default(),
+            network_latency: Duration::from_micros(600),
+            max_sync_time: Duration::from_millis(1),
+            max_loop_time: Duration::from_micros(200),
+            are_jobs_blocking: true,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Frame {
+    pub sender: NodeId,
+    pub receiver: NodeId,
+    pub bytes: Bytes,
+}
+
+enum Event {
+    Frame(Frame),
+    Response(Response),
+    /// An event of the process that was start number `start_count` of `node`.
+    Process {
+        node: NodeId,
+        start_count: u32,
+        event: ProcessEvent,
+    },
+}
+
+enum ProcessEvent {
+    Input(Input),
+    Run,
+    SyncLog,
+    ApplyCheckpoint,
+}
+
+pub struct Cluster {
+    pub network: Network,
+    pub key: ClusterKey,
+    /// While it is `Some`, every frame that is sent is also added here.
+    pub captured_frames: Option<Vec<Frame>>,
+    options: ClusterOptions,
+    initial_members: Vec<Member>,
+    machines: Vec<Machine>,
+    events: EventQueue<Event>,
+    rng: SmallRng,
+    time: Duration,
+    last_arrival: Duration,
+    event_count: u64,
+    trace_hasher: FxHasher,
+}
+
+pub fn get_member(node: NodeId) -> Member {
+    let address = format!("node-{node}.invalid:1");
+    Member { id: node, peer_address: address.clone(), client_address: address, failure_domain: String::new() }
+}
+
+impl Cluster {
+    /// Starts all nodes.
+    pub fn new(mut rng: SmallRng, options: ClusterOptions) -> Self {
+        let mut cluster = Self {
+            network: Network::new(options.network_latency),
+            key: ClusterKey::new(rng.random()),
+            captured_frames: None,
+            initial_members: (1..=options.node_count).map(NodeId).map(get_member).collect(),
+            machines: (0..options.node_count).map(|_| Machine::new(rng.random())).collect(),
+            options,
+            events: EventQueue::new(),
+            rng,
+            time: Duration::ZERO,
+            last_arrival: Duration::ZERO,
+            event_count: 0,
+            trace_hasher: FxHasher::default(),
+        };
+        cluster.list_nodes().for_each(|node| cluster.start_node(node));
+        cluster
+    }
+
+    pub fn time(&self) -> Duration {
+        self.time
+    }
+
+    pub fn event_count(&self) -> u64 {
+        self.event_count
+    }
+
+    /// Returns a hash of every frame and response so far, with its time.
+    pub fn get_trace_hash(&self) -> u64 {
+        self.trace_hasher.finish()
+    }
+
+    /// Returns the time at which the last of the frames that have been sent so far arrives.
+    pub fn get_last_arrival(&self) -> Duration {
+        self.last_arrival
+    }
+
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (1..=self.machines.len() as u32).map(NodeId)
+    }
+
+    pub fn get_machine(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[node.0 as usize - 1]
+    }
+
+    /// Returns `None` if the node is not running.
+    pub fn get_report(&self, node: NodeId) -> Option<NodeReport> {
+        let machine = &self.machines[node.0 as usize - 1];
+        Some(machine.process.as_ref()?.node.get_report(machine.read_clocks(self.time)))
+    }
+
+    pub fn count_blocked_jobs(&self) -> usize {
+        self.machines.iter().flat_map(|machine| &machine.process).map(|process| process.jobs.blocked_count()).sum()
+    }
+
+    /// Returns false, as for a refused connection, if the node is not running.
+    pub fn send_request(&mut self, node: NodeId, is_operator: bool, request: Request) -> bool {
+        let latency = self.network.draw_latency(&mut self.rng);
+        self.schedule(node, latency, ProcessEvent::Input(Input::Request { is_operator, request }));
+        self.get_machine(node).is_running()
+    }
+
+    /// Delivers `frame` after `delay`, whatever the state of the network.
+    pub fn inject_frame(&mut self, delay: Duration, frame: Frame) {
+        self.last_arrival = self.last_arrival.max(self.time + delay);
+        self.events.push(self.time + delay, Event::Frame(frame));
+    }
+
+    /// Handles one event and returns its response, if it is one. Without an event up to `limit`, it moves to `limit`.
+    pub fn step(&mut self, limit: Duration) -> Option<Response> {
+        let Some((time, event)) = self.events.pop_until(limit) else {
+            self.time = limit;
+            return None;
+        };
+        self.time = time;
+        self.event_count += 1;
+        match event {
+            Event::Response(response) => {
+                (time, postcard::to_stdvec(&response).expect("a response is serializable"))
+                    .hash(&mut self.trace_hasher);
+                return Some(response);
+            }
+            Event::Frame(frame) => self.deliver_frame(frame),
+            Event::Process { node, start_count, event } => {
+                let machine = self.get_machine(node);
+                if machine.is_running() && machine.start_count == start_count {
+                    self.handle_process_event(node, event);
+                }
+            }
+        }
+        None
+    }
+
+    fn get_process(&mut self, node: NodeId) -> &mut Process {
+        self.get_machine(node).process.as_mut().expect("the node is running")
+    }
+
+    fn schedule(&mut self, node: NodeId, delay: Duration, event: ProcessEvent) {
+        let start_count = self.get_machine(node).start_count;
+        self.events.push(self.time + delay, Event::Process { node, start_count, event });
+    }
+
+    fn deliver_frame(&mut self, Frame { sender, receiver, bytes }: Frame) {
+        (self.time, sender, receiver, &bytes[..]).hash(&mut self.trace_hasher);
+        let Some(machine) = self.machines.get(receiver.0 as usize - 1) else { return };
+        if machine.is_running() {
+            self.queue_input(receiver, Input::Frame { sender, frame: bytes });
+        } else if machine.is_powered && self.rng.random_bool(0.25) {
+            self.report_disconnect(sender, receiver);
+        }
+    }
+
+    fn report_disconnect(&mut self, observer: NodeId, peer: NodeId) {
+        if !self.network.is_blocked(peer, observer) {
+            let latency = self.network.draw_latency(&mut self.rng);
+            self.schedule(observer, latency, ProcessEvent::Input(Input::PeerDisconnect(peer)));
+        }
+    }
+
+    fn handle_process_event(&mut self, node: NodeId, event: ProcessEvent) {
+        match event {
+            ProcessEvent::Input(input) => self.queue_input(node, input),
+            ProcessEvent::Run => self.run_loop_iteration(node),
+            _ if self.get_machine(node).is_disk_stalled => self.schedule(node, STALL_POLL_INTERVAL, event),
+            ProcessEvent::SyncLog => {
+                let process = self.get_process(node);
+                process.is_syncing = false;
+                let Ok(sequence) = process.log.sync_writes() else { return self.crash_node(node, Crash::Process) };
+                self.queue_input(node, Input::LogSync(sequence));
+                self.write_log(node);
+            }
+            ProcessEvent::ApplyCheckpoint => {
+                self.get_machine(node).apply_checkpoint();
+                let delay = self.draw_sync_time();
+                self.schedule(node, delay, ProcessEvent::Input(Input::CheckpointDone));
+            }
+        }
+    }
+
+    fn queue_input(&mut self, node: NodeId, input: Input) {
+        self.get_process(node).inputs.push_back(input);
+        let delay = self.rng.random_range(MIN_LOOP_TIME..=self.options.max_loop_time);
+        self.request_run(node, self.time + delay);
+    }
+
+    fn request_run(&mut self, node: NodeId, time: Duration) {
+        let process = self.get_process(node);
+        if time < process.next_run_at && !process.is_paused {
+            process.next_run_at = time;
+            self.schedule(node, time - self.time, ProcessEvent::Run);
+        }
+    }
+
+    fn run_loop_iteration(&mut self, node: NodeId) {
+        let machine = &mut self.machines[node.0 as usize - 1];
+        let now = machine.read_clocks(self.time);
+        let Some(process) = machine.process.as_mut().filter(|process| process.next_run_at == self.time) else { return };
+        process.next_run_at = Duration::MAX;
+        let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
+        process.handle_inputs(now);
+
+        let mut events = Vec::new();
+        let flush_result = process.node.flush(now, |effect| {
+            match &mut process.remaining_effect_count {
+                Some(0) => return,
+                Some(count) => *count -= 1,
+                None => {}
+            }
+            match effect {
+                Effect::SendFrame { peer, frame } => {
+                    let frame = Frame { sender: node, receiver: peer, bytes: Bytes::copy_from_slice(frame) };
+                    for arrival in
+                        self.network.draw_arrivals(&mut self.rng, self.time, node, peer).into_iter().flatten()
+                    {
+                        self.last_arrival = self.last_arrival.max(arrival);
+                        self.events.push(arrival, Event::Frame(frame.clone()));
+                    }
+                    self.captured_frames.iter_mut().for_each(|frames| frames.push(frame.clone()));
+                }
+                Effect::Respond { response, .. } => {
+                    self.events.push(self.time + self.network.draw_latency(&mut self.rng), Event::Response(response));
+                }
+                Effect::AppendLog(batch) => process.unwritten_batches.push(batch),
+                Effect::ApplyCheckpoint(checkpoint) => {
+                    assert!(process.checkpoint.replace(checkpoint).is_none(), "two checkpoints are outstanding");
+                    events.push(ProcessEvent::ApplyCheckpoint);
+                }
+                Effect::StartJob(job) => {
+                    events.push(ProcessEvent::Input(Input::Job(
+                        process.jobs.start(*job, self.options.are_jobs_blocking),
+                    )));
+                }
+                Effect::ResumeJob { job, fetched } => {
+                    events.push(ProcessEvent::Input(Input::Job(process.jobs.resume(job, fetched))));
+                }
+                Effect::InstallDeploy { deploy, .. } => process.jobs.deploy = deploy,
+                Effect::UpdateMembers { .. } => {}
+                Effect::ClearCopyFlag => machine.data_directory.condition = DiskCondition::Intact,
+            }
+        });
+        flush_result.expect("reads of the memory store cannot fail");
+
+        if process.remaining_effect_count == Some(0) || (process.is_stopping && process.node.is_shutdown_complete()) {
+            let crash = if self.rng.random() { Crash::Process } else { Crash::PowerLoss };
+            return self.crash_node(node, crash);
+        }
+        let deadline = process.started_at.saturating_add(process.node.get_deadline());
+        self.request_run(node, deadline.max(self.time + MIN_LOOP_TIME));
+        for event in events {
+            let delay = draw_duration(&mut self.rng, MIN_LOOP_TIME, Duration::from_millis(50));
+            self.schedule(node, delay, event);
+        }
+        self.write_log(node);
+    }
+
+    /// Writes the waiting batches, unless a sync is in progress. A crash before their sync can tear them.
+    fn write_log(&mut self, node: NodeId) {
+        let process = self.get_process(node);
+        if process.is_syncing || process.unwritten_batches.is_empty() {
+            return;
+        }
+        process.is_syncing = true;
+        if process.log.write_batches(&process.unwritten_batches).is_err() {
+            return self.crash_node(node, Crash::Process);
+        }
+        process.unwritten_batches.clear();
+        let delay = self.draw_sync_time();
+        self.schedule(node, delay, ProcessEvent::SyncLog);
+    }
+
+    fn draw_sync_time(&mut self) -> Duration {
+        draw_duration(&mut self.rng, self.options.max_sync_time / 8, self.options.max_sync_time)
+    }
+}

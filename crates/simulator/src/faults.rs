@@ -1,0 +1,268 @@
+//! Draws faults and injects them. Each seed enables its own subset of the kinds.
+//!
+//! The only limit is that of promise 1: at most one node loses data. Any number may be down or cut off at once.
+
+use std::time::Duration;
+
+use rand::{
+    Rng,
+    rngs::SmallRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use vatline_model::{
+    NodeId, TimelineId,
+    admin::{AdminRequest, directory::DirectoryRequest},
+};
+
+use crate::{
+    Simulation,
+    checker::Violation,
+    clients::Route,
+    cluster::{Crash, DataDirectory, Noise, WALL_CLOCK_ORIGIN, get_member},
+    draw_duration,
+    queue::EventQueue,
+    simulation::get_deploy_request,
+};
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FaultKind {
+    ProcessCrash,
+    CrashWithinFlush,
+    PowerLoss,
+    PowerLossOfAllNodes,
+    GracefulStop,
+    Pause,
+    Isolation,
+    OneWayIsolation,
+    PartialPartition,
+    SplitPartition,
+    ConnectionReset,
+    NetworkNoise,
+    StalledDisk,
+    FullDisk,
+    FailedSync,
+    FailedWrite,
+    EmptyDisk,
+    CopiedDisk,
+    DamagedDisk,
+    /// An old disk or a damaged log tail that passes every local check. Only peers can detect it, so it is never
+    /// combined with faults that make them unreachable.
+    RolledBackDisk,
+    ClockJump,
+    Move,
+    Drain,
+    AddNode,
+    Deploy,
+}
+
+use FaultKind::*;
+
+const COMBINABLE_KINDS: [FaultKind; 24] = [
+    ProcessCrash,
+    CrashWithinFlush,
+    PowerLoss,
+    PowerLossOfAllNodes,
+    GracefulStop,
+    Pause,
+    Isolation,
+    OneWayIsolation,
+    PartialPartition,
+    SplitPartition,
+    ConnectionReset,
+    NetworkNoise,
+    StalledDisk,
+    FullDisk,
+    FailedSync,
+    FailedWrite,
+    EmptyDisk,
+    CopiedDisk,
+    DamagedDisk,
+    ClockJump,
+    Move,
+    Drain,
+    AddNode,
+    Deploy,
+];
+
+pub fn draw_fault_kinds(rng: &mut SmallRng) -> Vec<FaultKind> {
+    if rng.random_bool(0.02) {
+        return vec![RolledBackDisk];
+    }
+    let kind_count = *[0, 1, 2, 2, 3, 3, 4, 6, 8, 12, 24].choose(rng).expect("the list is not empty");
+    COMBINABLE_KINDS.choose_multiple(rng, kind_count).copied().collect()
+}
+
+enum Action {
+    Inject(FaultKind),
+    HealNode(NodeId),
+    UnblockLinks(Vec<(NodeId, NodeId)>),
+    EndNoise,
+    RestoreDisk(NodeId, Box<DataDirectory>),
+}
+
+pub struct FaultInjector {
+    rng: SmallRng,
+    actions: EventQueue<Action>,
+    /// The one node that may lose its data.
+    data_loss_node: Option<NodeId>,
+    has_drained: bool,
+}
+
+impl FaultInjector {
+    pub fn new(rng: SmallRng) -> Self {
+        Self { rng, actions: EventQueue::new(), data_loss_node: None, has_drained: false }
+    }
+
+    pub fn schedule_fault(&mut self, time: Duration, kind: FaultKind) {
+        self.actions.push(time, Action::Inject(kind));
+    }
+
+    /// Runs `simulation` until `end_time`. Faults that are active then stay active.
+    pub fn run(&mut self, simulation: &mut Simulation, end_time: Duration) -> Result<(), Violation> {
+        while let Some((time, action)) = self.actions.pop_until(end_time) {
+            simulation.run_for(time.saturating_sub(simulation.time()))?;
+            let cluster = &mut simulation.cluster;
+            match action {
+                Action::Inject(kind) => self.inject_fault(simulation, kind),
+                Action::HealNode(node) => {
+                    tracing::info!(?time, %node, "heal");
+                    cluster.heal_node(node);
+                }
+                Action::UnblockLinks(links) => {
+                    tracing::info!(?time, ?links, "unblock");
+                    links.into_iter().for_each(|(sender, receiver)| cluster.network.unblock_link(sender, receiver));
+                }
+                Action::EndNoise => cluster.network.noise = Noise::default(),
+                Action::RestoreDisk(node, copy) => {
+                    tracing::info!(?time, %node, "restore an old disk");
+                    cluster.crash_node(node, Crash::Process);
+                    cluster.get_machine(node).data_directory = *copy;
+                    self.schedule_end(time, Action::HealNode(node));
+                }
+            }
+        }
+        simulation.run_for(end_time.saturating_sub(simulation.time()))
+    }
+
+    fn inject_fault(&mut self, simulation: &mut Simulation, kind: FaultKind) {
+        let time = simulation.time();
+        let nodes: Vec<NodeId> = simulation.cluster.list_nodes().collect();
+        let timeline = simulation.generator.draw_timeline();
+        let random_node = *nodes.choose(&mut self.rng).expect("a cluster has a node");
+        let mut node =
+            simulation.clients.get_leader_hint(timeline).filter(|_| self.rng.random()).unwrap_or(random_node);
+        if matches!(kind, EmptyDisk | CopiedDisk | DamagedDisk | RolledBackDisk) {
+            if simulation.clients.placement.iter().any(|replicas| replicas.len() < 3) {
+                return;
+            }
+            node = *self.data_loss_node.get_or_insert(node);
+        }
+        tracing::info!(?time, %node, ?kind, "fault");
+
+        let (cluster, rng) = (&mut simulation.cluster, &mut self.rng);
+        let all_links = nodes.iter().flat_map(|&sender| nodes.iter().map(move |&receiver| (sender, receiver)));
+        match kind {
+            ProcessCrash => cluster.crash_node(node, Crash::Process),
+            CrashWithinFlush => cluster.crash_node_after(node, rng.random_range(0..40)),
+            PowerLoss => cluster.crash_node(node, Crash::PowerLoss),
+            PowerLossOfAllNodes => {
+                for node in nodes {
+                    cluster.crash_node(node, Crash::PowerLoss);
+                    self.schedule_end(time, Action::HealNode(node));
+                }
+                return;
+            }
+            GracefulStop => cluster.stop_node(node),
+            Pause => cluster.set_paused(node, true),
+            Isolation | OneWayIsolation | PartialPartition | SplitPartition => {
+                let (is_outgoing, side_size) = (rng.random(), rng.random_range(1..=nodes.len().div_ceil(2)));
+                let side: Vec<NodeId> = nodes.choose_multiple(rng, side_size).copied().collect();
+                let is_blocked = |&(sender, receiver): &(NodeId, NodeId)| match kind {
+                    Isolation => sender == node || receiver == node,
+                    OneWayIsolation => node == if is_outgoing { sender } else { receiver },
+                    PartialPartition => rng.random_bool(0.25),
+                    _ => side.contains(&sender) != side.contains(&receiver),
+                };
+                let links: Vec<_> =
+                    all_links.filter(|(sender, receiver)| sender != receiver).filter(is_blocked).collect();
+                tracing::info!(?links, "block");
+                links.iter().for_each(|&(sender, receiver)| cluster.network.block_link(sender, receiver));
+                return self.schedule_end(time, Action::UnblockLinks(links));
+            }
+            ConnectionReset if node != random_node => return cluster.reset_connection(node, random_node),
+            ConnectionReset => return,
+            NetworkNoise => {
+                let [loss, duplication, lateness] = [(); 3].map(|()| [0.0, 0.01, 0.05, 0.25][rng.random_range(0..4)]);
+                cluster.network.noise = Noise { loss, duplication, lateness };
+                return self.schedule_end(time, Action::EndNoise);
+            }
+            StalledDisk => cluster.set_disk_stalled(node, true),
+            FullDisk => cluster.get_machine(node).data_directory.log_disk.set_full(true),
+            FailedSync => cluster.get_machine(node).data_directory.log_disk.fail_next_sync(),
+            FailedWrite => cluster.get_machine(node).data_directory.log_disk.fail_after(rng.random_range(0..20)),
+            EmptyDisk => {
+                cluster.crash_node(node, Crash::PowerLoss);
+                cluster.get_machine(node).data_directory = DataDirectory::new(rng.random());
+            }
+            DamagedDisk => {
+                cluster.crash_node(node, Crash::PowerLoss);
+                let machine = cluster.get_machine(node);
+                machine.may_be_damaged = true;
+                machine.data_directory.log_disk.flip_random_bit();
+                machine.data_directory = machine.data_directory.duplicate(false);
+            }
+            RolledBackDisk if rng.random_bool(0.3) => {
+                cluster.crash_node(node, Crash::PowerLoss);
+                let machine = cluster.get_machine(node);
+                machine.may_be_damaged = true;
+                machine.data_directory.log_disk.flip_random_bit();
+            }
+            CopiedDisk | RolledBackDisk => {
+                let copy = cluster.get_machine(node).data_directory.duplicate(kind == RolledBackDisk);
+                return self.schedule_end(time, Action::RestoreDisk(node, Box::new(copy)));
+            }
+            ClockJump => {
+                let max_step = if rng.random() { YEAR } else { Duration::from_secs(60) };
+                let step = draw_duration(rng, Duration::from_millis(1), max_step);
+                let origin = if rng.random() { WALL_CLOCK_ORIGIN + step } else { WALL_CLOCK_ORIGIN - step };
+                tracing::info!(?origin, "set the wall clock");
+                simulation.set_wall_clock_origin(node, origin);
+                return;
+            }
+            Move => {
+                let timeline = if rng.random_bool(0.15) { TimelineId::DIRECTORY } else { timeline };
+                let replica_count = simulation.clients.placement[timeline.0 as usize].len();
+                let replicas = nodes.choose_multiple(rng, replica_count).copied().collect();
+                return submit_directory_request(simulation, DirectoryRequest::MoveTimeline { timeline, replicas });
+            }
+            Drain if nodes.len() > 5 && !self.has_drained => {
+                self.has_drained = true;
+                return submit_directory_request(simulation, DirectoryRequest::DrainNode { node });
+            }
+            Drain => return,
+            AddNode if nodes.len() < 12 => {
+                node = cluster.add_machine();
+                submit_directory_request(simulation, DirectoryRequest::AddNode(get_member(node)));
+            }
+            AddNode => return,
+            Deploy => {
+                simulation.submit_admin(Route::AnyNode, &get_deploy_request(rng.random()));
+                return;
+            }
+        }
+        self.schedule_end(time, Action::HealNode(node));
+    }
+
+    fn schedule_end(&mut self, time: Duration, action: Action) {
+        let max_duration = *[300, 2000, 2000, 8000].iter().choose(&mut self.rng).expect("the list is not empty");
+        let max_duration = Duration::from_millis(max_duration);
+        self.actions.push(time + draw_duration(&mut self.rng, max_duration / 16, max_duration), action);
+    }
+}
+
+fn submit_directory_request(simulation: &mut Simulation, request: DirectoryRequest) {
+    tracing::info!(?request, "operator request");
+    simulation.submit_admin(Route::AnyNode, &AdminRequest::Directory(request));
+}

@@ -1,0 +1,29 @@
+//! A deterministic simulator. It runs the production [`vatline_node::Node`] and the production log code on simulated
+//! hosts, under faults, and checks every promise. One seed gives one trace.
+//!
+//! - [`cluster`] is the hosts and the network, [`clients`] the clients, and [`Simulation`] the loop over both.
+//! - [`workload`], [`faults`] and [`checker`] know nothing of each other's choices.
+//! - [`scenario`] combines them: [`scenario::run_seed`] is one randomized run.
+
+pub mod checker;
+pub mod clients;
+pub mod cluster;
+pub mod faults;
+mod queue;
+pub mod scenario;
+mod simulation;
+mod verification;
+pub mod workload;
+
+use std::time::Duration;
+
+use rand::{Rng, rngs::SmallRng};
+pub use simulation::Simulation;
+
+/// Draws from a log-uniform distribution, so that every order of magnitude is equally likely.
+pub(crate) fn draw_duration(rng: &mut SmallRng, min: Duration, max: Duration) -> Duration {
+    // Integer arithmetic, because `powf` may round differently on another platform.
+    let (min, max) = (min.as_nanos() as u64, max.as_nanos() as u64);
+    let ceiling = (max >> rng.random_range(0..=(max / min).ilog2())).max(min);
+    Duration::from_nanos(rng.random_range((ceiling / 2).max(min)..=ceiling))
+}

@@ -1,0 +1,54 @@
+//! Complete runs: settings, workload and faults from one seed, followed by [`Simulation::verify`].
+
+mod outage;
+mod scale;
+mod settings;
+mod statistics;
+
+use std::time::Duration;
+
+pub use outage::run_outage_scenario;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+pub use scale::{ScaleOptions, run_scale_scenario};
+pub use statistics::Statistics;
+
+use crate::{
+    Simulation,
+    checker::Violation,
+    draw_duration,
+    faults::{FaultInjector, draw_fault_kinds},
+};
+
+/// Runs the outage scenario for one seed in 20, and random faults for the others.
+pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
+    if seed % 20 == 19 { run_outage_scenario(seed) } else { run_fault_scenario(seed) }
+}
+
+/// Sends bursts of requests, and injects most faults in the middle of a burst.
+pub fn run_fault_scenario(seed: u64) -> Result<Statistics, Violation> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let (options, fault_kinds) = (settings::draw_options(&mut rng), draw_fault_kinds(&mut rng));
+    tracing::info!(?options, ?fault_kinds, "scenario");
+    let round_trip = options.network_latency * 2 + options.max_sync_time;
+    let mut simulation = Simulation::start(rng.random(), options, rng.random_range(2..=6))?;
+    simulation.clients.abandon_probability = 0.1;
+
+    let mut injector = FaultInjector::new(SmallRng::from_rng(&mut rng));
+    let mut time = simulation.time();
+    for _ in 0..rng.random_range(4..=12) {
+        let request_count = rng.random_range(2..=30);
+        let length = draw_duration(&mut rng, round_trip, round_trip * 100);
+        for _ in 0..request_count {
+            simulation.submit_random_program(time + rng.random_range(Duration::ZERO..length));
+        }
+        for _ in 0..rng.random_range(0..=3) {
+            if let Some(&kind) = fault_kinds.choose(&mut rng) {
+                injector.schedule_fault(time + rng.random_range(Duration::ZERO..length + round_trip * 4), kind);
+            }
+        }
+        time += length + draw_duration(&mut rng, Duration::from_millis(20), Duration::from_secs(4));
+    }
+    injector.run(&mut simulation, time)?;
+    simulation.verify()?;
+    Ok(Statistics::collect(&simulation))
+}
