@@ -127,6 +127,10 @@ impl Clients {
         self.leaders.get(&timeline).copied()
     }
 
+    pub fn set_leader_hint(&mut self, timeline: TimelineId, node: NodeId) {
+        self.leaders.insert(timeline, node);
+    }
+
     pub fn take_event_index(&mut self) -> EventIndex {
         self.event_index.0 += 1;
         self.event_index

@@ -14,7 +14,7 @@ use std::{
 
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
-use vatline_simulator::scenario::{ScaleOptions, Statistics, run_scale_scenario, run_seed};
+use vatline_simulator::scenario::{Statistics, run_scale_scenario, run_seed};
 
 /// Runs Vatline's production protocol code under simulated faults, and checks every promise.
 #[derive(Parser)]
@@ -64,7 +64,7 @@ fn main() -> ExitCode {
             }
             CURRENT_SEED.set(seed);
             let result = std::panic::catch_unwind(|| match arguments.scale {
-                Some(node_count) => run_scale_scenario(seed, ScaleOptions::new(node_count)),
+                Some(node_count) => run_scale_scenario(seed, node_count),
                 None => run_seed(seed),
             });
             match result {

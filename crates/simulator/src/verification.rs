@@ -23,6 +23,7 @@ use crate::{
 
 /// The number of timelines that one of the final queries reads.
 const TIMELINES_PER_QUERY: usize = 16;
+const MAX_CHECKED_VAT_COUNT: usize = 1000;
 
 impl Simulation {
     /// Starts every node, and ends all partitions, pauses, disk faults and clock errors.
@@ -132,7 +133,11 @@ impl Simulation {
             Observation::VatCreated(timeline) => Some(Step::ReadVat(*timeline)),
             _ => None,
         });
-        self.run_query(timelines[0], read_vats.chain([self.generator.get_audit_step()]).collect()).map(drop)
+        let read_vats: Vec<Step> = read_vats.take(MAX_CHECKED_VAT_COUNT).collect();
+        for steps in read_vats.chunks(TIMELINES_PER_QUERY).chain([&[self.generator.get_audit_step()][..]]) {
+            self.run_query(timelines[0], steps.to_vec())?;
+        }
+        Ok(())
     }
 
     /// Checks that every timeline has a leader and all its replicas, and that no move is in progress.

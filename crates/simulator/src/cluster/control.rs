@@ -85,6 +85,13 @@ impl Cluster {
         }
     }
 
+    /// Drops the frames and requests that wait for a paused node.
+    pub fn discard_network_inputs(&mut self, node: NodeId) {
+        if let Some(process) = &mut self.get_machine(node).process {
+            process.inputs.retain(|input| !matches!(input, Input::Frame { .. } | Input::Request { .. }));
+        }
+    }
+
     pub fn set_disk_stalled(&mut self, node: NodeId, is_stalled: bool) {
         self.get_machine(node).is_disk_stalled = is_stalled;
     }

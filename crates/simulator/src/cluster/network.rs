@@ -21,6 +21,9 @@ pub struct Noise {
 
 pub struct Network {
     pub noise: Noise,
+    /// The frame with this number (see [`Self::frame_count`]) arrives as late as any can.
+    pub late_frame_number: Option<u64>,
+    frame_count: u64,
     latency: Duration,
     /// Directed, so that a partition can be partial and one-way.
     blocked_links: FxHashSet<(NodeId, NodeId)>,
@@ -31,6 +34,8 @@ impl Network {
     pub(super) fn new(latency: Duration) -> Self {
         Self {
             noise: Noise::default(),
+            late_frame_number: None,
+            frame_count: 0,
             latency,
             blocked_links: FxHashSet::default(),
             last_arrivals: FxHashMap::default(),
@@ -44,6 +49,11 @@ impl Network {
 
     pub fn unblock_link(&mut self, sender: NodeId, receiver: NodeId) {
         self.blocked_links.remove(&(sender, receiver));
+    }
+
+    /// Returns the number of frames that have been sent, which is also the number of the last one.
+    pub fn frame_count(&self) -> u64 {
+        self.frame_count
     }
 
     pub fn heal(&mut self) {
@@ -67,6 +77,10 @@ impl Network {
         sender: NodeId,
         receiver: NodeId,
     ) -> [Option<Duration>; 2] {
+        self.frame_count += 1;
+        if self.late_frame_number == Some(self.frame_count) {
+            return [Some(now + MAX_LATE_DELAY), None];
+        }
         if self.is_blocked(sender, receiver) || rng.random_bool(self.noise.loss) {
             return [None, None];
         }

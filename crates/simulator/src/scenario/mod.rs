@@ -9,7 +9,7 @@ use std::time::Duration;
 
 pub use outage::run_outage_scenario;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-pub use scale::{ScaleOptions, run_scale_scenario};
+pub use scale::run_scale_scenario;
 pub use statistics::Statistics;
 
 use crate::{

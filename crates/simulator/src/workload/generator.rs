@@ -116,6 +116,15 @@ impl Generator {
         self.all_timelines.clone()
     }
 
+    pub fn add_timelines(&mut self, timelines: impl IntoIterator<Item = TimelineId>) {
+        for timeline in timelines {
+            if !self.all_timelines.contains(&timeline) {
+                self.all_timelines.push(timeline);
+                self.timelines.push(timeline);
+            }
+        }
+    }
+
     pub fn draw_timeline(&mut self) -> TimelineId {
         *self.timelines.choose(&mut self.rng).expect("the workload has a timeline")
     }

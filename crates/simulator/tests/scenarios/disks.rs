@@ -1,0 +1,130 @@
+//! Power loss, lost disks, snapshots and moves.
+
+use std::time::Duration;
+
+use vatline_model::{
+    NodeId,
+    admin::{AdminRequest, directory::DirectoryRequest},
+};
+use vatline_simulator::{
+    Simulation,
+    checker::Violation,
+    clients::Route,
+    cluster::{Crash, DataDirectory},
+};
+
+use crate::support::*;
+
+#[test]
+fn power_loss_of_all_nodes_at_any_step_loses_nothing_and_damages_no_log() {
+    sweep_frames(submit_transfer, |simulation, interruption| {
+        for node in simulation.cluster.list_nodes() {
+            simulation.cluster.crash_node(node, Crash::PowerLoss);
+        }
+        simulation.end_faults();
+        simulation.wait_for_task(interruption.task, TIMEOUT).map(drop)
+    });
+}
+
+#[test]
+fn snapshot_of_a_move_includes_the_attempt_that_is_prepared() {
+    sweep_frames(submit_transfer, |simulation, interruption| {
+        simulation.cluster.network.late_frame_number = Some(simulation.cluster.network.frame_count() + 1);
+        let replicas = list_other_nodes(simulation);
+        simulation.move_timeline(B, &replicas)?;
+        expect_commit(simulation, interruption.task)?;
+        assert_eq!(get_length(simulation, B, 0)?, 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn move_finishes_after_a_power_loss_of_either_end_at_any_time() -> TestResult {
+    for (is_source, delay_ms) in
+        [false, true].into_iter().flat_map(|is_source| (0..15).map(move |step| (is_source, step * 3)))
+    {
+        let mut simulation = start_cluster()?;
+        let (_, task) = submit_transfer(&mut simulation);
+        expect_commit(&mut simulation, task)?;
+        let replicas = list_other_nodes(&simulation);
+        let victim = if is_source { simulation.find_leader(B)? } else { replicas[0] };
+        let request = DirectoryRequest::MoveTimeline { timeline: B, replicas: replicas.clone() };
+        simulation.submit_admin(Route::AnyNode, &AdminRequest::Directory(request));
+        simulation.run_for(Duration::from_millis(delay_ms))?;
+        simulation.cluster.crash_node(victim, Crash::PowerLoss);
+        simulation.cluster.start_node(victim);
+        simulation.move_timeline(B, &replicas)?;
+        assert_eq!(simulation.locate_timeline(B)?.replicas, replicas);
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+/// A commit is on two of three replicas. One of the two loses its disk while the other is down. The stale replica and
+/// the amnesiac one must not form a majority, however often the latter restarts.
+#[test]
+fn replica_with_an_empty_or_copied_disk_does_not_count_toward_a_majority() -> TestResult {
+    for is_empty in [false, true] {
+        let mut simulation = start_cluster()?;
+        let [leader, amnesiac, stale] = list_replicas_with_leader_first(&mut simulation)?;
+        let old_copy = simulation.cluster.get_machine(amnesiac).data_directory.duplicate(false);
+        simulation.cluster.crash_node(stale, Crash::Process);
+        let (_, task) = simulation.submit_call(B, vec![append(B, 0)]);
+        expect_commit(&mut simulation, task)?;
+
+        simulation.cluster.crash_node(leader, Crash::Process);
+        simulation.cluster.crash_node(amnesiac, Crash::Process);
+        simulation.cluster.get_machine(amnesiac).data_directory =
+            if is_empty { DataDirectory::new(1) } else { old_copy };
+        simulation.cluster.start_node(stale);
+        let (_, task) = simulation.submit_call(B, vec![append(B, 0)]);
+        for _ in 0..3 {
+            simulation.cluster.start_node(amnesiac);
+            simulation.run_for(TIMEOUT)?;
+            simulation.cluster.crash_node(amnesiac, Crash::Process);
+        }
+        assert_eq!(simulation.clients.get_task(task).result, None);
+        simulation.verify()?;
+        assert_eq!(get_length(&mut simulation, B, 0)?, 2);
+    }
+    Ok(())
+}
+
+#[test]
+fn peer_detects_a_disk_that_was_rolled_back_below_the_file_system() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let [_, victim, _] = list_replicas_with_leader_first(&mut simulation)?;
+    let old_copy = simulation.cluster.get_machine(victim).data_directory.duplicate(true);
+    let (_, task) = simulation.submit_call(B, vec![append(B, 0)]);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.cluster.crash_node(victim, Crash::PowerLoss);
+    simulation.cluster.get_machine(victim).data_directory = old_copy;
+    simulation.verify()?;
+    assert_eq!(simulation.cluster.get_report(victim).unwrap().replication.old_disk_detections_total, 1);
+    Ok(())
+}
+
+#[test]
+fn failed_sync_at_any_step_stops_only_that_node() {
+    sweep_frames(submit_transfer, |simulation, interruption| {
+        simulation.cluster.get_machine(interruption.receiver).data_directory.log_disk.fail_next_sync();
+        expect_commit(simulation, interruption.task)?;
+        let mut others = simulation.cluster.list_nodes().filter(|&node| node != interruption.receiver);
+        assert!(others.all(|node| simulation.cluster.get_machine(node).is_running()));
+        Ok(())
+    });
+}
+
+/// Returns three nodes that do not host `B`.
+fn list_other_nodes(simulation: &Simulation) -> Vec<NodeId> {
+    let replicas = &simulation.clients.placement[B.0 as usize];
+    simulation.cluster.list_nodes().filter(|node| !replicas.contains(node)).take(3).collect()
+}
+
+fn list_replicas_with_leader_first(simulation: &mut Simulation) -> Result<[NodeId; 3], Violation> {
+    let leader = simulation.find_leader(B)?;
+    let mut replicas = simulation.clients.placement[B.0 as usize].clone();
+    replicas.sort_by_key(|&node| node != leader);
+    Ok(replicas.try_into().expect("a vat has three replicas"))
+}

@@ -1,0 +1,90 @@
+//! Transactions that contend for hot cells.
+
+use std::time::Duration;
+
+use vatline_model::ErrorCode;
+use vatline_simulator::{Simulation, checker::Violation, clients::TaskId, cluster::Crash, workload::Step};
+
+use crate::support::*;
+
+const CALL_COUNT: u8 = 200;
+
+/// Submits one call every 500 µs, which is several times what a lock that is held across a commit allows.
+fn submit_burst(simulation: &mut Simulation, get_steps: impl Fn(u8) -> Vec<Step>) -> Vec<TaskId> {
+    let submit_call = |index: u8| {
+        let time = simulation.time() + Duration::from_micros(500) * index.into();
+        let program = simulation.generator.create_program(get_steps(index));
+        simulation.clients.submit_call(&simulation.cluster, time, [A, B][usize::from(index % 2)], &program)
+    };
+    (0..CALL_COUNT).map(submit_call).collect()
+}
+
+/// Returns the cluster after a burst in which every call committed, or threw on purpose, and some shared a batch.
+fn run_burst(get_steps: impl Fn(u8) -> Vec<Step>) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster()?;
+    let tasks = submit_burst(&mut simulation, &get_steps);
+    let expected =
+        (0..CALL_COUNT).map(|index| get_steps(index).contains(&Step::Throw).then_some(ErrorCode::ApplicationError));
+    assert_eq!(wait_for_errors(&mut simulation, &tasks)?, expected.collect::<Vec<_>>());
+    let batch_count = sum_reports(&simulation, None, |report| report.batches_total);
+    assert!(sum_reports(&simulation, None, |report| report.batch_members_total) > batch_count);
+    simulation.verify()?;
+    Ok(simulation)
+}
+
+#[test]
+fn member_that_throws_leaves_no_gap_in_the_serial_numbers() -> TestResult {
+    let mut simulation = run_burst(|index| {
+        [append(C, 0), append(B, index)].into_iter().chain((index % 5 == 0).then_some(Step::Throw)).collect()
+    })?;
+    assert_eq!(get_length(&mut simulation, C, 0)?, u32::from(CALL_COUNT) / 5 * 4);
+    Ok(())
+}
+
+#[test]
+fn two_hot_cells_in_either_order_neither_deadlock_nor_go_stale() -> TestResult {
+    let mut simulation =
+        run_burst(
+            |index| if index % 3 == 0 { vec![append(B, 0), append(C, 0)] } else { vec![append(C, 0), append(B, 0)] },
+        )?;
+    assert_eq!([get_length(&mut simulation, B, 0)?, get_length(&mut simulation, C, 0)?], [u32::from(CALL_COUNT); 2]);
+    Ok(())
+}
+
+#[test]
+fn member_whose_keys_depend_on_the_hot_value_does_not_starve() -> TestResult {
+    let candidates: Vec<_> = (0..100).map(|object_index| get_field(B, object_index)).collect();
+    let mut simulation = run_burst(|index| match index % 10 {
+        0 => vec![Step::TakeSerial { source: get_field(C, 0), candidates: candidates.clone() }],
+        _ => vec![append(C, 0)],
+    })?;
+    assert_eq!(get_length(&mut simulation, C, 0)?, u32::from(CALL_COUNT));
+    Ok(())
+}
+
+#[test]
+fn members_of_an_interrupted_batch_execute_again() -> TestResult {
+    for (victim, delay_ms) in [A, C].into_iter().flat_map(|victim| (40..50).map(move |delay_ms| (victim, delay_ms))) {
+        let mut simulation = start_cluster()?;
+        let leader = simulation.find_leader(victim)?;
+        let tasks = submit_burst(&mut simulation, |index| vec![append(C, 0), append(B, index)]);
+        simulation.run_for(Duration::from_millis(delay_ms))?;
+        simulation.cluster.crash_node(leader, Crash::Process);
+        assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; CALL_COUNT as usize]);
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn lost_timeline_fails_only_the_members_that_use_it() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let lost_nodes = simulation.move_to_exclusive_majority(B)?;
+    // Calls with an even index have the root A.
+    let tasks =
+        submit_burst(&mut simulation, |index| vec![append(C, 0), append([A, A, B, B][usize::from(index % 4)], index)]);
+    simulation.run_for(Duration::from_millis(50))?;
+    lost_nodes.into_iter().for_each(|node| simulation.cluster.crash_node(node, Crash::PowerLoss));
+    tasks.into_iter().step_by(4).try_for_each(|task| expect_commit(&mut simulation, task))?;
+    simulation.verify()
+}

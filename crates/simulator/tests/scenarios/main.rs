@@ -1,0 +1,12 @@
+//! Scripted scenarios, one per safety rule and per kind of bug that similar systems have shipped.
+//!
+//! Most are sweeps: they repeat one short exchange, and inject one fault after each of its frames in turn. A sweep
+//! therefore reaches every protocol step without naming messages, and survives changes of the protocol. Every run ends
+//! with all the checkers.
+
+mod cells;
+mod commit;
+mod disks;
+mod group_commit;
+mod messages;
+mod support;

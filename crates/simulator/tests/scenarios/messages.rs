@@ -1,0 +1,85 @@
+//! Messages and timers.
+
+use std::time::Duration;
+
+use vatline_model::TimelineId;
+use vatline_simulator::{Simulation, cluster::Crash, workload::Step};
+
+use crate::support::*;
+
+/// Returns a send from `A`. The handler appends to object 1 of `destination`, and then runs `steps`.
+fn create_send(simulation: &mut Simulation, destination: TimelineId, delay_ms: u64, steps: &[Step]) -> Step {
+    let handler = simulation.generator.create_program([&[append(destination, 1)], steps].concat());
+    Step::Send { sender: get_field(A, 0).object, destination, delay_ms, handler }
+}
+
+#[test]
+fn messages_arrive_once_and_in_order_after_a_crash_at_any_step() {
+    let submit = |simulation: &mut Simulation| {
+        let mut steps: Vec<_> = (0..3).map(|_| create_send(simulation, B, 0, &[])).collect();
+        steps.push(append(C, 0));
+        simulation.submit_call(A, steps)
+    };
+    sweep_frames(submit, |simulation, interruption| {
+        simulation.cluster.crash_node(interruption.sender, Crash::Process);
+        let (_, task) = submit(simulation);
+        assert_eq!(wait_for_errors(simulation, &[interruption.task, task])?, [None; 2]);
+        simulation.run_for(TIMEOUT)?;
+        assert_eq!(get_length(simulation, B, 1)?, 6);
+        Ok(())
+    });
+}
+
+#[test]
+fn query_at_any_step_never_sees_a_handler_without_its_sender() {
+    let submit = |simulation: &mut Simulation| {
+        let send = create_send(simulation, B, 0, &[]);
+        simulation.submit_call(A, vec![append(A, 0), send])
+    };
+    sweep_frames(submit, |simulation, interruption| {
+        for root in [A, B, C] {
+            simulation.submit_query(root, vec![read(A, 0), read(B, 1)]);
+        }
+        expect_commit(simulation, interruption.task)
+    });
+}
+
+#[test]
+fn outage_stalls_only_the_channel_whose_handler_needs_it_and_leaves_no_dead_letter() -> TestResult {
+    let mut simulation = start_cluster()?;
+    for node in simulation.move_to_exclusive_majority(C)? {
+        simulation.cluster.crash_node(node, Crash::PowerLoss);
+    }
+    let steps = vec![
+        create_send(&mut simulation, B, 0, &[append(C, 0)]),
+        create_send(&mut simulation, B, 0, &[]),
+        create_send(&mut simulation, C, 0, &[]),
+        create_send(&mut simulation, A, 0, &[]),
+    ];
+    let (_, task) = simulation.submit_call(A, steps);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!([get_length(&mut simulation, A, 1)?, get_length(&mut simulation, B, 1)?], [1, 0]);
+    simulation.verify()?;
+    assert_eq!(get_length(&mut simulation, B, 1)?, 2);
+    Ok(())
+}
+
+#[test]
+fn timer_survives_a_power_loss_and_fires_no_earlier_than_its_delay() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let send = create_send(&mut simulation, B, 20_000, &[]);
+    let (_, task) = simulation.submit_call(A, vec![send]);
+    expect_commit(&mut simulation, task)?;
+    let due_time = simulation.time() + Duration::from_secs(20);
+    for node in simulation.cluster.list_nodes() {
+        simulation.cluster.crash_node(node, Crash::PowerLoss);
+        simulation.cluster.start_node(node);
+    }
+    simulation.find_leader(B)?;
+    for (time, expected) in [(due_time - Duration::from_millis(200), 0), (due_time + Duration::from_secs(1), 1)] {
+        simulation.run_for(time - simulation.time())?;
+        assert_eq!(get_length(&mut simulation, B, 1)?, expected);
+    }
+    simulation.verify()
+}
