@@ -1,40 +1,33 @@
-//! The object model on QuickJS.
+//! The object model on QuickJS: [`ScriptEngine`] runs a compiled application against a [`vatline_model::Turn`].
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `engine` | The entry point |
+//! | `application` | Loads a bundle into a frozen sandbox (`js/`) and indexes its classes |
+//! | `execution` | One run of one invocation: calls, fields, collections, facets, fetches |
+//! | `layout` | The rows and cells in which objects are stored |
+//! | [`memory`] | An in-memory turn for tests and benchmarks |
+//! | `quickjs` | The safe interface to QuickJS, and the enforcement of [`Limits`] |
+//!
+//! # Invariants
+//! - Everything that is reachable from the global object or a module is frozen, so nothing outlives an execution.
+//! - An execution is a function of its invocation and the cells that it reads. Which rows happen to be fetched does
+//!   not change the order in which JavaScript runs.
+//! - The first failure ends the execution. Application code cannot catch it.
 
+mod application;
 mod console;
+mod engine;
+mod execution;
+mod layout;
 mod limits;
+pub mod memory;
+mod native;
+mod quickjs;
+mod random;
+mod stack_trace;
 
-use bytes::Bytes;
 pub use console::{ConsoleLevel, ConsoleLine, ConsoleSink};
+pub use engine::ScriptEngine;
+pub use layout::describe_column;
 pub use limits::{Limits, REQUIRED_THREAD_STACK_BYTES};
-use vatline_model::{DeployNumber, Engine, Execution, Failure, Invocation, Lane, Turn};
-
-/// An [`Engine`] on QuickJS. It is not `Send`: create it on the thread that uses it.
-pub struct ScriptEngine(std::marker::PhantomData<*mut ()>);
-
-impl ScriptEngine {
-    /// Creates an engine with the default limits of `lane`. It allocates no runtime until the first deploy.
-    pub fn new(lane: Lane) -> Self {
-        Self::with_limits(lane, Limits::for_lane(lane))
-    }
-
-    pub fn with_limits(_lane: Lane, _limits: Limits) -> Self {
-        Self(std::marker::PhantomData)
-    }
-
-    /// Sets the receiver of console output. Without one, the output is discarded.
-    pub fn set_console_sink(&mut self, _sink: ConsoleSink) {}
-}
-
-impl Engine for ScriptEngine {
-    fn install_deploy(&mut self, _deploy: DeployNumber, _bundle: &Bytes) -> Result<(), Failure> {
-        todo!()
-    }
-
-    fn get_deploy(&self) -> DeployNumber {
-        DeployNumber(0)
-    }
-
-    fn execute(&mut self, _invocation: &Invocation, _turn: &mut dyn Turn) -> Execution {
-        todo!()
-    }
-}

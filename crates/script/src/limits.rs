@@ -7,6 +7,26 @@ use vatline_model::Lane;
 /// The stack that a thread needs in order to run an engine with the default limits, in bytes.
 pub const REQUIRED_THREAD_STACK_BYTES: usize = 2 << 20;
 
+/// The encoded size of a field, a collection entry, a message's arguments or a call's result.
+pub(crate) const MAX_STORED_VALUE_BYTES: usize = 4 << 20;
+/// The encoded size of an object. It is half of the storage limit, because concurrent transactions can each grow
+/// another field.
+pub(crate) const MAX_OBJECT_BYTES: usize = vatline_model::MAX_ROW_BYTES / 2;
+/// The size of a map key or a field name.
+pub(crate) const MAX_KEY_BYTES: usize = 4000;
+/// The keys, values and messages that one execution writes.
+pub(crate) const MAX_WRITTEN_BYTES: usize = 24 << 20;
+/// The nesting of calls through references.
+pub(crate) const MAX_CALL_DEPTH: u32 = 1000;
+/// The number of times that a facet can be narrowed.
+pub(crate) const MAX_FACET_DEPTH: usize = 256;
+/// 100 years.
+pub(crate) const MAX_DELAY_MS: f64 = 100.0 * 365.25 * 86_400_000.0;
+/// Longer error messages and console lines are truncated.
+pub(crate) const MAX_TEXT_BYTES: usize = 4096;
+/// Further console lines of one execution are dropped.
+pub(crate) const MAX_CONSOLE_LINE_COUNT: usize = 1000;
+
 /// The limits that depend on the lane. Exceeding one ends an execution with `OverBudget` in [`Lane::Inline`], and with
 /// `limit_exceeded` in [`Lane::Background`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,9 +35,14 @@ pub struct Limits {
     pub cpu_time: Duration,
     /// Growth of the JavaScript heap plus the engine's own buffers, in bytes.
     pub heap_bytes: usize,
+    /// The size of one string, array or buffer, in bytes. It bounds the built-in functions that take linear time.
+    pub block_bytes: usize,
+    /// Replaces `block_bytes` in an execution that can compute with `bigint`, whose operators take quadratic time and
+    /// cannot be interrupted.
+    pub bigint_block_bytes: usize,
     /// The JavaScript stack, in bytes. The thread needs 512 KiB more.
     pub stack_bytes: usize,
-    /// The number of elements or characters that one call of a built-in function may visit.
+    /// The number of elements that one call of a built-in function may visit without polling for an interrupt.
     pub builtin_step_count: u64,
 }
 
@@ -28,13 +53,17 @@ impl Limits {
             Lane::Inline => Self {
                 cpu_time: Lane::INLINE_CPU_BUDGET,
                 heap_bytes: 4 << 20,
+                block_bytes: 512 << 10,
+                bigint_block_bytes: 20 << 10,
                 stack_bytes: 256 << 10,
                 builtin_step_count: 1 << 16,
             },
             Lane::Background => Self {
                 cpu_time: Duration::from_secs(10),
                 heap_bytes: 512 << 20,
-                stack_bytes: 1536 << 10,
+                block_bytes: 128 << 20,
+                bigint_block_bytes: 128 << 20,
+                stack_bytes: 1280 << 10,
                 builtin_step_count: 1 << 24,
             },
         }

@@ -1,0 +1,48 @@
+// Each method other than `ping` exceeds a limit. The `measure_engine` example and the limit tests run all of them.
+
+import { Persistent, getRef } from "vatline";
+
+const HUGE = 2 ** 32 - 1;
+
+function recurse(depth: number): number {
+  return recurse(depth + 1) + 1;
+}
+
+export default class Runaway extends Persistent {
+  ping() { return 1; }
+
+  loop() { for (;;); }
+  loopAndCatch() { for (;;) try { for (;;); } catch {} }
+  loopInPromiseExecutor() { for (;;) new Promise(() => { for (;;); }); }
+  async loopOverJobs() { for (;;) await null; }
+  async loopOverCalls() { for (;;) await getRef(this).ping(); }
+  loopOverSlowBuiltin() { const text = "a".repeat(400_000); for (;;) text.indexOf("b"); }
+  loopOverComparison() { const list = Array(30_000).fill("a".repeat(400_000)); for (;;) list.includes("a".repeat(399_999) + "b"); }
+  loopInErrorMessage() { throw Object.defineProperty(new Error(), "message", { get() { for (;;); } }); }
+  recurseAndCatch() { try { recurse(0); } catch {} }
+  recurseOverCalls(): Promise<void> { return getRef(this).recurseOverCalls(); }
+  allocateObjects() { const list = []; for (;;) list.push({ list: [1, 2, 3] }); }
+  allocateAndCatch() { try { new Uint8Array(2 ** 30); } catch {} }
+  doubleString() { let text = "ab"; for (;;) text = (text + text).toUpperCase(); }
+  repeatString() { "a".repeat(2 ** 29).toUpperCase(); }
+  joinSparse() { new Array(HUGE).join(""); }
+  reverseSparse() { new Array(HUGE).reverse(); }
+  sortSparse() { new Array(HUGE).sort(); }
+  concatSparse() { [].concat(new Array(HUGE) as any); }
+  flattenSparse() { [new Array(HUGE)].flat(); }
+  searchSparse() { for (;;) new Array(HUGE).indexOf(1); }
+  mapSparse() { for (;;) new Array(HUGE).map(String); }
+  shiftArrayLike() { Array.prototype.shift.call({ length: 2 ** 50 }); }
+  joinChangingLength() { let length = 0; Array.prototype.join.call({ get length() { return length++ * HUGE; } }, ""); }
+  copySparse() { Array.from({ length: HUGE }); }
+  spreadSparse() { return [...new Array(HUGE)]; }
+  stringifySparse() { JSON.stringify(new Array(HUGE)); }
+  returnSparse() { return new Array(HUGE); }
+  returnExponential() { let list: unknown[] = []; for (let depth = 0; depth < 60; depth++) list = [list, list]; return list; }
+  sortLongStrings() { const text = "a".repeat(200_000); for (;;) Array.from({ length: 20_000 }, (_, index) => (index % 2 ? text : text.slice(1))).sort(); }
+  sortTypedArray() { for (;;) new Uint8Array(400_000).map((_, index) => index * 7).sort(); }
+  searchQuadratically() { for (;;) "a".repeat(400_000).indexOf("a".repeat(200_000) + "b"); }
+  normalizeMarks() { for (;;) ("\u0301".repeat(60_000) + "\u0323".repeat(60_000)).normalize(); }
+  backtrack() { /^(a+)+$/.test("a".repeat(60) + "b"); }
+  backtrackOverReferences() { for (;;) /^(a*)\1*\1*b/.test("a".repeat(100_000)); }
+}

@@ -1,0 +1,322 @@
+//! A deploy, loaded into a frozen QuickJS context. It is immutable once loaded.
+
+use std::{fmt::Write, rc::Rc, time::Instant};
+
+use rustc_hash::FxHashMap;
+use vatline_bundle::{self as bundle, Bundle, RUNTIME_MODULE};
+use vatline_model::{ClassId, DeployNumber, ErrorCode, Failure, Key, Lane};
+
+use crate::{
+    Limits,
+    layout::{self, Header},
+    native::Native,
+    quickjs::{Atom, Context, Host, JsResult, Kind, OwnedAtom, Thrown, Value},
+    stack_trace,
+};
+
+/// The sandbox's own modules. The compiler resolves no import to a name with a colon.
+const SANDBOX_MODULES: &[(&str, &str)] = &[
+    (RUNTIME_MODULE, include_str!("js/api.js")),
+    ("vatline:builtins", include_str!("js/builtins.js")),
+    ("vatline:console", include_str!("js/console.js")),
+    ("vatline:date", include_str!("js/date.js")),
+    ("vatline:harden", include_str!("js/harden.js")),
+    ("vatline:host", "export const host = globalThis.host; delete globalThis.host;"),
+    ("vatline:sandbox", include_str!("js/sandbox.js")),
+];
+
+pub struct Application {
+    pub deploy: DeployNumber,
+    pub bundle: Bundle,
+    pub context: Context,
+    pub helpers: Helpers,
+    /// In the order of [`Bundle::classes`].
+    pub classes: Vec<Class>,
+    class_indexes: FxHashMap<ClassId, usize>,
+    /// The properties of a reference, by atom: a function for each method of any class, or `None` for a name that
+    /// must not look like a method.
+    reference_members: FxHashMap<u32, (OwnedAtom, Option<Value>)>,
+    /// Whether the source can create a `bigint`.
+    pub has_bigints: bool,
+    pub initial_heap_bytes: usize,
+}
+
+macro_rules! define_helpers {
+    ($($field:ident = $name:literal,)*) => {
+        /// The exports of `js/sandbox.js`.
+        pub struct Helpers {
+            $(pub $field: Value,)*
+        }
+
+        impl Helpers {
+            fn load(namespace: &Value) -> JsResult<Self> {
+                Ok(Self { $($field: namespace.get_named($name)?,)* })
+            }
+        }
+    };
+}
+
+define_helpers! {
+    reference_prototype = "referencePrototype",
+    counter_prototype = "counterPrototype",
+    map_prototype = "mapPrototype",
+    list_prototype = "listPrototype",
+    harden = "harden",
+    list_inherited_keys = "listInheritedKeys",
+    set_inherited = "setInherited",
+    list_contents = "listContents",
+    create_map = "createMap",
+    create_set = "createSet",
+    get_date_time = "getDateTime",
+    format_bigint = "formatBigInt",
+    parse_bigint = "parseBigInt",
+    describe_type = "describeType",
+    format_value = "formatValue",
+}
+
+pub struct Class {
+    pub id: ClassId,
+    pub name: String,
+    pub constructor: Value,
+    pub prototype: Value,
+    /// The header of an object that this deploy creates or upgrades.
+    pub header: Header,
+    pub migrate: Option<Value>,
+    /// The declared fields, in initialization order.
+    pub fields: Vec<Rc<FieldName>>,
+    /// By atom. Any other string is the name of an undeclared field.
+    members: FxHashMap<u32, Member>,
+    /// By atom.
+    methods: FxHashMap<u32, Method>,
+}
+
+pub enum Member {
+    Field(Rc<FieldName>),
+    /// A property of the prototype chain.
+    Inherited,
+}
+
+pub struct FieldName {
+    pub atom: OwnedAtom,
+    pub column: Key,
+    pub counter_column: Key,
+    pub initializer: Option<Value>,
+    /// Whether an absent column means `undefined`, as opposed to an absent property.
+    pub is_undefined_omitted: bool,
+}
+
+impl FieldName {
+    pub fn new_undeclared(atom: OwnedAtom, column: Key) -> Self {
+        let counter_column = layout::get_counter_column(&column);
+        Self { atom, column, counter_column, initializer: None, is_undefined_omitted: false }
+    }
+}
+
+pub struct Method {
+    pub signature: bundle::Method,
+    pub function: Value,
+}
+
+impl Class {
+    pub fn get_member(&self, key: Atom) -> Option<&Member> {
+        self.members.get(&key.get_id())
+    }
+
+    pub fn get_method(&self, key: Atom) -> Option<&Method> {
+        self.methods.get(&key.get_id())
+    }
+}
+
+impl Application {
+    pub fn load(deploy: DeployNumber, bundle: Bundle) -> Result<Self, Failure> {
+        // Both lanes must agree on whether a bundle loads, so both use the same limits.
+        let limits = Limits::for_lane(Lane::Background);
+        let limits = Limits { stack_bytes: Limits::for_lane(Lane::Inline).stack_bytes * 2, ..limits };
+        let context = Context::new(&limits);
+        let (helpers, classes, reference_members) =
+            context.enter(&LoadingHost(&context), &limits, Instant::now(), || {
+                let describe_failure = |Thrown| describe_load_failure(&context, &bundle);
+                let helpers = load_sandbox(&context).map_err(describe_failure)?;
+                let classes = load_classes(&context, &helpers, &bundle, deploy).map_err(describe_failure)?;
+                let reference_members = create_reference_members(&context, &bundle).map_err(describe_failure)?;
+                Ok::<_, Failure>((helpers, classes, reference_members))
+            })?;
+        Ok(Self {
+            deploy,
+            helpers,
+            class_indexes: classes.iter().enumerate().map(|(index, class)| (class.id, index)).collect(),
+            classes,
+            reference_members,
+            has_bigints: bundle.modules.iter().any(|module| mentions_bigints(&module.code)),
+            initial_heap_bytes: context.collect_garbage(),
+            bundle,
+            context,
+        })
+    }
+
+    pub fn find_class_index(&self, id: ClassId) -> Option<usize> {
+        self.class_indexes.get(&id).copied()
+    }
+
+    pub fn get_class(&self, id: ClassId) -> Option<&Class> {
+        self.find_class_index(id).map(|index| &self.classes[index])
+    }
+
+    /// Returns the property `key` of a reference. A method that no class has is still callable, so that the call
+    /// fails with `method_not_allowed`.
+    pub fn get_reference_member(&self, key: Atom) -> JsResult<Option<Value>> {
+        if let Some((_, member)) = self.reference_members.get(&key.get_id()) {
+            return Ok(member.clone());
+        }
+        let name = self.context.new_key(key)?;
+        (name.get_kind() == Kind::String)
+            .then(|| self.context.new_function(Native::InvokeMethod as u16, &name))
+            .transpose()
+    }
+}
+
+/// The host while modules are evaluated, when there is no transaction.
+struct LoadingHost<'a>(&'a Context);
+
+impl Host for LoadingHost<'_> {
+    fn call_function(&self, function_id: u16, _data: &Value, _this: &Value, arguments: &[Value]) -> JsResult<Value> {
+        match (Native::from_id(function_id), arguments.first().map(Value::get_kind)) {
+            (Native::ChargeSteps, Some(Kind::Number(step_count))) => self.0.budget().charge_steps(step_count),
+            (Native::HasConsole, _) => {}
+            _ => {
+                return Err(self
+                    .0
+                    .throw_type_error("time, randomness and the vatline API are available only in methods"));
+            }
+        }
+        self.0.check_interrupt().map(|()| self.0.new_undefined())
+    }
+}
+
+fn describe_load_failure(context: &Context, bundle: &Bundle) -> Failure {
+    if let Some(resource) = context.budget().get_exhausted() {
+        return Failure::new(
+            ErrorCode::LimitExceeded,
+            format!("loading the application exhausted resource={resource:?}"),
+        );
+    }
+    let exception = context.take_exception().unwrap_or_else(|| context.new_undefined());
+    let message = exception.to_text().unwrap_or_default();
+    let stack = exception.get_named("stack").and_then(|stack| stack.to_text()).unwrap_or_default();
+    Failure {
+        code: ErrorCode::ApplicationError,
+        message: stack_trace::truncate_text(format!("loading the application failed: {message}")),
+        stack: stack_trace::map_stack_trace(bundle, &stack),
+    }
+}
+
+fn load_sandbox(context: &Context) -> JsResult<Helpers> {
+    let host = context.new_object()?;
+    for &(native, name) in Native::ALL {
+        host.define_named(name, context.new_function(native as u16, &context.new_undefined())?)?;
+    }
+    context.get_global().define_named("host", host)?;
+    for &(name, source) in SANDBOX_MODULES {
+        context.add_module(name, source.into());
+    }
+    Helpers::load(&context.evaluate_module(c"vatline:sandbox")?)
+}
+
+fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: DeployNumber) -> JsResult<Vec<Class>> {
+    let mut imports = String::new();
+    for (index, module) in bundle.modules.iter().enumerate() {
+        context.add_module(&module.name, module.code.clone());
+        // Rust's escapes in a string literal are valid in JavaScript.
+        let _ = writeln!(imports, "export * as module{index} from {:?};", module.name);
+    }
+    context.add_module("vatline:application", imports);
+    let modules = context.evaluate_module(c"vatline:application")?;
+    helpers.harden.apply(std::slice::from_ref(&modules))?;
+    let load_class = |class: &bundle::Class| {
+        let constructor = modules.get_named(&format!("module{}", class.module_index))?.get_named(&class.export_name)?;
+        index_class(context, helpers, class, constructor, deploy)
+    };
+    bundle.classes.iter().map(load_class).collect()
+}
+
+fn index_class(
+    context: &Context,
+    helpers: &Helpers,
+    class: &bundle::Class,
+    constructor: Value,
+    deploy: DeployNumber,
+) -> JsResult<Class> {
+    let prototype = constructor.get_named("prototype")?;
+    let version = match constructor.get_named("version")?.get_kind() {
+        Kind::Undefined => 1,
+        Kind::Number(version) if version >= 1.0 && f64::from(version as u32) == version => version as u32,
+        _ => return Err(context.throw_type_error(&format!("{}.version must be a positive integer", class.name))),
+    };
+
+    // The frozen prototypes own the atoms of their properties, which include the methods.
+    let mut members = FxHashMap::default();
+    for key in helpers.list_inherited_keys.apply(std::slice::from_ref(&prototype))?.elements()? {
+        members.insert(key?.to_atom()?.as_atom().get_id(), Member::Inherited);
+    }
+    let mut methods = FxHashMap::default();
+    for signature in &class.methods {
+        let key = context.new_atom(&signature.name)?;
+        if members.contains_key(&key.as_atom().get_id()) {
+            let function = prototype.get(key.as_atom())?;
+            methods.insert(key.as_atom().get_id(), Method { signature: signature.clone(), function });
+        }
+    }
+    let mut fields = Vec::new();
+    for field in &class.fields {
+        let name = Rc::new(FieldName {
+            initializer: field.initializer.as_ref().map(|name| prototype.get_named(name)).transpose()?,
+            is_undefined_omitted: field.initializer.is_none(),
+            ..FieldName::new_undeclared(context.new_atom(&field.name)?, field.name.as_bytes().into())
+        });
+        members.insert(name.atom.as_atom().get_id(), Member::Field(name.clone()));
+        fields.push(name);
+    }
+    Ok(Class {
+        id: class.id,
+        name: class.name.clone(),
+        header: Header { class_id: class.id.0, version, deploy, initializer_hash: hash_initializers(class) },
+        migrate: Some(prototype.get_named("migrate")?).filter(Value::is_object),
+        constructor,
+        prototype,
+        fields,
+        members,
+        methods,
+    })
+}
+
+fn hash_initializers(class: &bundle::Class) -> [u8; 4] {
+    let mut names: Vec<&str> =
+        class.fields.iter().filter(|field| field.initializer.is_some()).map(|field| &*field.name).collect();
+    names.sort_unstable();
+    let hash = blake3::hash(names.join("\0").as_bytes());
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+fn create_reference_members(
+    context: &Context,
+    bundle: &Bundle,
+) -> JsResult<FxHashMap<u32, (OwnedAtom, Option<Value>)>> {
+    let mut members = FxHashMap::default();
+    for method in bundle.classes.iter().flat_map(|class| &class.methods) {
+        let key = context.new_atom(&method.name)?;
+        let function = context.new_function(Native::InvokeMethod as u16, &context.new_key(key.as_atom())?)?;
+        members.insert(key.as_atom().get_id(), (key, Some(function)));
+    }
+    // `await` and `JSON.stringify` call these if they exist.
+    for name in ["then", "toJSON"] {
+        let key = context.new_atom(name)?;
+        members.insert(key.as_atom().get_id(), (key, None));
+    }
+    Ok(members)
+}
+
+fn mentions_bigints(code: &str) -> bool {
+    let is_literal = |word: &str| word.starts_with(|first: char| first.is_ascii_digit()) && word.ends_with('n');
+    code.split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
+        .any(|word| is_literal(word) || word.contains("BigInt") || word.contains("BigUint"))
+}

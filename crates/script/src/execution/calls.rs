@@ -1,0 +1,143 @@
+//! Calls through references, and one-way messages.
+
+use std::rc::Rc;
+
+use vatline_model::{ErrorCode, Execution, InvocationKind, Message, Reference};
+
+use super::{
+    Runner, Step, Stop,
+    objects::{Instance, Placement},
+    scheduler::{Arguments, Operation, Task},
+    tables::Handle,
+};
+use crate::{
+    application::{Class, Method},
+    limits::{MAX_DELAY_MS, MAX_STORED_VALUE_BYTES},
+    quickjs::{Atom, JsResult, Kind, Thrown, Value},
+};
+
+/// The approximate encoded size of a message without its method and arguments.
+const MESSAGE_HEADER_BYTES: usize = 64;
+
+impl<'a> Runner<'a> {
+    pub(super) fn create_first_task(&self) -> JsResult<Task> {
+        let (invocation, target) = (self.invocation, self.invocation.target);
+        let operation = match invocation.kind {
+            InvocationKind::Call | InvocationKind::Query => Operation::Call {
+                target,
+                method: self.context.new_atom(&invocation.method)?,
+                arguments: self.decode_arguments(&invocation.arguments)?,
+            },
+            InvocationKind::CreateRoot => Operation::Create {
+                class_index: self.application.find_class_index(self.application.bundle.root_class).ok_or(Thrown)?,
+                arguments: Arguments::new(),
+                placement: Placement::Root(target),
+            },
+            InvocationKind::Inspect => Operation::Inspect { target },
+        };
+        Ok(Task { operation, caller: None, resolve: None })
+    }
+
+    /// Implements `ref.method(...)` and `send(ref).method(...)`.
+    pub(super) fn invoke_method(&self, receiver: &Value, name: &Value, arguments: &[Value]) -> JsResult<Value> {
+        let method = name.to_atom()?;
+        match self.tables.get_handle(receiver) {
+            Some(Handle::Reference(index)) => {
+                let target = self.tables.references.borrow()[index].reference;
+                let arguments = self.copy_arguments(arguments, &|| self.describe_key(method.as_atom()))?;
+                self.submit_operation(Operation::Call { target, method, arguments })
+            }
+            Some(Handle::Sender(index)) => {
+                let (target, delay_ms) = self.tables.senders.borrow()[index];
+                self.send_message(target, delay_ms, method.as_atom(), arguments)?;
+                Ok(self.context.new_undefined())
+            }
+            _ => {
+                let name = self.describe_key(method.as_atom());
+                Err(self
+                    .fail(ErrorCode::InvalidArgument, format!("{name} must be called on a reference: ref.{name}()")))
+            }
+        }
+    }
+
+    pub(super) fn copy_arguments(
+        &self,
+        arguments: &[Value],
+        describe_callee: &dyn Fn() -> String,
+    ) -> JsResult<Arguments> {
+        let mut copies = Arguments::new();
+        for (index, argument) in arguments.iter().enumerate() {
+            copies.push(self.copy_value(argument, &|| format!("{}: arguments[{index}]", describe_callee()))?);
+        }
+        Ok(copies)
+    }
+
+    /// Checks that the call is allowed, and returns its receiver and function.
+    pub(super) fn resolve_call(
+        &self,
+        target: &Reference,
+        name: Atom,
+        arguments: &[Value],
+    ) -> Step<(Rc<Instance>, &'a Value)> {
+        let instance = self.load_object(target)?;
+        let class = self.get_class(&instance);
+        if target.facet.is_some() {
+            self.check_facet(target, &[self.describe_key(name)])?;
+        }
+        let method = self.find_method(class, name)?;
+        self.check_arguments(class, &method.signature, arguments)?;
+        let is_within_upgrade = self.current_frame.borrow().as_ref().is_some_and(|frame| frame.is_within_upgrade);
+        if instance.must_wait_for_upgrade(is_within_upgrade) {
+            return Err(Stop::Upgrade(instance));
+        }
+        Ok((instance, &method.function))
+    }
+
+    pub(super) fn find_method(&self, class: &'a Class, name: Atom) -> JsResult<&'a Method> {
+        class.get_method(name).ok_or_else(|| {
+            let message = format!("class {} has no public method {:?}", class.name, self.describe_key(name));
+            self.fail_unless_outdated(ErrorCode::MethodNotAllowed, message)
+        })
+    }
+
+    /// Fails in a way that makes the transaction layer look for a newer deploy first.
+    #[cold]
+    pub(super) fn fail_unless_outdated(&self, code: ErrorCode, message: String) -> Thrown {
+        self.end_early(Execution::MethodMissing(self.create_failure(code, message)))
+    }
+
+    /// Implements `send(ref, options)`.
+    pub(super) fn create_sender(&self, target: &Value, options: &Value) -> JsResult<Value> {
+        let target = self.require_target(target, "send")?;
+        let delay_ms = match self.get_option(options, "delayMs", "send")?.get_kind() {
+            Kind::Undefined => 0,
+            // A deadline that has passed means at once, as it does for `setTimeout`.
+            Kind::Number(delay_ms) if delay_ms <= MAX_DELAY_MS => delay_ms.ceil() as u64,
+            _ => {
+                let message = format!("send: delayMs must be a number of at most max_delay_ms={MAX_DELAY_MS}");
+                return Err(self.fail(ErrorCode::InvalidArgument, message));
+            }
+        };
+        let handle = Handle::Sender(self.tables.senders.borrow().len());
+        self.tables.senders.borrow_mut().push((target, delay_ms));
+        self.new_host_object(&self.application.helpers.reference_prototype, handle)
+    }
+
+    fn send_message(&self, target: Reference, delay_ms: u64, name: Atom, arguments: &[Value]) -> JsResult<()> {
+        self.require_writable(|| "send a message".into())?;
+        let sender = self.get_current_frame()?.instance.reference;
+        let method = self.describe_key(name);
+        let describe_arguments = || format!("{method}: arguments");
+        let encoded_arguments = self.encode_arguments(arguments, MAX_STORED_VALUE_BYTES, &describe_arguments)?;
+        // A mistake that is evident now aborts the sender instead of leaving a dead letter.
+        if let Some(class) = self.application.get_class(target.class) {
+            self.check_arguments(class, &self.find_method(class, name)?.signature, arguments)?;
+        }
+        self.charge_write(MESSAGE_HEADER_BYTES + method.len() + encoded_arguments.len())?;
+        if !self.is_query() {
+            let message = Message { target, method, arguments: encoded_arguments, deploy: self.application.deploy };
+            self.turn().send_message(sender.timeline, sender.object, message, delay_ms);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,300 @@
+//! Converts between JavaScript values and the value format.
+
+use std::slice;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use vatline_model::{ENCODED_UNDEFINED, ErrorCode};
+use vatline_value::{BigInt, Item, MAX_BIGINT_BYTES, MAX_DEPTH, MAX_VALUE_BYTES, Reader, ValueError, Writer};
+
+use super::{Runner, scheduler::Arguments, tables::Handle};
+use crate::quickjs::{JsResult, Kind, Resource, Thrown, Value};
+
+/// The clock is checked each time the output has advanced by this much.
+const CLOCK_CHECK_INTERVAL_BYTES: usize = 4096;
+/// A larger scratch buffer is freed after use.
+const MAX_SCRATCH_BYTES: usize = 64 << 10;
+
+/// Returns the name of the value that is being encoded, such as `Account.tags`, for an error message.
+pub type DescribeRoot<'a> = &'a dyn Fn() -> String;
+
+enum EncodeError {
+    Thrown,
+    /// `path` leads from the root to the value, and is built while the recursion unwinds.
+    Invalid {
+        path: String,
+        cause: String,
+    },
+    Limit(String),
+}
+
+impl From<Thrown> for EncodeError {
+    fn from(_: Thrown) -> Self {
+        Self::Thrown
+    }
+}
+
+impl EncodeError {
+    fn new_invalid(cause: impl Into<String>) -> Self {
+        Self::Invalid { path: String::new(), cause: cause.into() }
+    }
+
+    fn within(mut self, describe_step: impl FnOnce() -> String) -> Self {
+        if let Self::Invalid { path, .. } = &mut self {
+            path.insert_str(0, &describe_step());
+        }
+        self
+    }
+}
+
+struct Encoder<'a, 'runner> {
+    runner: &'a Runner<'runner>,
+    writer: &'a mut Writer,
+    max_bytes: usize,
+    next_check_bytes: usize,
+    /// The identities of the enclosing containers.
+    ancestors: SmallVec<[Option<usize>; 8]>,
+}
+
+impl Runner<'_> {
+    /// Passes the encoding of `value` to `action`.
+    pub(super) fn with_encoding<T>(
+        &self,
+        value: &Value,
+        max_bytes: usize,
+        describe_root: DescribeRoot,
+        action: impl FnOnce(&[u8]) -> T,
+    ) -> JsResult<T> {
+        let mut writer = self.tables.scratch_writer.take();
+        writer.clear();
+        if let Err(error) = encode_root(self, &mut writer, value, max_bytes) {
+            return Err(match error {
+                EncodeError::Thrown => Thrown,
+                EncodeError::Invalid { path, cause } => {
+                    self.fail(ErrorCode::InvalidValue, format!("{}{path}: {cause}", describe_root()))
+                }
+                EncodeError::Limit(cause) => {
+                    self.fail(ErrorCode::LimitExceeded, format!("{}: {cause}", describe_root()))
+                }
+            });
+        }
+        let result = action(writer.as_slice());
+        if writer.len() <= MAX_SCRATCH_BYTES {
+            self.tables.scratch_writer.set(writer);
+        }
+        Ok(result)
+    }
+
+    pub(super) fn encode_value(&self, value: &Value, max_bytes: usize, describe_root: DescribeRoot) -> JsResult<Bytes> {
+        if value.is_undefined() {
+            return Ok(Bytes::from_static(ENCODED_UNDEFINED));
+        }
+        self.with_encoding(value, max_bytes, describe_root, Bytes::copy_from_slice)
+    }
+
+    pub(super) fn encode_arguments(
+        &self,
+        arguments: &[Value],
+        max_bytes: usize,
+        describe_root: DescribeRoot,
+    ) -> JsResult<Bytes> {
+        self.encode_value(&self.context.new_array(arguments.iter().cloned())?, max_bytes, describe_root)
+    }
+
+    /// Returns a value that is equal to `value` and shares nothing mutable with it.
+    pub(super) fn copy_value(&self, value: &Value, describe_root: DescribeRoot) -> JsResult<Value> {
+        let is_immutable = match value.get_kind() {
+            Kind::Undefined | Kind::Null | Kind::Boolean(_) | Kind::Number(_) | Kind::BigInt | Kind::String => true,
+            Kind::Host(bits) => matches!(self.tables.decode_handle(bits), Some(Handle::Reference(_))),
+            _ => false,
+        };
+        if is_immutable {
+            return Ok(value.clone());
+        }
+        self.with_encoding(value, MAX_VALUE_BYTES, describe_root, |encoded| self.decode_value(encoded))?
+    }
+
+    pub(super) fn decode_value(&self, encoded: &[u8]) -> JsResult<Value> {
+        self.read_value(&mut Reader::new(encoded), 0)
+    }
+
+    pub(super) fn decode_arguments(&self, encoded: &[u8]) -> JsResult<Arguments> {
+        let mut reader = Reader::new(encoded);
+        match reader.read_item() {
+            Ok(Item::Array(count)) => self.read_values(&mut reader, count, 0),
+            _ => Err(self.fail(ErrorCode::InvalidArgument, "the arguments must be an array")),
+        }
+    }
+
+    fn read_value(&self, reader: &mut Reader, depth: usize) -> JsResult<Value> {
+        let (context, helpers) = (self.context, &self.application.helpers);
+        match reader.read_item().map_err(|error| self.fail_on_decoding(&error))? {
+            Item::Undefined => Ok(context.new_undefined()),
+            Item::Null => Ok(context.new_null()),
+            Item::Bool(value) => Ok(context.new_boolean(value)),
+            Item::Integer(integer) => Ok(self.new_integer(integer)),
+            Item::Float(number) => Ok(context.new_number(number)),
+            Item::BigInt(integer) => {
+                context.budget().expect_bigints();
+                helpers.parse_bigint.apply(&[context.new_string(integer.to_str_radix(16))?])
+            }
+            Item::String(text) => context.new_string(text),
+            Item::Bytes(bytes) => context.new_bytes(bytes),
+            Item::Date(time_ms) => context.new_date(time_ms),
+            Item::Reference(reference) => self.new_reference(reference),
+            Item::Token(_) => Err(self.fail(ErrorCode::InvalidValue, "a value inside the cluster contains a token")),
+            _ if depth == MAX_DEPTH => Err(self.fail_on_decoding(&ValueError::TooDeep)),
+            Item::Array(count) => self.read_array(reader, count, depth),
+            Item::Set(count) => helpers.create_set.apply(&[self.read_array(reader, count, depth)?]),
+            Item::Map(count) => helpers.create_map.apply(&[self.read_array(reader, 2 * count, depth)?]),
+            Item::Object(count) => {
+                let object = context.new_object()?;
+                for _ in 0..count {
+                    let key = context.new_atom(reader.read_key().map_err(|error| self.fail_on_decoding(&error))?)?;
+                    object.define(key.as_atom(), self.read_value(reader, depth + 1)?)?;
+                }
+                Ok(object)
+            }
+        }
+    }
+
+    fn read_array(&self, reader: &mut Reader, count: usize, depth: usize) -> JsResult<Value> {
+        self.context.new_array(self.read_values(reader, count, depth)?)
+    }
+
+    /// Reads the contents of a container at `depth`.
+    fn read_values(&self, reader: &mut Reader, count: usize, depth: usize) -> JsResult<Arguments> {
+        // The values are collected outside the JavaScript heap, so the limit on its blocks is checked in advance.
+        if count * size_of::<Value>() > self.settings.limits.block_bytes {
+            self.context.budget().exhaust(Resource::Heap);
+            return Err(Thrown);
+        }
+        let mut values = Arguments::with_capacity(count);
+        for _ in 0..count {
+            values.push(self.read_value(reader, depth + 1)?);
+        }
+        Ok(values)
+    }
+
+    #[cold]
+    fn fail_on_decoding(&self, error: &ValueError) -> Thrown {
+        let code = if error.code() == ErrorCode::LimitExceeded { error.code() } else { ErrorCode::InvalidValue };
+        self.fail(code, error.to_string())
+    }
+}
+
+fn encode_root(runner: &Runner, writer: &mut Writer, value: &Value, max_bytes: usize) -> Result<(), EncodeError> {
+    let next_check_bytes = CLOCK_CHECK_INTERVAL_BYTES;
+    Encoder { runner, writer, max_bytes, next_check_bytes, ancestors: SmallVec::new() }.write_value(value)
+}
+
+impl Encoder<'_, '_> {
+    fn write_value(&mut self, value: &Value) -> Result<(), EncodeError> {
+        let helpers = &self.runner.application.helpers;
+        match value.get_kind() {
+            Kind::Undefined => self.writer.write_undefined(),
+            Kind::Null => self.writer.write_null(),
+            Kind::Boolean(value) => self.writer.write_bool(value),
+            Kind::Number(number) => self.writer.write_number(number),
+            Kind::String => value.with_text(|text| self.writer.write_string(text))?,
+            Kind::BigInt => {
+                let parse = |hex: &[u8]| (hex.len() <= 2 * MAX_BIGINT_BYTES + 1).then(|| BigInt::parse_bytes(hex, 16));
+                let integer = helpers.format_bigint.apply(slice::from_ref(value))?.with_text(parse)?.flatten();
+                let result =
+                    integer.map_or(Err(ValueError::BigIntTooLarge), |integer| self.writer.write_bigint(&integer));
+                result.map_err(|error| EncodeError::Limit(error.to_string()))?;
+            }
+            Kind::Bytes => self.writer.write_bytes(&value.to_bytes()?),
+            Kind::Date => match helpers.get_date_time.apply(slice::from_ref(value))?.get_kind() {
+                Kind::Number(time_ms) => self.writer.write_date(time_ms),
+                _ => self.writer.write_date(f64::NAN),
+            },
+            kind @ (Kind::Array | Kind::Plain | Kind::Map | Kind::Set) => self.write_container(value, kind)?,
+            Kind::Host(_) | Kind::Symbol | Kind::Other => match self.runner.tables.get_reference(value) {
+                Some(reference) => self.writer.write_reference(&reference),
+                None => return Err(self.describe_unsupported(value)?),
+            },
+        }
+        if self.writer.len() >= self.next_check_bytes { self.check_limits() } else { Ok(()) }
+    }
+
+    #[cold]
+    fn check_limits(&mut self) -> Result<(), EncodeError> {
+        if self.writer.len() > self.max_bytes {
+            return Err(EncodeError::Limit(format!("the encoded value exceeds max_value_bytes={}", self.max_bytes)));
+        }
+        self.next_check_bytes = (self.writer.len() + CLOCK_CHECK_INTERVAL_BYTES).min(self.max_bytes + 1);
+        self.runner.context.budget().check_clock();
+        Ok(self.runner.context.check_interrupt()?)
+    }
+
+    #[cold]
+    fn describe_unsupported(&self, value: &Value) -> JsResult<EncodeError> {
+        let type_name = self.runner.application.helpers.describe_type.apply(slice::from_ref(value))?.to_text()?;
+        Ok(EncodeError::new_invalid(match self.runner.tables.get_handle(value) {
+            Some(Handle::Instance(_)) => format!("a {type_name} object is not a value: use getRef(this)"),
+            Some(Handle::Attachment(_)) => format!("a {type_name} can only be a field of an object"),
+            Some(Handle::Sender(_)) => "the result of send() is not a value".into(),
+            _ if type_name == "Promise" => "a promise cannot be stored or passed: await it first".into(),
+            _ => format!("a value of type {type_name} cannot be stored or passed"),
+        }))
+    }
+
+    fn write_container(&mut self, container: &Value, kind: Kind) -> Result<(), EncodeError> {
+        if self.ancestors.contains(&container.get_identity()) {
+            return Err(EncodeError::new_invalid("the value contains a cycle"));
+        }
+        if self.ancestors.len() == MAX_DEPTH {
+            return Err(EncodeError::Limit(ValueError::TooDeep.to_string()));
+        }
+        self.ancestors.push(container.get_identity());
+        match kind {
+            Kind::Plain => self.write_properties(container)?,
+            Kind::Array => self.write_elements(container, Writer::write_array_header, |index| format!("[{index}]"))?,
+            _ => {
+                let contents = self.runner.application.helpers.list_contents.apply(slice::from_ref(container))?;
+                if kind == Kind::Set {
+                    self.write_elements(&contents, Writer::write_set_header, |index| format!(".values()[{index}]"))?;
+                } else {
+                    let describe = |index| format!(".{}()[{}]", ["keys", "values"][index % 2], index / 2);
+                    self.write_elements(&contents, |writer, count| writer.write_map_header(count / 2), describe)?;
+                }
+            }
+        }
+        self.ancestors.pop();
+        Ok(())
+    }
+
+    fn write_elements(
+        &mut self,
+        array: &Value,
+        write_header: fn(&mut Writer, usize),
+        describe_index: fn(usize) -> String,
+    ) -> Result<(), EncodeError> {
+        let elements = array.elements()?;
+        write_header(self.writer, elements.len());
+        for (index, element) in elements.enumerate() {
+            self.write_value(&element?).map_err(|error| error.within(|| describe_index(index)))?;
+        }
+        Ok(())
+    }
+
+    fn write_properties(&mut self, object: &Value) -> Result<(), EncodeError> {
+        let runner = self.runner;
+        let keys = object.list_keys()?;
+        self.writer.write_object_header(keys.len());
+        for key in &keys {
+            let name = runner.context.new_key(key.as_atom())?;
+            if name.get_kind() == Kind::Symbol {
+                return Err(EncodeError::new_invalid("a property with a symbol key cannot be stored or passed"));
+            }
+            name.with_text(|text| self.writer.write_string(text))?;
+            let result = match object.get_own(key.as_atom())? {
+                Some(value) => self.write_value(&value),
+                None => Err(EncodeError::new_invalid("an accessor cannot be stored or passed")),
+            };
+            result.map_err(|error| error.within(|| format!(".{}", runner.describe_key(key.as_atom()))))?;
+        }
+        Ok(())
+    }
+}

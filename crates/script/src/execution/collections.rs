@@ -1,0 +1,280 @@
+//! `PersistentMap` and `PersistentList`. Each entry is a row of its own.
+//!
+//! A map's `set` and `delete` return at once, but they are tasks: they read whether the key is present, in order to
+//! adjust the size. Tasks run in order, so later reads see them.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use vatline_model::{ErrorCode, Key, KeyRange, NotFetched, RowAddress, Scan};
+
+use super::{Runner, Step, counters::Attachment, scheduler::Operation};
+use crate::{
+    layout::{self, Descriptor, EntryKey, VALUE_COLUMN},
+    limits::{MAX_KEY_BYTES, MAX_STORED_VALUE_BYTES},
+    quickjs::{JsResult, Kind, Value},
+};
+
+const MAP: &str = "PersistentMap";
+pub const LIST: &str = "PersistentList";
+/// A scan asks the turn for this many rows at first, and for twice as many each time, up to [`MAX_PAGE_ROW_COUNT`].
+const FIRST_PAGE_ROW_COUNT: usize = 1024;
+const MAX_PAGE_ROW_COUNT: usize = 8192;
+
+pub enum CollectionOperation {
+    Get(Key),
+    Has(Key),
+    /// Sets an entry, or deletes it.
+    Write(Key, Option<Bytes>),
+    GetSize,
+    Scan(Box<ScanProgress>),
+}
+
+pub struct ScanProgress {
+    /// The keys that have yet to be read.
+    range: KeyRange,
+    limit: usize,
+    is_reverse: bool,
+    results: Vec<Value>,
+}
+
+impl ScanProgress {
+    /// Returns the request for the next page, or `None` at the end.
+    fn get_next_page(&self) -> Option<Scan> {
+        let row_count =
+            self.results.len().clamp(FIRST_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT).min(self.limit - self.results.len());
+        let scan = Scan { range: self.range.clone(), limit: row_count as u32, is_reverse: self.is_reverse };
+        (row_count > 0 && !self.range.is_empty()).then_some(scan)
+    }
+}
+
+impl Attachment {
+    fn get_entry_prefix(&self) -> RowAddress {
+        let id = self.descriptor.get_collection_id().expect("only a collection has entries");
+        layout::get_collection_rows(&self.owner.reference, id)
+    }
+
+    fn get_entry_row(&self, key: &Key) -> RowAddress {
+        RowAddress { timeline: self.owner.row.timeline, key: key.clone() }
+    }
+
+    fn get_index_key(&self, index: i64) -> Key {
+        EntryKey::Number(index as f64).append_to(self.get_entry_prefix().key)
+    }
+}
+
+impl Runner<'_> {
+    pub(super) fn create_collection(&self, describe: fn(layout::CollectionId) -> Descriptor) -> JsResult<Value> {
+        self.create_attachment(describe(self.id_generator.generate_bytes()), 0)
+    }
+
+    /// Implements `get` and `has`.
+    pub(super) fn submit_lookup(
+        &self,
+        receiver: &Value,
+        key: &Value,
+        lookup: fn(Key) -> CollectionOperation,
+    ) -> JsResult<Value> {
+        let collection = self.require_attachment(receiver, MAP)?;
+        let operation = lookup(self.encode_map_key(&collection, key)?);
+        self.submit_operation(Operation::Collection { collection, operation })
+    }
+
+    /// Implements `set`, and `delete` if `value` is `None`.
+    pub(super) fn post_map_write(&self, receiver: &Value, key: &Value, value: Option<&Value>) -> JsResult<()> {
+        let collection = self.require_attachment(receiver, MAP)?;
+        self.require_changeable(&collection)?;
+        let key = self.encode_map_key(&collection, key)?;
+        let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
+        self.charge_write(key.len() + cell.as_ref().map_or(0, Bytes::len))?;
+        self.post_operation(Operation::Collection { collection, operation: CollectionOperation::Write(key, cell) })
+    }
+
+    pub(super) fn submit_size_read(&self, receiver: &Value) -> JsResult<Value> {
+        let collection = self.require_attachment(receiver, MAP)?;
+        self.submit_operation(Operation::Collection { collection, operation: CollectionOperation::GetSize })
+    }
+
+    pub(super) fn submit_map_scan(
+        &self,
+        receiver: &Value,
+        [start, end, limit, reverse]: [&Value; 4],
+    ) -> JsResult<Value> {
+        let collection = self.require_attachment(receiver, MAP)?;
+        let mut range = KeyRange::from_prefix(&collection.get_entry_prefix().key);
+        for (bound, key) in [(&mut range.start, start), (&mut range.end, end)] {
+            if !key.is_undefined() {
+                *bound = self.encode_map_key(&collection, key)?;
+            }
+        }
+        let limit = match limit.get_kind() {
+            Kind::Undefined => usize::MAX,
+            Kind::Number(limit) if limit >= 0.0 && limit.trunc() == limit => limit as usize,
+            _ => {
+                return Err(
+                    self.fail(ErrorCode::InvalidArgument, "PersistentMap.scan: limit must be an integer of at least 0")
+                );
+            }
+        };
+        self.submit_scan(collection, range, limit, reverse.get_kind() == Kind::Boolean(true))
+    }
+
+    /// Implements `append`, which resolves to the index of the new element.
+    pub(super) fn append_to_list(&self, receiver: &Value, value: &Value) -> JsResult<Value> {
+        let list = self.require_attachment(receiver, LIST)?;
+        self.require_changeable(&list)?;
+        let cell = self.encode_entry(&list, value)?;
+        let index = self.get_count(&list);
+        self.write_cell(&self.declare_entry_row(&list, &list.get_index_key(index)), VALUE_COLUMN, Some(cell))?;
+        self.set_count(&list, index + 1)?;
+        self.context.new_resolved_promise(&self.new_integer(index))
+    }
+
+    /// Implements `slice`, with the index rules of `Array.prototype.slice`.
+    pub(super) fn submit_list_slice(&self, receiver: &Value, start: &Value, end: &Value) -> JsResult<Value> {
+        let list = self.require_attachment(receiver, LIST)?;
+        // The length is read only if an index needs it, so that a slice of old elements does not conflict with appends.
+        let resolve_index = |index: &Value, default: f64| match index.get_kind() {
+            Kind::Undefined => Ok(default as i64),
+            Kind::Number(index) if index <= -1.0 => Ok((self.get_count(&list) + (index.max(-1e18) as i64)).max(0)),
+            Kind::Number(index) => Ok(index as i64),
+            _ => Err(self.fail(ErrorCode::InvalidArgument, "PersistentList.slice: start and end must be numbers")),
+        };
+        let (start, mut end) = (resolve_index(start, 0.0)?, resolve_index(end, f64::INFINITY)?);
+        if end == i64::MAX {
+            end = self.get_count(&list);
+        }
+        let range = KeyRange { start: list.get_index_key(start), end: list.get_index_key(end) };
+        self.submit_scan(list, range, usize::MAX, false)
+    }
+
+    fn submit_scan(
+        &self,
+        collection: Rc<Attachment>,
+        range: KeyRange,
+        limit: usize,
+        is_reverse: bool,
+    ) -> JsResult<Value> {
+        let progress = Box::new(ScanProgress { range, limit, is_reverse, results: Vec::new() });
+        self.submit_operation(Operation::Collection { collection, operation: CollectionOperation::Scan(progress) })
+    }
+
+    fn encode_entry(&self, collection: &Attachment, value: &Value) -> JsResult<Bytes> {
+        self.encode_value(value, MAX_STORED_VALUE_BYTES, &|| format!("{}[...]", self.describe_attachment(collection)))
+    }
+
+    fn encode_map_key(&self, map: &Attachment, key: &Value) -> JsResult<Key> {
+        let prefix = map.get_entry_prefix().key;
+        let fail = |code, rule: &str| self.fail(code, format!("a key of {} {rule}", self.describe_attachment(map)));
+        match key.get_kind() {
+            Kind::Number(number) if !number.is_nan() => Ok(EntryKey::Number(number).append_to(prefix)),
+            Kind::String => key
+                .with_cesu8(|text| (text.len() <= MAX_KEY_BYTES).then(|| EntryKey::String(text).append_to(prefix)))?
+                .ok_or_else(|| fail(ErrorCode::LimitExceeded, &format!("exceeds max_key_bytes={MAX_KEY_BYTES}"))),
+            _ => Err(fail(ErrorCode::InvalidArgument, "must be a string or a number other than NaN")),
+        }
+    }
+
+    /// Returns the address of an entry. The entries of a new collection are never fetched.
+    fn declare_entry_row(&self, collection: &Attachment, key: &Key) -> RowAddress {
+        let row = collection.get_entry_row(key);
+        if collection.declared_keys.as_ref().is_some_and(|keys| keys.borrow_mut().insert(key.clone())) {
+            self.turn().create_row(&row);
+        }
+        row
+    }
+
+    fn read_entry(&self, collection: &Attachment, key: &Key) -> Result<Option<Bytes>, NotFetched> {
+        let row = self.declare_entry_row(collection, key);
+        self.turn().read_cell(&row, VALUE_COLUMN)
+    }
+
+    /// Requests the rows that `operation` will read first.
+    pub(super) fn probe_collection(
+        &self,
+        collection: &Attachment,
+        operation: &CollectionOperation,
+    ) -> Result<(), NotFetched> {
+        match operation {
+            CollectionOperation::Get(key) | CollectionOperation::Has(key) | CollectionOperation::Write(key, _) => {
+                self.read_entry(collection, key).map(drop)
+            }
+            CollectionOperation::Scan(progress) => progress
+                .get_next_page()
+                .map_or(Ok(()), |scan| self.turn().scan_rows(collection.owner.row.timeline, &scan).map(drop)),
+            CollectionOperation::GetSize => Ok(()),
+        }
+    }
+
+    pub(super) fn run_collection_operation(
+        &self,
+        collection: &Attachment,
+        operation: &mut CollectionOperation,
+    ) -> Step<Value> {
+        self.charge_heap(0)?;
+        Ok(match operation {
+            CollectionOperation::Get(key) => match self.read_entry(collection, key)? {
+                Some(cell) => self.decode_value(&cell)?,
+                None => self.context.new_undefined(),
+            },
+            CollectionOperation::Has(key) => self.context.new_boolean(self.read_entry(collection, key)?.is_some()),
+            CollectionOperation::Write(key, cell) => {
+                let stored = self.read_entry(collection, key)?;
+                if stored.is_some() != cell.is_some() {
+                    self.add_to_count(collection, if cell.is_some() { 1 } else { -1 })?;
+                }
+                if stored != *cell {
+                    self.turn().write_cell(&collection.get_entry_row(key), VALUE_COLUMN, cell.take());
+                }
+                self.context.budget().check_clock();
+                self.context.new_undefined()
+            }
+            CollectionOperation::GetSize => self.new_integer(self.get_count(collection)),
+            CollectionOperation::Scan(progress) => self.continue_scan(collection, progress)?,
+        })
+    }
+
+    fn continue_scan(&self, collection: &Attachment, progress: &mut ScanProgress) -> Step<Value> {
+        let prefix = collection.get_entry_prefix();
+        while let Some(scan) = progress.get_next_page() {
+            let rows = self.turn().scan_rows(prefix.timeline, &scan)?;
+            for (key, row) in &rows {
+                self.charge_heap(row.as_bytes().len())?;
+                let value = self.decode_value(row.get_value().unwrap_or_default())?;
+                progress.results.push(match collection.descriptor {
+                    Descriptor::Map(_) => {
+                        self.context.new_array([self.decode_map_key(&key[prefix.key.len()..])?, value])?
+                    }
+                    _ => value,
+                });
+            }
+            match rows.last().filter(|_| rows.len() == scan.limit as usize) {
+                Some((key, _)) if progress.is_reverse => progress.range.end = key.clone(),
+                Some((key, _)) => progress.range.start = key.get_successor(),
+                None => break,
+            }
+            self.context.budget().check_clock();
+            self.context.check_interrupt()?;
+        }
+        Ok(self.context.new_array(progress.results.drain(..))?)
+    }
+
+    fn decode_map_key(&self, suffix: &[u8]) -> JsResult<Value> {
+        match EntryKey::decode(suffix).ok_or_else(|| self.fail_on_malformed("a map key"))? {
+            EntryKey::Number(number) => Ok(self.context.new_number(number)),
+            EntryKey::String(text) => self.context.new_string(text),
+        }
+    }
+
+    /// Deletes the entries of the collections that are no longer in a field.
+    pub(super) fn purge_dropped_collections(&self) {
+        for attachment in self.tables.attachments.borrow().iter() {
+            if attachment.descriptor.get_collection_id().is_some()
+                && !attachment.is_bound()
+                && self.get_count(attachment) > 0
+            {
+                self.purge_rows(&attachment.get_entry_prefix());
+            }
+        }
+    }
+}

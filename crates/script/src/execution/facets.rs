@@ -1,0 +1,121 @@
+//! Facets: references that allow some methods, until they are revoked.
+//!
+//! A facet is a row in its target's timeline. Revocation deletes the row, and each use reads the row of the facet and
+//! of each ancestor, so a use conflicts with a concurrent revocation.
+
+use vatline_model::{ErrorCode, Reference};
+
+use super::{Runner, Step, scheduler::Operation};
+use crate::{
+    layout::{self, FacetRecord, VALUE_COLUMN},
+    limits::MAX_FACET_DEPTH,
+    quickjs::{JsResult, Kind, Thrown, Value},
+};
+
+fn is_same_object(first: &Reference, second: &Reference) -> bool {
+    (first.timeline, first.object) == (second.timeline, second.object)
+}
+
+impl Runner<'_> {
+    /// Implements `isSameObject(first, second)`.
+    pub(super) fn compare_targets(&self, first: &Value, second: &Value) -> JsResult<bool> {
+        Ok(is_same_object(&self.require_target(first, "isSameObject")?, &self.require_target(second, "isSameObject")?))
+    }
+
+    /// Checks that `target` is not revoked and allows `methods`. Returns the number of facets in its chain.
+    pub(super) fn check_facet(&self, target: &Reference, methods: &[String]) -> Step<usize> {
+        let (mut next_facet, mut depth, mut refused_method) = (target.facet, 0, None);
+        while let Some(facet) = next_facet {
+            let cell = self.turn().read_cell(&layout::get_facet_row(target, facet), VALUE_COLUMN)?;
+            let cell = cell.ok_or_else(|| {
+                let message = format!("this facet of {} has been revoked", self.describe_reference(target));
+                self.fail(ErrorCode::ReferenceRevoked, message)
+            })?;
+            let record = self.decode_facet(&cell)?;
+            refused_method =
+                refused_method.or(methods.iter().find(|method| !record.methods.contains(&method.as_str())));
+            (next_facet, depth) = (record.parent, depth + 1);
+        }
+        if let Some(method) = refused_method {
+            let message = format!("this facet of {} does not allow method {method:?}", self.describe_reference(target));
+            return Err(self.fail(ErrorCode::MethodNotAllowed, message).into());
+        }
+        Ok(depth)
+    }
+
+    fn decode_facet<'cell>(&self, cell: &'cell [u8]) -> JsResult<FacetRecord<'cell>> {
+        FacetRecord::decode(cell).ok_or_else(|| self.fail_on_malformed("a facet"))
+    }
+
+    /// Implements `facet(target, methodNames)`.
+    pub(super) fn submit_facet(&self, target: &Value, method_names: &Value) -> JsResult<Value> {
+        self.require_writable(|| "create a facet".into())?;
+        let target = self.require_target(target, "facet")?;
+        let get_name = |name: &Value| match name.get_kind() {
+            Kind::String => name.to_text(),
+            _ => Err(self.fail(ErrorCode::InvalidArgument, "facet: each method name must be a string")),
+        };
+        let names = self.require_array(method_names, "facet: methodNames")?;
+        let mut methods = names.iter().map(get_name).collect::<JsResult<Vec<_>>>()?;
+        methods.sort_unstable();
+        methods.dedup();
+        self.submit_operation(Operation::Facet { target, methods })
+    }
+
+    pub(super) fn create_facet(&self, target: &Reference, methods: &[String]) -> Step<Value> {
+        let instance = self.load_object(target)?;
+        if self.check_facet(target, methods)? >= MAX_FACET_DEPTH {
+            let message = format!("the chain of facets exceeds max_facet_depth={MAX_FACET_DEPTH}");
+            return Err(self.fail(ErrorCode::LimitExceeded, message).into());
+        }
+        for method in methods {
+            self.find_method(self.get_class(&instance), self.context.new_atom(method)?.as_atom())?;
+        }
+        let creator =
+            Some(self.get_current_frame()?.instance.reference).filter(|creator| !is_same_object(creator, target));
+        let facet = layout::create_facet_id(self.id_generator.generate_bytes(), creator.is_none());
+        let record = FacetRecord {
+            creator: creator.map(|creator| (creator.timeline, creator.object)),
+            parent: target.facet,
+            methods: methods.iter().map(String::as_str).collect(),
+        };
+        let row = layout::get_facet_row(target, facet);
+        self.turn().create_row(&row);
+        self.write_cell(&row, VALUE_COLUMN, Some(record.encode()))?;
+        Ok(self.new_reference(Reference { facet: Some(facet), ..instance.reference })?)
+    }
+
+    /// Implements `revoke(facet)`.
+    pub(super) fn submit_revocation(&self, facet: &Value) -> JsResult<Value> {
+        self.require_writable(|| "revoke a facet".into())?;
+        self.submit_operation(Operation::Revoke { facet: self.require_target(facet, "revoke")? })
+    }
+
+    /// Revoking a facet again has no effect.
+    pub(super) fn revoke_facet(&self, target: &Reference) -> Step<Value> {
+        let revoker = self.get_current_frame()?.instance.reference;
+        let deny = |cause: &str| -> Thrown {
+            let (revoker, target) = (self.describe_reference(&revoker), self.describe_reference(target));
+            self.fail(
+                ErrorCode::PermissionDenied,
+                format!("{revoker} cannot revoke a reference to {target} that {cause}"),
+            )
+        };
+        let facet = target.facet.ok_or_else(|| deny("is not a facet"))?;
+        let row = layout::get_facet_row(target, facet);
+        let is_creator = if layout::is_created_by_target(facet) {
+            is_same_object(&revoker, target)
+        } else {
+            let Some(cell) = self.turn().read_cell(&row, VALUE_COLUMN)? else {
+                return Ok(self.context.new_undefined());
+            };
+            self.decode_facet(&cell)?.creator == Some((revoker.timeline, revoker.object))
+        };
+        if !is_creator {
+            return Err(deny("another object created").into());
+        }
+        self.charge_write(row.key.len())?;
+        self.turn().delete_row(&row);
+        Ok(self.context.new_undefined())
+    }
+}

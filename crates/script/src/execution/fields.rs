@@ -1,0 +1,242 @@
+//! The fields of an object. Each is read when it is first touched, and written at the end if its encoding changed.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use vatline_model::{ErrorCode, Key, Row};
+
+use super::{Runner, Tables, objects::Instance};
+use crate::{
+    application::{FieldName, Member},
+    layout::{self, Descriptor},
+    limits::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, MAX_STORED_VALUE_BYTES},
+    quickjs::{Atom, JsResult, Kind, OwnedAtom, Value},
+};
+
+/// A declared field up to this size is written without checking the size of its object.
+const SMALL_FIELD_BYTES: usize = 256;
+
+pub struct Field {
+    /// The id of the atom of `name`.
+    key_id: u32,
+    name: Rc<FieldName>,
+    /// The cell, as the turn has it.
+    stored: Option<Bytes>,
+    content: Content,
+}
+
+#[derive(Clone)]
+enum Content {
+    /// The value is `stored`.
+    Undecoded,
+    /// A value that is equal to `stored` and immutable.
+    Clean(Value),
+    /// A value that may differ from `stored`, or `None` if the property has been deleted.
+    Dirty(Option<Value>),
+}
+
+impl Field {
+    pub fn holds_collection(&self, tables: &Tables) -> bool {
+        let Content::Dirty(Some(value)) = &self.content else { return false };
+        tables.get_attachment(value).is_some_and(|attachment| attachment.descriptor.get_collection_id().is_some())
+    }
+}
+
+impl Runner<'_> {
+    /// Returns the index of `key` in `instance.fields`, or `None` if `key` is a symbol or is inherited.
+    fn find_field(&self, instance: &Instance, key: Atom) -> JsResult<Option<usize>> {
+        if let Some(index) = instance.fields.borrow().iter().position(|field| field.key_id == key.get_id()) {
+            return Ok(Some(index));
+        }
+        let name = match self.get_class(instance).get_member(key) {
+            Some(Member::Field(name)) => name.clone(),
+            Some(Member::Inherited) => return Ok(None),
+            None => {
+                let name = self.context.new_key(key)?;
+                if name.get_kind() == Kind::Symbol {
+                    return Ok(None);
+                }
+                let column = name.with_text(|text| Key::from(text))?;
+                if !(1..=MAX_KEY_BYTES).contains(&column.len()) {
+                    return Ok(None);
+                }
+                self.charge_heap(size_of::<FieldName>() + 2 * column.len())?;
+                Rc::new(FieldName::new_undeclared(self.context.share_atom(key), column))
+            }
+        };
+        let stored = if instance.is_new { None } else { self.read_object_cell(instance, &name.column) };
+        self.charge_heap(0)?;
+        let mut fields = instance.fields.borrow_mut();
+        fields.push(Field { key_id: key.get_id(), name, stored, content: Content::Undecoded });
+        Ok(Some(fields.len() - 1))
+    }
+
+    pub(super) fn read_object_cell(&self, instance: &Instance, column: &[u8]) -> Option<Bytes> {
+        self.turn().read_cell(&instance.row, column).expect("the row of a loaded object is fetched")
+    }
+
+    pub(super) fn read_object_row(&self, instance: &Instance) -> Row {
+        self.turn().read_row(&instance.row).expect("the row of a loaded object is fetched")
+    }
+
+    pub(super) fn get_field(&self, instance: &Rc<Instance>, key: Atom) -> JsResult<Option<Value>> {
+        self.find_field(instance, key)?.map_or(Ok(None), |index| self.load_field(instance, index))
+    }
+
+    fn load_field(&self, instance: &Rc<Instance>, index: usize) -> JsResult<Option<Value>> {
+        // Decoding runs no application code, so nothing else can borrow the fields meanwhile.
+        let field = &mut instance.fields.borrow_mut()[index];
+        let cell = match (&field.content, &field.stored) {
+            (Content::Clean(value), _) => return Ok(Some(value.clone())),
+            (Content::Dirty(value), _) => return Ok(value.clone()),
+            (Content::Undecoded, None) => {
+                return Ok(field.name.is_undefined_omitted.then(|| self.context.new_undefined()));
+            }
+            (Content::Undecoded, Some(cell)) => cell,
+        };
+        let value = match Descriptor::decode(cell) {
+            Some(descriptor) => self.load_attachment(instance, descriptor, &field.name)?,
+            None => self.decode_value(cell)?,
+        };
+        let is_immutable = !value.is_object() || self.tables.get_reference(&value).is_some();
+        field.content = if is_immutable { Content::Clean(value.clone()) } else { Content::Dirty(Some(value.clone())) };
+        Ok(Some(value))
+    }
+
+    pub(super) fn set_field(&self, instance: &Rc<Instance>, key: Atom, value: Value) -> JsResult<()> {
+        if let Some(index) = self.find_field(instance, key)? {
+            return self.replace_field(instance, index, Some(value));
+        }
+        if self.get_class(instance).get_member(key).is_none() {
+            return self.define_field(instance, key, Some(value));
+        }
+        let arguments = [instance.value.clone(), self.context.new_key(key)?, value];
+        self.application.helpers.set_inherited.apply(&arguments).map(drop)
+    }
+
+    pub(super) fn define_field(&self, instance: &Rc<Instance>, key: Atom, value: Option<Value>) -> JsResult<()> {
+        match self.find_field(instance, key)? {
+            Some(index) => self.replace_field(instance, index, value),
+            None if value.is_none() => Ok(()),
+            None => {
+                let (class, name) = (&self.get_class(instance).name, self.describe_key(key));
+                let rule = format!("a string of 1 to {MAX_KEY_BYTES} bytes that is not the name of a method");
+                Err(self.fail(ErrorCode::InvalidValue, format!("a field name of {class} must be {rule}, got {name:?}")))
+            }
+        }
+    }
+
+    fn replace_field(&self, instance: &Rc<Instance>, index: usize, value: Option<Value>) -> JsResult<()> {
+        let (name, has_descriptor) = {
+            let field = &instance.fields.borrow()[index];
+            (field.name.clone(), field.stored.as_deref().and_then(Descriptor::decode).is_some())
+        };
+        if has_descriptor {
+            self.load_field(instance, index)?;
+        }
+        let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
+        let previous = std::mem::replace(&mut instance.fields.borrow_mut()[index].content, Content::Dirty(value));
+        if let Content::Dirty(Some(previous)) = previous
+            && let Some(previous) = self.tables.get_attachment(&previous).filter(|previous| previous.is_bound_to(&name))
+        {
+            self.unbind_attachment(&previous)?;
+        }
+        attachment.map_or(Ok(()), |attachment| self.bind_attachment(&attachment, instance, name))
+    }
+
+    /// Returns the declared fields, then the others. It reads the whole row.
+    pub(super) fn list_fields(&self, instance: &Instance) -> JsResult<Vec<OwnedAtom>> {
+        let class = self.get_class(instance);
+        let row = self.read_object_row(instance);
+        for (column, _) in row.columns().filter(|(column, _)| layout::is_field_column(column)) {
+            self.find_field(instance, self.context.new_atom(column)?.as_atom())?;
+            self.context.budget().check_clock();
+        }
+        let fields = instance.fields.borrow();
+        let mut undeclared: Vec<_> = fields
+            .iter()
+            .map(|field| &field.name)
+            .filter(|name| class.get_member(name.atom.as_atom()).is_none())
+            .collect();
+        undeclared.sort_unstable_by_key(|name| &name.column);
+        Ok(class.fields.iter().chain(undeclared).map(|name| self.context.share_atom(name.atom.as_atom())).collect())
+    }
+
+    pub(super) fn flush_fields(&self, instance: &Instance) -> JsResult<()> {
+        let mut may_be_large = false;
+        for index in 0.. {
+            let (name, stored, value) = match instance.fields.borrow().get(index) {
+                Some(Field { content: Content::Dirty(value), name, stored, .. }) => {
+                    (name.clone(), stored.clone(), value.clone())
+                }
+                Some(_) => continue,
+                None => break,
+            };
+            let describe_field = || self.describe_field(instance, &name);
+            let cell = match value.filter(|value| !(value.is_undefined() && name.is_undefined_omitted)) {
+                None => None,
+                Some(value) => match self.tables.get_attachment(&value) {
+                    Some(attachment) if !attachment.is_bound_to(&name) => {
+                        let type_name = attachment.descriptor.get_type_name();
+                        let message = format!("{}: a {type_name} cannot be in two fields", describe_field());
+                        return Err(self.fail(ErrorCode::InvalidValue, message));
+                    }
+                    Some(attachment)
+                        if stored.as_deref().and_then(Descriptor::decode) == Some(attachment.descriptor) =>
+                    {
+                        continue;
+                    }
+                    Some(attachment) => Some(attachment.descriptor.encode()),
+                    None => {
+                        let copy_if_changed = |encoded: &[u8]| {
+                            (stored.as_deref() != Some(encoded)).then(|| Bytes::copy_from_slice(encoded))
+                        };
+                        match self.with_encoding(&value, MAX_STORED_VALUE_BYTES, &describe_field, copy_if_changed)? {
+                            None => continue,
+                            changed => changed,
+                        }
+                    }
+                },
+            };
+            if cell.is_none() && stored.is_none() {
+                continue;
+            }
+            self.require_writable(|| format!("change {}", describe_field()))?;
+            let is_declared = name.is_undefined_omitted || name.initializer.is_some();
+            let (old_bytes, new_bytes) = (stored.map_or(0, |cell| cell.len()), cell.as_ref().map_or(0, Bytes::len));
+            may_be_large |= new_bytes > old_bytes && (new_bytes > SMALL_FIELD_BYTES || !is_declared);
+            instance.fields.borrow_mut()[index].stored.clone_from(&cell);
+            self.write_cell(&instance.row, &name.column, cell)?;
+        }
+        if may_be_large { self.check_object_size(instance) } else { Ok(()) }
+    }
+
+    /// Reads the whole row, which conflicts with every other write of the object, only if it may be over the limit.
+    fn check_object_size(&self, instance: &Instance) -> JsResult<()> {
+        let get_size = |field: &Field| field.stored.as_ref().map_or(0, |cell| field.name.column.len() + cell.len() + 8);
+        let touched_bytes: usize = instance.fields.borrow().iter().map(get_size).sum();
+        let known_bytes = self.turn().peek_row(&instance.row).map_or(0, |row| row.as_bytes().len());
+        if touched_bytes + known_bytes <= MAX_OBJECT_BYTES {
+            return Ok(());
+        }
+        let byte_count = self.read_object_row(instance).as_bytes().len();
+        if byte_count > MAX_OBJECT_BYTES {
+            let class = &self.get_class(instance).name;
+            let message = format!(
+                "the fields of {class} have byte_count={byte_count}, above max_object_bytes={MAX_OBJECT_BYTES}: \
+                 use a PersistentMap or a PersistentList"
+            );
+            return Err(self.fail(ErrorCode::LimitExceeded, message));
+        }
+        Ok(())
+    }
+
+    /// Returns a path such as `Account.balance`.
+    pub(super) fn describe_field(&self, instance: &Instance, name: &FieldName) -> String {
+        let name = String::from_utf8_lossy(&name.column);
+        // The compiler renames `#x` of class `C` to `#C.x`.
+        let private_name =
+            name.strip_prefix('#').and_then(|name| name.split_once('.')).map(|(_, name)| format!("#{name}"));
+        format!("{}.{}", self.get_class(instance).name, private_name.as_deref().unwrap_or(&name))
+    }
+}

@@ -1,0 +1,179 @@
+//! Checks arguments against the guards that the compiler derived from type annotations.
+//!
+//! The values have been encoded or decoded before, so they are finite trees of supported types.
+
+use std::slice;
+
+use vatline_bundle::{Guard, GuardId, Method, Parameter};
+use vatline_model::ErrorCode;
+
+use super::Runner;
+use crate::{
+    application::Class,
+    quickjs::{JsResult, Kind, Thrown, Value},
+};
+
+enum Mismatch {
+    Thrown,
+    /// `value`, at `path`, does not satisfy `guard`, or must not exist if that is `None`.
+    Found {
+        path: String,
+        guard: Option<GuardId>,
+        value: Value,
+    },
+}
+
+impl From<Thrown> for Mismatch {
+    fn from(_: Thrown) -> Self {
+        Self::Thrown
+    }
+}
+
+impl Mismatch {
+    fn new(guard: Option<GuardId>, value: &Value) -> Self {
+        Self::Found { path: String::new(), guard, value: value.clone() }
+    }
+
+    fn within(mut self, describe_step: impl FnOnce() -> String) -> Self {
+        if let Self::Found { path, .. } = &mut self {
+            path.insert_str(0, &describe_step());
+        }
+        self
+    }
+}
+
+type Check = Result<(), Mismatch>;
+
+impl Runner<'_> {
+    pub(super) fn check_arguments(&self, class: &Class, method: &Method, arguments: &[Value]) -> JsResult<()> {
+        let check_parameter = |parameter: &Parameter, value: &Value| {
+            self.check_value(parameter.guard, value).map_err(|mismatch| {
+                self.fail_on_mismatch(mismatch.within(|| format!("{}.{}: {}", class.name, method.name, parameter.name)))
+            })
+        };
+        let undefined = self.context.new_undefined();
+        for (index, parameter) in method.parameters.iter().enumerate() {
+            check_parameter(parameter, arguments.get(index).unwrap_or(&undefined))?;
+        }
+        let remaining = arguments.get(method.parameters.len()..).unwrap_or_default();
+        match &method.rest {
+            Some(rest) => check_parameter(rest, &self.context.new_array(remaining.iter().cloned())?),
+            None if remaining.iter().all(Value::is_undefined) => Ok(()),
+            None => {
+                let (expected, actual) = (method.parameters.len(), arguments.len());
+                let message =
+                    format!("{}.{}: expected at most {expected} arguments, got {actual}", class.name, method.name);
+                // A newer deploy may have added a parameter.
+                Err(self.fail_unless_outdated(ErrorCode::InvalidArgument, message))
+            }
+        }
+    }
+
+    /// The message names types and never values, which can be confidential.
+    #[cold]
+    fn fail_on_mismatch(&self, mismatch: Mismatch) -> Thrown {
+        let Mismatch::Found { path, guard, value } = mismatch else { return Thrown };
+        let expected = guard.map_or("nothing".into(), |guard| self.application.bundle.describe_guard(guard));
+        let class = self.tables.get_reference(&value).map(|reference| self.application.get_class(reference.class));
+        let actual = match (class, value.get_kind()) {
+            (Some(Some(class)), _) => format!("Ref<{}>", class.name),
+            (Some(None), _) => "a reference of an unknown class".into(),
+            (None, Kind::Null) => "null".into(),
+            (None, _) => {
+                let type_name = self.application.helpers.describe_type.apply(slice::from_ref(&value));
+                type_name.and_then(|name| name.to_text()).unwrap_or_default()
+            }
+        };
+        let message = format!("{path}: expected {expected}, got {actual}");
+        match class {
+            Some(None) => self.fail_unless_outdated(ErrorCode::InvalidArgument, message),
+            _ => self.fail(ErrorCode::InvalidArgument, message),
+        }
+    }
+
+    fn check_value(&self, id: GuardId, value: &Value) -> Check {
+        let is_valid = match (self.application.bundle.get_guard(id), value.get_kind()) {
+            (Guard::Any, _)
+            | (Guard::Undefined, Kind::Undefined)
+            | (Guard::Null, Kind::Null)
+            | (Guard::Boolean, Kind::Boolean(_))
+            | (Guard::Number, Kind::Number(_))
+            | (Guard::BigInt, Kind::BigInt)
+            | (Guard::String, Kind::String)
+            | (Guard::Bytes, Kind::Bytes)
+            | (Guard::Date, Kind::Date)
+            | (Guard::AnyReference, Kind::Host(_)) => true,
+            (Guard::BooleanLiteral(expected), Kind::Boolean(actual)) => *expected == actual,
+            (Guard::NumberLiteral(expected), Kind::Number(actual)) => *expected == actual,
+            (Guard::StringLiteral(expected), Kind::String) => value.with_text(|text| text == expected.as_bytes())?,
+            (Guard::Reference { classes, .. }, Kind::Host(_)) => {
+                self.tables.get_reference(value).is_some_and(|reference| classes.contains(&reference.class))
+            }
+            (Guard::Union(members), _) => return self.check_union(id, members, value),
+            (Guard::Array(element), Kind::Array) => return self.check_elements(value, 0, |_| Some(*element)),
+            (Guard::Tuple { elements, rest }, Kind::Array) => {
+                return self.check_elements(value, elements.len(), |index| elements.get(index).copied().or(*rest));
+            }
+            (Guard::Object { properties, rest }, Kind::Plain) => {
+                return self.check_properties(value, properties, *rest);
+            }
+            (Guard::Set(element), Kind::Set) => {
+                return self.check_elements(&self.list_contents(value)?, 0, |_| Some(*element));
+            }
+            (Guard::Map { key, value: entry }, Kind::Map) => {
+                return self.check_elements(&self.list_contents(value)?, 0, |index| Some([*key, *entry][index % 2]));
+            }
+            _ => false,
+        };
+        if is_valid { Ok(()) } else { Err(Mismatch::new(Some(id), value)) }
+    }
+
+    fn list_contents(&self, collection: &Value) -> JsResult<Value> {
+        self.application.helpers.list_contents.apply(slice::from_ref(collection))
+    }
+
+    /// Reports the mismatch inside the only member of the right container type, or else the union itself.
+    fn check_union(&self, id: GuardId, members: &[GuardId], value: &Value) -> Check {
+        let (mut nested_mismatch, mut nested_count) = (None, 0);
+        for member in members {
+            match self.check_value(*member, value) {
+                Err(Mismatch::Found { path, .. }) if path.is_empty() => {}
+                Err(mismatch @ Mismatch::Found { .. }) => {
+                    (nested_mismatch, nested_count) = (Some(mismatch), nested_count + 1);
+                    // Nested unions can take exponential time.
+                    self.context.budget().check_clock();
+                    self.context.check_interrupt()?;
+                }
+                result => return result,
+            }
+        }
+        Err(nested_mismatch.filter(|_| nested_count == 1).unwrap_or_else(|| Mismatch::new(Some(id), value)))
+    }
+
+    fn check_member(&self, guard: Option<GuardId>, value: &Value) -> Check {
+        guard.map_or_else(|| Err(Mismatch::new(None, value)), |guard| self.check_value(guard, value))
+    }
+
+    fn check_elements(&self, array: &Value, min_count: usize, get_guard: impl Fn(usize) -> Option<GuardId>) -> Check {
+        for index in 0..array.get_length()?.max(min_count as u32) {
+            let result = self.check_member(get_guard(index as usize), &array.get_element(index)?);
+            result.map_err(|mismatch| mismatch.within(|| format!("[{index}]")))?;
+        }
+        Ok(())
+    }
+
+    fn check_properties(&self, object: &Value, properties: &[(String, GuardId)], rest: Option<GuardId>) -> Check {
+        let mut other_keys = object.list_keys()?;
+        for (name, guard) in properties {
+            let key = self.context.new_atom(name)?;
+            other_keys.retain(|other| other.as_atom().get_id() != key.as_atom().get_id());
+            let value = object.get_own(key.as_atom())?.unwrap_or_else(|| self.context.new_undefined());
+            self.check_value(*guard, &value).map_err(|mismatch| mismatch.within(|| format!(".{name}")))?;
+        }
+        for key in &other_keys {
+            let result = self.check_member(rest, &object.get(key.as_atom())?);
+            result.map_err(|mismatch| mismatch.within(|| format!(".{}", self.describe_key(key.as_atom()))))?;
+        }
+        Ok(())
+    }
+}

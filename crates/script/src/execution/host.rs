@@ -1,0 +1,196 @@
+//! Dispatches the calls and property accesses of JavaScript, and converts their arguments.
+
+use std::rc::Rc;
+
+use vatline_model::{ErrorCode, Reference};
+use vatline_value::MAX_SAFE_INTEGER;
+
+use super::{
+    Runner,
+    collections::{CollectionOperation, LIST},
+    objects::Instance,
+    scheduler::Arguments,
+    tables::Handle,
+};
+use crate::{
+    ConsoleLevel, ConsoleLine,
+    layout::Descriptor,
+    limits::MAX_CONSOLE_LINE_COUNT,
+    native::Native,
+    quickjs::{Atom, Host, JsResult, Kind, OwnedAtom, Value},
+    stack_trace::truncate_text,
+};
+
+impl Host for Runner<'_> {
+    fn call_function(&self, function_id: u16, data: &Value, this: &Value, arguments: &[Value]) -> JsResult<Value> {
+        let context = self.context;
+        context.check_interrupt()?;
+        let undefined = context.new_undefined();
+        let [first, second, third, fourth] = std::array::from_fn(|index| arguments.get(index).unwrap_or(&undefined));
+        let return_undefined = |()| undefined.clone();
+        match Native::from_id(function_id) {
+            Native::InvokeMethod => self.invoke_method(this, data, arguments),
+            Native::DescribeReference => {
+                let reference = self.tables.get_reference(this);
+                context.new_string(reference.map_or("Ref".into(), |reference| self.describe_reference(&reference)))
+            }
+            Native::AdoptInstance => self.adopt_instance(first),
+            Native::Create => self.submit_creation(first, second, third),
+            Native::Destroy => self.destroy_object(first).map(return_undefined),
+            Native::GetRef => self.new_reference(self.require_instance(first, "getRef")?.reference),
+            Native::IsSameObject => Ok(context.new_boolean(self.compare_targets(first, second)?)),
+            Native::Facet => self.submit_facet(first, second),
+            Native::Revoke => self.submit_revocation(first),
+            Native::Send => self.create_sender(first, second),
+            Native::NewCounter => self.create_counter(first, second, third),
+            Native::CounterAdd => self.add_to_counter(this, first).map(return_undefined),
+            Native::CounterGet => self.read_count(this, "Counter"),
+            Native::CounterSet => self.set_counter(this, first),
+            Native::NewMap => self.create_collection(Descriptor::Map),
+            Native::MapGet => self.submit_lookup(this, first, CollectionOperation::Get),
+            Native::MapHas => self.submit_lookup(this, first, CollectionOperation::Has),
+            Native::MapSet => self.post_map_write(this, first, Some(second)).map(return_undefined),
+            Native::MapDelete => self.post_map_write(this, first, None).map(return_undefined),
+            Native::MapGetSize => self.submit_size_read(this),
+            Native::MapScan => self.submit_map_scan(this, [first, second, third, fourth]),
+            Native::NewList => self.create_collection(Descriptor::List),
+            Native::ListAppend => self.append_to_list(this, first),
+            Native::ListGetLength => self.read_count(this, LIST),
+            Native::ListSlice => self.submit_list_slice(this, first, second),
+            Native::StructuredClone => self.copy_value(first, &|| "structuredClone: value".into()),
+            Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
+            Native::GetRandom => Ok(context.new_number(self.math_generator.generate_fraction())),
+            Native::HasConsole => {
+                let has_room = self.tables.console_lines.borrow().len() < MAX_CONSOLE_LINE_COUNT;
+                Ok(context.new_boolean(self.settings.has_console && has_room))
+            }
+            Native::WriteConsole => self.write_console(first, second).map(return_undefined),
+            Native::ChargeSteps => {
+                if let Kind::Number(step_count) = first.get_kind() {
+                    context.budget().charge_steps(step_count);
+                }
+                context.check_interrupt().map(return_undefined)
+            }
+        }
+    }
+
+    fn get_property(&self, handle: u64, key: Atom) -> JsResult<Option<Value>> {
+        match self.tables.decode_handle(handle) {
+            Some(Handle::Instance(index)) => self.get_field(&self.tables.get_instance(index), key),
+            Some(Handle::Reference(_) | Handle::Sender(_)) => self.application.get_reference_member(key),
+            Some(Handle::Attachment(_)) | None => Ok(None),
+        }
+    }
+
+    fn set_property(&self, handle: u64, key: Atom, value: Value) -> JsResult<()> {
+        self.set_field(&self.require_assignable(handle, key)?, key, value)
+    }
+
+    fn define_property(&self, handle: u64, key: Atom, value: Option<Value>) -> JsResult<()> {
+        self.define_field(&self.require_assignable(handle, key)?, key, value)
+    }
+
+    fn list_keys(&self, handle: u64) -> JsResult<Vec<OwnedAtom>> {
+        match self.tables.decode_handle(handle) {
+            Some(Handle::Instance(index)) => self.list_fields(&self.tables.get_instance(index)),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    fn track_rejection(&self, promise: Value, is_handled: bool) {
+        self.tables.track_rejection(promise, is_handled);
+    }
+}
+
+impl Runner<'_> {
+    fn require_assignable(&self, handle: u64, key: Atom) -> JsResult<Rc<Instance>> {
+        let Some(Handle::Instance(index)) = self.tables.decode_handle(handle) else {
+            let name = self.describe_key(key);
+            let message = format!("cannot change property {name:?} of a reference, a Counter or a collection");
+            return Err(self.fail(ErrorCode::InvalidValue, message));
+        };
+        Ok(self.tables.get_instance(index))
+    }
+
+    pub(super) fn require_instance(&self, value: &Value, function: &str) -> JsResult<Rc<Instance>> {
+        match self.tables.get_handle(value) {
+            Some(Handle::Instance(index)) => Ok(self.tables.get_instance(index)),
+            _ => Err(self.fail(ErrorCode::InvalidArgument, format!("{function}: the argument must be `this`"))),
+        }
+    }
+
+    /// Accepts a reference or `this`.
+    pub(super) fn require_target(&self, value: &Value, function: &str) -> JsResult<Reference> {
+        match self.tables.get_handle(value) {
+            Some(Handle::Reference(index)) => Ok(self.tables.references.borrow()[index].reference),
+            Some(Handle::Instance(index)) => Ok(self.tables.get_instance(index).reference),
+            _ => Err(self.fail(ErrorCode::InvalidArgument, format!("{function}: expected a reference or `this`"))),
+        }
+    }
+
+    pub(super) fn require_array(&self, value: &Value, name: &str) -> JsResult<Arguments> {
+        if value.get_kind() != Kind::Array || value.get_length()? > u16::MAX.into() {
+            return Err(
+                self.fail(ErrorCode::InvalidArgument, format!("{name} must be an array of at most 65535 elements"))
+            );
+        }
+        value.elements()?.collect()
+    }
+
+    pub(super) fn require_integer(&self, value: &Value, name: &str) -> JsResult<i64> {
+        match value.get_kind() {
+            Kind::Number(number) if number.abs() <= MAX_SAFE_INTEGER as f64 && number as i64 as f64 == number => {
+                Ok(number as i64)
+            }
+            _ => Err(self.fail(ErrorCode::InvalidArgument, format!("{name} must be a safe integer"))),
+        }
+    }
+
+    /// Like [`Self::require_integer`], but accepts `undefined` and the infinities as "no bound".
+    pub(super) fn get_integer(&self, value: &Value, name: &str) -> JsResult<Option<i64>> {
+        match value.get_kind() {
+            Kind::Undefined => Ok(None),
+            Kind::Number(number) if number.is_infinite() => Ok(None),
+            _ => self.require_integer(value, name).map(Some),
+        }
+    }
+
+    /// Returns a property of an optional options object.
+    pub(super) fn get_option(&self, options: &Value, name: &str, function: &str) -> JsResult<Value> {
+        match options.get_kind() {
+            Kind::Undefined => Ok(options.clone()),
+            Kind::Plain => options.get_named(name),
+            _ => Err(self.fail(ErrorCode::InvalidArgument, format!("{function}: the options must be a plain object"))),
+        }
+    }
+
+    pub(super) fn describe_key(&self, key: Atom) -> String {
+        let name = self.context.new_key(key).ok().filter(|name| name.get_kind() == Kind::String);
+        name.and_then(|name| name.to_text().ok()).unwrap_or_else(|| "[symbol]".into())
+    }
+
+    /// Returns the class and the id of the target, which are not a credential.
+    pub(super) fn describe_reference(&self, reference: &Reference) -> String {
+        let class = self.application.get_class(reference.class).map_or("Object", |class| &class.name);
+        format!("{class}({}/{})", reference.timeline, reference.object)
+    }
+
+    fn write_console(&self, level: &Value, text: &Value) -> JsResult<()> {
+        let level = match level.get_kind() {
+            Kind::Number(0.0) => ConsoleLevel::Debug,
+            Kind::Number(1.0) => ConsoleLevel::Info,
+            Kind::Number(2.0) => ConsoleLevel::Warn,
+            _ => ConsoleLevel::Error,
+        };
+        let instance = &self.get_current_frame()?.instance;
+        let line = ConsoleLine {
+            level,
+            text: truncate_text(text.to_text()?),
+            timeline: instance.reference.timeline,
+            object: instance.reference.object,
+            class_name: self.get_class(instance).name.clone(),
+        };
+        self.tables.console_lines.borrow_mut().push(line);
+        Ok(())
+    }
+}

@@ -1,0 +1,284 @@
+//! One execution of one invocation.
+//!
+//! A [`Runner`] is the [`crate::quickjs::Host`] for the duration of the execution. Each submodule adds the methods of
+//! one concern. JavaScript can re-enter the runner whenever it is called, so no `RefCell` is borrowed across a call.
+//!
+//! A failure is recorded in the runner, interrupts the context, and unwinds as `Err(Thrown)`. Promises are never
+//! rejected by the host, so application code has no failure to catch.
+
+mod calls;
+mod codec;
+mod collections;
+mod counters;
+mod facets;
+mod fields;
+mod guards;
+mod host;
+mod inspect;
+mod objects;
+mod prefetch;
+mod scheduler;
+mod tables;
+
+use std::{
+    cell::{Cell, RefCell, RefMut},
+    fmt::Write,
+    rc::Rc,
+    time::Instant,
+};
+
+use bytes::Bytes;
+use vatline_model::{
+    ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane, NotFetched, RowAddress, Turn,
+};
+
+pub use self::tables::Tables;
+use self::{objects::Instance, scheduler::Frame};
+use crate::{
+    Limits,
+    application::{Application, Class},
+    limits::MAX_WRITTEN_BYTES,
+    quickjs::{Context, JsResult, Resource, Thrown, Value},
+    random::Generator,
+    stack_trace,
+};
+
+/// The approximate size of the bookkeeping for one cell, task or object, here and in the turn.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// The number of calls through references that a stack trace lists.
+const MAX_TRACED_CALL_COUNT: usize = 16;
+
+#[derive(Clone, Copy)]
+pub struct Settings<'a> {
+    pub lane: Lane,
+    pub limits: &'a Limits,
+    pub has_console: bool,
+}
+
+pub struct Runner<'a> {
+    application: &'a Application,
+    context: &'a Context,
+    settings: Settings<'a>,
+    tables: &'a Tables,
+    invocation: &'a Invocation,
+    turn: RefCell<&'a mut dyn Turn>,
+    /// The call on whose behalf JavaScript is running.
+    current_frame: RefCell<Option<Rc<Frame>>>,
+    /// The new object that the next call of `Persistent`'s constructor returns.
+    unconstructed: Cell<Option<Rc<Instance>>>,
+    /// Set when the invoked method returns.
+    result: Cell<Option<Bytes>>,
+    /// Set by the first failure.
+    early_end: Cell<Option<Box<Execution>>>,
+    written_bytes: Cell<usize>,
+    id_generator: Generator,
+    math_generator: Generator,
+}
+
+/// The reason why a task did not complete.
+enum Stop {
+    Thrown,
+    /// The task has had no effect, and runs again after the fetch.
+    NotFetched,
+    /// The task has had no effect, and runs again after this object has been upgraded.
+    Upgrade(Rc<Instance>),
+}
+
+impl From<Thrown> for Stop {
+    fn from(_: Thrown) -> Self {
+        Self::Thrown
+    }
+}
+
+impl From<NotFetched> for Stop {
+    fn from(_: NotFetched) -> Self {
+        Self::NotFetched
+    }
+}
+
+type Step<T> = Result<T, Stop>;
+
+impl<'a> Runner<'a> {
+    pub fn new(
+        application: &'a Application,
+        settings: Settings<'a>,
+        tables: &'a Tables,
+        invocation: &'a Invocation,
+        turn: &'a mut dyn Turn,
+    ) -> Self {
+        Self {
+            application,
+            context: &application.context,
+            settings,
+            tables,
+            invocation,
+            turn: RefCell::new(turn),
+            current_frame: RefCell::new(None),
+            unconstructed: Cell::new(None),
+            result: Cell::new(None),
+            early_end: Cell::new(None),
+            written_bytes: Cell::new(0),
+            id_generator: Generator::new(invocation.seed, 0),
+            math_generator: Generator::new(invocation.seed, 1),
+        }
+    }
+
+    pub fn run(self, start: Instant) -> Execution {
+        self.context.enter(&self, self.settings.limits, start, || match self.run_invocation() {
+            Ok(result) => Execution::Returned(result),
+            Err(Thrown) => self.describe_early_end(),
+        })
+    }
+
+    fn run_invocation(&self) -> JsResult<Bytes> {
+        if self.application.has_bigints {
+            self.context.budget().expect_bigints();
+        }
+        self.run_tasks(self.create_first_task()?)?;
+        if let Some(reason) = self.tables.take_unhandled_rejection() {
+            return Err(self.context.throw(reason));
+        }
+        let result = self.result.take().ok_or_else(|| {
+            self.fail(ErrorCode::ApplicationError, "the method awaits a promise that nothing can settle")
+        })?;
+        self.current_frame.take();
+        self.flush_objects()?;
+        self.context.check_interrupt()?;
+        Ok(result)
+    }
+
+    fn describe_early_end(&self) -> Execution {
+        let exception = self.context.take_exception();
+        if let Some(exception) = exception.as_ref().filter(|_| !self.context.budget().is_interrupted()) {
+            let (bundle, format_value) = (&self.application.bundle, &self.application.helpers.format_value);
+            let failure = stack_trace::describe_exception(bundle, exception, format_value).unwrap_or_else(|Thrown| {
+                Failure::new(ErrorCode::ApplicationError, "the method threw a value that cannot be printed")
+            });
+            self.end_early(match (failure.code, self.settings.lane) {
+                (ErrorCode::LimitExceeded, Lane::Inline) => Execution::OverBudget,
+                _ => Execution::Failed(self.add_call_trace(failure)),
+            });
+        }
+        match (self.early_end.take(), self.context.budget().get_exhausted(), self.settings.lane) {
+            (Some(execution), _, _) => *execution,
+            (None, Some(_), Lane::Inline) => Execution::OverBudget,
+            (None, Some(resource), Lane::Background) => {
+                let failure = Failure::new(ErrorCode::LimitExceeded, self.describe_limit(resource));
+                Execution::Failed(self.add_call_trace(failure))
+            }
+            (None, None, _) => Execution::Failed(Failure::new(ErrorCode::ApplicationError, "the method was aborted")),
+        }
+    }
+
+    fn describe_limit(&self, resource: Resource) -> String {
+        let Limits { cpu_time, heap_bytes, block_bytes, stack_bytes, builtin_step_count, .. } = self.settings.limits;
+        match resource {
+            Resource::CpuTime => format!("CPU time exceeds cpu_time={cpu_time:?}"),
+            Resource::Heap => {
+                format!("memory exceeds heap_bytes={heap_bytes}, or one allocation exceeds block_bytes={block_bytes}")
+            }
+            Resource::Stack => format!("the call stack exceeds stack_bytes={stack_bytes}"),
+            Resource::BuiltinSteps => format!("a built-in function exceeds builtin_step_count={builtin_step_count}"),
+        }
+    }
+
+    /// Records the result of the execution, unless it has one already, and unwinds.
+    #[cold]
+    fn end_early(&self, execution: Execution) -> Thrown {
+        if !self.context.budget().is_interrupted() {
+            self.early_end.set(Some(Box::new(execution)));
+            self.context.budget().interrupt();
+        }
+        Thrown
+    }
+
+    #[cold]
+    fn fail(&self, code: ErrorCode, message: impl Into<String>) -> Thrown {
+        self.end_early(Execution::Failed(self.create_failure(code, message.into())))
+    }
+
+    fn create_failure(&self, code: ErrorCode, message: String) -> Failure {
+        let stack = self.context.new_error().and_then(|error| error.get_named("stack")?.to_text()).unwrap_or_default();
+        let stack = stack_trace::map_stack_trace(&self.application.bundle, &stack);
+        self.add_call_trace(Failure { code, message: stack_trace::truncate_text(message), stack })
+    }
+
+    /// Appends the calls through references, which are not on the JavaScript stack.
+    fn add_call_trace(&self, mut failure: Failure) -> Failure {
+        let current_frame = self.current_frame.borrow();
+        for frame in
+            std::iter::successors(current_frame.as_deref(), |frame| frame.get_caller()).take(MAX_TRACED_CALL_COUNT)
+        {
+            let _ = writeln!(failure.stack.get_or_insert_default(), "    in {}", self.describe_frame(frame));
+        }
+        failure
+    }
+
+    #[cold]
+    fn fail_on_malformed(&self, what: &str) -> Thrown {
+        self.fail(ErrorCode::InvalidValue, format!("{what} is malformed, or was written by a newer release"))
+    }
+
+    fn turn(&self) -> RefMut<'_, &'a mut dyn Turn> {
+        self.turn.borrow_mut()
+    }
+
+    fn get_class(&self, instance: &Instance) -> &'a Class {
+        &self.application.classes[instance.class_index]
+    }
+
+    fn get_current_frame(&self) -> JsResult<Rc<Frame>> {
+        self.current_frame.borrow().clone().ok_or_else(|| self.context.throw_type_error("no method is running"))
+    }
+
+    fn is_query(&self) -> bool {
+        matches!(self.invocation.kind, InvocationKind::Query | InvocationKind::Inspect)
+    }
+
+    /// Fails in a query, except during a migration, whose writes the turn keeps in memory.
+    fn require_writable(&self, describe_write: impl FnOnce() -> String) -> JsResult<()> {
+        if self.is_query() && !self.current_frame.borrow().as_ref().is_some_and(|frame| frame.is_within_upgrade) {
+            return Err(self.fail(ErrorCode::ReadOnly, format!("a query cannot {}", describe_write())));
+        }
+        Ok(())
+    }
+
+    /// Counts `byte_count` toward the write volume and the heap.
+    fn charge_write(&self, byte_count: usize) -> JsResult<()> {
+        self.charge_heap(byte_count)?;
+        // A query's migrations are never sent or logged.
+        if !self.is_query() {
+            self.written_bytes.set(self.written_bytes.get() + byte_count);
+        }
+        if self.written_bytes.get() > MAX_WRITTEN_BYTES {
+            let message = format!("the transaction's writes and messages exceed max_written_bytes={MAX_WRITTEN_BYTES}");
+            return Err(self.fail(ErrorCode::LimitExceeded, message));
+        }
+        Ok(())
+    }
+
+    fn charge_heap(&self, byte_count: usize) -> JsResult<()> {
+        self.context.budget().charge_heap(byte_count + ENTRY_OVERHEAD_BYTES);
+        self.context.check_interrupt()
+    }
+
+    fn write_cell(&self, row: &RowAddress, column: &[u8], value: Option<Bytes>) -> JsResult<()> {
+        self.charge_write(row.key.len() + column.len() + value.as_ref().map_or(0, Bytes::len))?;
+        self.turn().write_cell(row, column, value);
+        Ok(())
+    }
+
+    fn purge_rows(&self, prefix: &RowAddress) {
+        if !self.is_query() {
+            self.turn().purge_rows(prefix);
+        }
+    }
+
+    fn return_undefined(&self) {
+        self.result.set(Some(Bytes::from_static(ENCODED_UNDEFINED)));
+    }
+
+    fn new_integer(&self, integer: i64) -> Value {
+        self.context.new_number(integer as f64)
+    }
+}

@@ -1,0 +1,284 @@
+//! The life cycle of an object: creation, loading, upgrade and destruction.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
+
+use smallvec::SmallVec;
+use vatline_model::{ClassId, ErrorCode, Execution, Key, KeySpace, ObjectId, Reference, RowAddress, TimelineId};
+
+use super::{
+    Runner, Step,
+    fields::Field,
+    scheduler::{Frame, Operation, Purpose},
+    tables::Handle,
+};
+use crate::{
+    layout::{self, Descriptor, HEADER_COLUMN, Header},
+    quickjs::{JsResult, Kind, Thrown, Value},
+};
+
+/// An object that this execution has loaded or created. Its row is fetched.
+pub struct Instance {
+    /// The position in [`super::Tables::instances`].
+    pub index: usize,
+    pub class_index: usize,
+    /// Without a facet.
+    pub reference: Reference,
+    pub row: RowAddress,
+    /// `this`.
+    pub value: Value,
+    /// The fields that have been touched.
+    pub fields: RefCell<SmallVec<[Field; 2]>>,
+    pub is_new: bool,
+    is_destroyed: Cell<bool>,
+    upgrade: Cell<Upgrade>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Upgrade {
+    Needed { stored_version: u32 },
+    Running,
+    Done,
+}
+
+#[derive(Clone, Copy)]
+pub enum Placement {
+    Timeline(TimelineId),
+    NewVat {
+        replica_count: Option<u8>,
+    },
+    /// At this address, unless the object exists.
+    Root(Reference),
+}
+
+impl Instance {
+    /// A call that a migration makes does not wait for a running one, which may be waiting for that call.
+    pub fn must_wait_for_upgrade(&self, is_within_upgrade: bool) -> bool {
+        match self.upgrade.get() {
+            Upgrade::Needed { .. } => true,
+            Upgrade::Running => !is_within_upgrade,
+            Upgrade::Done => false,
+        }
+    }
+
+    pub fn finish_upgrade(&self) {
+        self.upgrade.set(Upgrade::Done);
+    }
+}
+
+impl Runner<'_> {
+    pub(super) fn load_object(&self, target: &Reference) -> Step<Rc<Instance>> {
+        let index = self.tables.instance_indexes.borrow().get(&(target.timeline, target.object)).copied();
+        if let Some(instance) = index.map(|index| self.tables.get_instance(index)) {
+            return if instance.is_destroyed.get() { Err(self.fail_on_destroyed(target).into()) } else { Ok(instance) };
+        }
+        let row = layout::get_object_row(target);
+        let cell = self.turn().read_cell(&row, HEADER_COLUMN)?;
+        let header = self.decode_header(target, cell.as_deref())?;
+        if header.deploy > self.application.deploy {
+            return Err(self.end_early(Execution::DeployMissing(header.deploy)).into());
+        }
+        let class_index = self.application.find_class_index(ClassId(header.class_id)).ok_or_else(|| {
+            let message = format!("the class of object={} is not in the deployed application", target.object);
+            self.fail_unless_outdated(ErrorCode::MethodNotAllowed, message)
+        })?;
+        let instance = self.add_instance(class_index, target.object, row, false)?;
+        let current = &self.get_class(&instance).header;
+        if header.version < current.version || header.initializer_hash != current.initializer_hash {
+            instance.upgrade.set(Upgrade::Needed { stored_version: header.version });
+        }
+        Ok(instance)
+    }
+
+    pub(super) fn decode_header(&self, target: &Reference, cell: Option<&[u8]>) -> JsResult<Header> {
+        let cell = cell.ok_or_else(|| self.fail_on_destroyed(target))?;
+        Header::decode(cell).ok_or_else(|| self.fail_on_malformed("an object's header"))
+    }
+
+    #[cold]
+    fn fail_on_destroyed(&self, target: &Reference) -> Thrown {
+        self.fail(ErrorCode::ObjectDestroyed, format!("{} has been destroyed", self.describe_reference(target)))
+    }
+
+    fn add_instance(
+        &self,
+        class_index: usize,
+        object: ObjectId,
+        row: RowAddress,
+        is_new: bool,
+    ) -> JsResult<Rc<Instance>> {
+        let class = &self.application.classes[class_index];
+        let index = self.tables.instances.borrow().len();
+        self.charge_heap(size_of::<Instance>())?;
+        let instance = Rc::new(Instance {
+            index,
+            class_index,
+            reference: Reference { timeline: row.timeline, object, class: class.id, facet: None },
+            value: self.new_host_object(&class.prototype, Handle::Instance(index))?,
+            row,
+            fields: RefCell::default(),
+            is_new,
+            is_destroyed: Cell::new(false),
+            upgrade: Cell::new(Upgrade::Done),
+        });
+        self.tables.instances.borrow_mut().push(instance.clone());
+        self.tables.instance_indexes.borrow_mut().insert((instance.row.timeline, object), index);
+        Ok(instance)
+    }
+
+    /// Initializes the fields that the object lacks and calls `migrate`, unless that has begun already.
+    pub(super) fn start_upgrade(&self, instance: Rc<Instance>, caller: Option<Rc<Frame>>) -> JsResult<()> {
+        let Upgrade::Needed { stored_version } = instance.upgrade.get() else { return Ok(()) };
+        instance.upgrade.set(Upgrade::Running);
+        let class = self.get_class(&instance);
+        let frame = self.enter_frame(instance.clone(), Purpose::Upgrade, caller, None)?;
+        // The version never decreases, so that no migration runs twice after a rollback.
+        let header = Header { version: class.header.version.max(stored_version), ..class.header };
+        self.write_cell(&instance.row, HEADER_COLUMN, Some(header.encode()))?;
+        for name in &class.fields {
+            if let Some(initializer) = &name.initializer
+                && self.get_field(&instance, name.atom.as_atom())?.is_none()
+            {
+                self.define_field(&instance, name.atom.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
+            }
+        }
+        let completion = match &class.migrate {
+            Some(migrate) if stored_version < class.header.version => {
+                migrate.call(&instance.value, &[self.new_integer(stored_version.into())])?
+            }
+            _ => self.context.new_undefined(),
+        };
+        self.await_completion(frame, completion)
+    }
+
+    /// Implements `create(constructor, arguments, placement)`.
+    pub(super) fn submit_creation(&self, constructor: &Value, arguments: &Value, placement: &Value) -> JsResult<Value> {
+        self.require_writable(|| "create an object".into())?;
+        let classes = &self.application.classes;
+        let class_index = classes.iter().position(|class| class.constructor.is_same(constructor)).ok_or_else(|| {
+            self.fail(ErrorCode::InvalidArgument, "create: the first argument must be a subclass of Persistent")
+        })?;
+        let arguments = match arguments.get_kind() {
+            Kind::Undefined => SmallVec::new(),
+            _ => self.require_array(arguments, "create: the second argument")?,
+        };
+        let arguments = self.copy_arguments(&arguments, &|| format!("{}.constructor", classes[class_index].name))?;
+        self.submit_operation(Operation::Create { class_index, arguments, placement: self.parse_placement(placement)? })
+    }
+
+    fn parse_placement(&self, options: &Value) -> JsResult<Placement> {
+        let own_timeline = self.get_current_frame()?.instance.reference.timeline;
+        let near = self.get_option(options, "near", "create")?;
+        let is_new_vat = self.get_option(options, "newVat", "create")?.get_kind();
+        let replica_count = self.get_option(options, "replicas", "create")?.get_kind();
+        let placement = match (near.is_undefined(), is_new_vat, replica_count) {
+            (true, Kind::Undefined | Kind::Boolean(false), Kind::Undefined) => Placement::Timeline(own_timeline),
+            (false, Kind::Undefined | Kind::Boolean(false), Kind::Undefined) => {
+                Placement::Timeline(self.require_target(&near, "create: near")?.timeline)
+            }
+            (true, Kind::Boolean(true), Kind::Undefined) => Placement::NewVat { replica_count: None },
+            (true, Kind::Boolean(true), Kind::Number(count @ (3.0 | 5.0))) => {
+                Placement::NewVat { replica_count: Some(count as u8) }
+            }
+            _ => {
+                let message = "create: the placement must be { near: ref } or { newVat: true, replicas?: 3 | 5 }";
+                return Err(self.fail(ErrorCode::InvalidArgument, message));
+            }
+        };
+        // An object that a query's migration creates exists only in memory, so it needs no vat.
+        Ok(if self.is_query() { Placement::Timeline(own_timeline) } else { placement })
+    }
+
+    /// Writes the header of a new object. Returns `None` if the object is the root and exists.
+    pub(super) fn allocate_object(&self, class_index: usize, placement: Placement) -> Step<Option<Rc<Instance>>> {
+        let timeline = match placement {
+            Placement::Timeline(timeline) => timeline,
+            Placement::NewVat { replica_count } => self.turn().claim_vat(replica_count)?,
+            Placement::Root(root) => root.timeline,
+        };
+        let object = match placement {
+            Placement::Root(root) => root.object,
+            _ => ObjectId(self.id_generator.generate_bytes()),
+        };
+        let row = RowAddress { timeline, key: Key::from_object(object) };
+        if !matches!(placement, Placement::Root(_)) {
+            self.turn().create_row(&row);
+        } else if self.turn().read_cell(&row, HEADER_COLUMN)?.is_some() {
+            return Ok(None);
+        }
+        let instance = self.add_instance(class_index, object, row, true)?;
+        self.write_cell(&instance.row, HEADER_COLUMN, Some(self.get_class(&instance).header.encode()))?;
+        self.add_to_class_count(&instance, 1);
+        Ok(Some(instance))
+    }
+
+    pub(super) fn construct_object(&self, instance: Rc<Instance>, arguments: &[Value]) -> JsResult<()> {
+        self.unconstructed.set(Some(instance.clone()));
+        let class = self.get_class(&instance);
+        if !class.constructor.construct(arguments)?.is_same(&instance.value) {
+            return Err(
+                self.fail(ErrorCode::InvalidValue, format!("{}.constructor returned another object", class.name))
+            );
+        }
+        Ok(())
+    }
+
+    /// Implements the constructor of `Persistent`.
+    pub(super) fn adopt_instance(&self, new_target: &Value) -> JsResult<Value> {
+        let instance =
+            self.unconstructed.take().filter(|instance| self.get_class(instance).constructor.is_same(new_target));
+        instance.map(|instance| instance.value.clone()).ok_or_else(|| {
+            self.fail(
+                ErrorCode::InvalidValue,
+                "a Persistent object cannot be made with new: use await create(Class, args)",
+            )
+        })
+    }
+
+    /// Implements `destroy(this)`. Calls in progress can still use the fields.
+    pub(super) fn destroy_object(&self, object: &Value) -> JsResult<()> {
+        self.require_writable(|| "destroy an object".into())?;
+        self.require_instance(object, "destroy")?.is_destroyed.set(true);
+        Ok(())
+    }
+
+    /// Passes the changes of all objects to the turn.
+    pub(super) fn flush_objects(&self) -> JsResult<()> {
+        let mut index = 0;
+        while index < self.tables.instances.borrow().len() {
+            let instance = self.tables.get_instance(index);
+            if instance.is_destroyed.get() {
+                self.delete_object(&instance)?
+            } else {
+                self.flush_fields(&instance)?
+            }
+            index += 1;
+        }
+        self.purge_dropped_collections();
+        Ok(())
+    }
+
+    fn delete_object(&self, instance: &Instance) -> JsResult<()> {
+        let row = self.read_object_row(instance);
+        let is_collection =
+            |cell| Descriptor::decode(cell).is_some_and(|descriptor| descriptor.get_collection_id().is_some());
+        let has_collections =
+            row.columns().any(|(column, cell)| layout::is_field_column(column) && is_collection(cell))
+                || instance.fields.borrow().iter().any(|field| field.holds_collection(self.tables));
+        if has_collections {
+            self.purge_rows(&layout::get_owned_rows(&instance.reference, KeySpace::Entry));
+        }
+        self.purge_rows(&layout::get_owned_rows(&instance.reference, KeySpace::Facet));
+        self.turn().delete_row(&instance.row);
+        self.add_to_class_count(instance, -1);
+        self.charge_write(3 * instance.row.key.len())
+    }
+
+    fn add_to_class_count(&self, instance: &Instance, delta: i64) {
+        let row = RowAddress { timeline: instance.row.timeline, key: Key::new(KeySpace::ClassCount) };
+        let column = self.get_class(instance).name.as_bytes();
+        self.turn().add_to_cell(&row, column, delta, None).expect("an addition without bounds cannot fail");
+    }
+}

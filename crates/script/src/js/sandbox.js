@@ -1,0 +1,97 @@
+// Removes I/O, nondeterminism and mutable state from the global object, and exports what the host calls.
+
+import * as api from "vatline";
+import "vatline:builtins";
+import { referencePrototype } from "vatline:console";
+import "vatline:date";
+import { allowOverrides, harden, hardenIntrinsics } from "vatline:harden";
+import { host } from "vatline:host";
+
+export { describeType, formatValue, referencePrototype } from "vatline:console";
+export { harden };
+
+export const counterPrototype = api.Counter.prototype;
+export const mapPrototype = api.PersistentMap.prototype;
+export const listPrototype = api.PersistentList.prototype;
+
+export function listInheritedKeys(prototype) {
+  return prototype === null ? [] : [...Reflect.ownKeys(prototype), ...listInheritedKeys(Object.getPrototypeOf(prototype))];
+}
+
+export function setInherited(object, key, value) {
+  for (let holder = Object.getPrototypeOf(object); holder !== Object.prototype; holder = Object.getPrototypeOf(holder)) {
+    const descriptor = Object.getOwnPropertyDescriptor(holder, key);
+    if (descriptor?.set) return descriptor.set.call(object, value);
+    if (descriptor) break;
+  }
+  throw new TypeError(`cannot assign to "${String(key)}", which is a method or has no setter`);
+}
+
+/** Returns the elements of a `Set`, or the alternating keys and values of a `Map`. */
+export function listContents(collection) {
+  const contents = [];
+  if (collection instanceof Set) Set.prototype.forEach.call(collection, (element) => contents.push(element));
+  else Map.prototype.forEach.call(collection, (value, key) => contents.push(key, value));
+  return contents;
+}
+
+export function createMap(contents) {
+  const map = new Map();
+  for (let index = 0; index < contents.length; index += 2) map.set(contents[index], contents[index + 1]);
+  return map;
+}
+
+export const createSet = (contents) => new Set(contents);
+export const getDateTime = (date) => Date.prototype.getTime.call(date);
+export const formatBigInt = (value) => value.toString(16);
+export const parseBigInt = (hex) => (hex[0] === "-" ? -BigInt(`0x${hex.slice(1)}`) : BigInt(`0x${hex}`));
+
+// These observe the garbage collector, a clock or other threads, evade the compiler's checks, or hide a length.
+const REMOVED_GLOBALS = ["Atomics", "FinalizationRegistry", "Proxy", "SharedArrayBuffer", "WeakRef", "eval", "performance"];
+for (const name of REMOVED_GLOBALS) delete globalThis[name];
+// Their setters change the context even when `Error` is frozen.
+delete Error.prepareStackTrace;
+delete Error.stackTraceLimit;
+
+const functionPrototypes = [function () {}, async function () {}, function* () {}, async function* () {}].map(
+  Object.getPrototypeOf,
+);
+for (const prototype of functionPrototypes) {
+  const constructor = function Function() {
+    throw new TypeError("code cannot be compiled at run time");
+  };
+  Object.defineProperty(prototype, "constructor", { value: Object.assign(constructor, { prototype }) });
+}
+globalThis.Function = functionPrototypes[0].constructor;
+globalThis.structuredClone = host.structuredClone;
+// The compiler passes each module-level binding to it.
+globalThis.__harden = harden;
+Math.random = host.getRandom;
+
+// QuickJS never shrinks its tables of atoms and shapes. Growing them now spares ordinary executions a large allocation.
+Array.from({ length: 512 }, (_, index) => ({ [`key${index}`]: index }));
+
+const errorPrototypes = Reflect.ownKeys(globalThis)
+  .map((name) => globalThis[name]?.prototype)
+  .filter((prototype) => prototype === Error.prototype || prototype instanceof Error);
+
+hardenIntrinsics([
+  allowOverrides(Object.prototype, Reflect.ownKeys(Object.prototype)),
+  errorPrototypes.map((prototype) => allowOverrides(prototype, ["name", "message", "toString"])),
+  globalThis,
+  api,
+  host,
+  referencePrototype,
+  functionPrototypes,
+  // These prototypes are reachable only through instances.
+  [
+    [].values(),
+    ""[Symbol.iterator](),
+    "".matchAll(/(?:)/g),
+    new Map().values(),
+    new Set().values(),
+    [].values().map(String),
+    Iterator.from({ next() {} }),
+    Iterator.concat(),
+  ].map(Object.getPrototypeOf),
+]);

@@ -1,0 +1,253 @@
+//! How objects are stored. Everything here is part of the disk format, which the first byte of a [`Header`] versions.
+//!
+//! | Row key | Column | Value |
+//! |---|---|---|
+//! | `Object`, object id | empty | [`Header`] |
+//! | | field name | An encoded value or a [`Descriptor`] |
+//! | | field name, 0xff | A counter cell: the value of a `Counter`, or the size of a collection |
+//! | `Entry`, object id, collection id, entry key | empty | An encoded value |
+//! | `Facet`, object id, facet id | empty | [`FacetRecord`] |
+//! | `ClassCount` | class name | A counter cell: the number of objects of the class in the timeline |
+//!
+//! A declared field that has no initializer and is `undefined` has no column.
+
+use std::num::NonZeroU64;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vatline_model::{Bounds, DeployNumber, FacetId, Key, KeySpace, ObjectId, Reference, RowAddress, TimelineId};
+use vatline_value::MAX_SAFE_INTEGER;
+
+const FORMAT_VERSION: u8 = 1;
+pub const HEADER_COLUMN: &[u8] = b"";
+/// The only column of an entry or a facet.
+pub const VALUE_COLUMN: &[u8] = b"";
+/// Never occurs in UTF-8.
+const COUNTER_SUFFIX: u8 = 0xff;
+/// A first byte that the value format does not use.
+const DESCRIPTOR_TAG: u8 = 0x1f;
+const NUMBER_KEY_TAG: u8 = 1;
+const STRING_KEY_TAG: u8 = 2;
+
+/// Every call reads the header, so it is rewritten only when the object is upgraded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    #[serde(with = "postcard::fixint::le")]
+    pub class_id: u32,
+    /// The class's `static version`.
+    pub version: u32,
+    pub deploy: DeployNumber,
+    /// Identifies the set of fields with initializers. If it differs from the class's, the object may lack one.
+    pub initializer_hash: [u8; 4],
+}
+
+impl Header {
+    pub fn encode(&self) -> Bytes {
+        encode_tagged(FORMAT_VERSION, self)
+    }
+
+    pub fn decode(cell: &[u8]) -> Option<Self> {
+        decode_tagged(FORMAT_VERSION, cell)
+    }
+}
+
+/// Random, so that a collection never sees the entries of one that it replaced.
+pub type CollectionId = [u8; 8];
+
+/// The column of a field that holds a `Counter` or a collection. It does not change when the contents do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Descriptor {
+    Counter { min: Option<i64>, max: Option<i64> },
+    Map(CollectionId),
+    List(CollectionId),
+}
+
+impl Descriptor {
+    pub fn encode(&self) -> Bytes {
+        encode_tagged(DESCRIPTOR_TAG, self)
+    }
+
+    /// Returns `None` for an encoded value.
+    pub fn decode(cell: &[u8]) -> Option<Self> {
+        decode_tagged(DESCRIPTOR_TAG, cell)
+    }
+
+    pub fn get_type_name(&self) -> &'static str {
+        match self {
+            Self::Counter { .. } => "Counter",
+            Self::Map(_) => "PersistentMap",
+            Self::List(_) => "PersistentList",
+        }
+    }
+
+    /// Returns the bounds of a `Counter`. The size of a collection needs none.
+    pub fn get_bounds(&self) -> Option<Bounds> {
+        let Self::Counter { min, max } = *self else { return None };
+        Some(Bounds { min: min.unwrap_or(-MAX_SAFE_INTEGER), max: max.unwrap_or(MAX_SAFE_INTEGER) })
+    }
+
+    pub fn get_collection_id(&self) -> Option<CollectionId> {
+        match *self {
+            Self::Counter { .. } => None,
+            Self::Map(id) | Self::List(id) => Some(id),
+        }
+    }
+}
+
+/// A facet is valid while its row and the rows of its ancestors exist.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FacetRecord<'a> {
+    /// `None` if the target created the facet.
+    pub creator: Option<(TimelineId, ObjectId)>,
+    pub parent: Option<FacetId>,
+    /// A subset of the parent's.
+    #[serde(borrow)]
+    pub methods: smallvec::SmallVec<[&'a str; 4]>,
+}
+
+impl<'a> FacetRecord<'a> {
+    pub fn encode(&self) -> Bytes {
+        encode_tagged(FORMAT_VERSION, self)
+    }
+
+    pub fn decode(cell: &'a [u8]) -> Option<Self> {
+        decode_tagged(FORMAT_VERSION, cell)
+    }
+}
+
+fn encode_tagged(tag: u8, value: &impl Serialize) -> Bytes {
+    let prefix = smallvec::SmallVec::<[u8; 64]>::from_slice(&[tag]);
+    Bytes::copy_from_slice(&postcard::to_extend(value, prefix).expect("writing to a vector cannot fail"))
+}
+
+fn decode_tagged<'a, T: Deserialize<'a>>(tag: u8, cell: &'a [u8]) -> Option<T> {
+    postcard::from_bytes(cell.strip_prefix(&[tag])?).ok()
+}
+
+/// The lowest bit of a facet id is set if the target created the facet, so that it can revoke it without a fetch.
+pub fn create_facet_id(random_bytes: [u8; 8], is_created_by_target: bool) -> FacetId {
+    let bits = u64::from_le_bytes(random_bytes) & !1 | u64::from(is_created_by_target);
+    FacetId(NonZeroU64::new(bits).unwrap_or(NonZeroU64::MIN.saturating_add(1)))
+}
+
+pub fn is_created_by_target(facet: FacetId) -> bool {
+    facet.0.get() & 1 == 1
+}
+
+pub fn get_object_row(target: &Reference) -> RowAddress {
+    RowAddress { timeline: target.timeline, key: Key::from_object(target.object) }
+}
+
+/// Returns the common prefix of the object's rows in `space`.
+pub fn get_owned_rows(owner: &Reference, space: KeySpace) -> RowAddress {
+    RowAddress { timeline: owner.timeline, key: Key::new(space).with_suffix(&owner.object.0) }
+}
+
+pub fn get_facet_row(target: &Reference, facet: FacetId) -> RowAddress {
+    extend_address(get_owned_rows(target, KeySpace::Facet), &facet.0.get().to_le_bytes())
+}
+
+/// Returns the common prefix of a collection's entries.
+pub fn get_collection_rows(owner: &Reference, id: CollectionId) -> RowAddress {
+    extend_address(get_owned_rows(owner, KeySpace::Entry), &id)
+}
+
+fn extend_address(prefix: RowAddress, suffix: &[u8]) -> RowAddress {
+    RowAddress { timeline: prefix.timeline, key: prefix.key.with_suffix(suffix) }
+}
+
+pub fn get_counter_column(field_column: &Key) -> Key {
+    field_column.clone().with_suffix(&[COUNTER_SUFFIX])
+}
+
+pub fn is_field_column(column: &[u8]) -> bool {
+    column.last().is_some_and(|&byte| byte != COUNTER_SUFFIX)
+}
+
+/// Returns the name of the field to which a column of an object's row belongs, for an operator.
+pub fn describe_column(column: &[u8]) -> String {
+    if column == HEADER_COLUMN {
+        return "(header)".into();
+    }
+    String::from_utf8_lossy(column.strip_suffix(&[COUNTER_SUFFIX]).unwrap_or(column)).into_owned()
+}
+
+/// The key of an entry within its collection. Numbers sort before strings, and each type sorts as `<` compares it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum EntryKey<'a> {
+    /// Not NaN.
+    Number(f64),
+    /// CESU-8.
+    String(&'a [u8]),
+}
+
+impl<'a> EntryKey<'a> {
+    pub fn append_to(self, prefix: Key) -> Key {
+        match self {
+            Self::Number(number) => {
+                // Adding 0 turns -0 into 0.
+                let bits = (number + 0.0).to_bits();
+                let ordered_bits = if bits >> 63 == 0 { bits | 1 << 63 } else { !bits };
+                prefix.with_suffix(&[NUMBER_KEY_TAG]).with_suffix(&ordered_bits.to_be_bytes())
+            }
+            Self::String(text) => prefix.with_suffix(&[STRING_KEY_TAG]).with_suffix(text),
+        }
+    }
+
+    pub fn decode(suffix: &'a [u8]) -> Option<Self> {
+        match suffix.split_first()? {
+            (&NUMBER_KEY_TAG, bytes) => {
+                let ordered_bits = u64::from_be_bytes(bytes.try_into().ok()?);
+                let bits = if ordered_bits >> 63 == 1 { ordered_bits & !(1 << 63) } else { !ordered_bits };
+                Some(Self::Number(f64::from_bits(bits)))
+            }
+            (&STRING_KEY_TAG, text) => Some(Self::String(text)),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_match_fixtures() {
+        let header = Header { class_id: 0x0403_0201, version: 2, deploy: DeployNumber(300), initializer_hash: [9; 4] };
+        let encoded = [1, 1, 2, 3, 4, 2, 0xac, 2, 9, 9, 9, 9];
+        assert_eq!((&header.encode()[..], Header::decode(&encoded)), (&encoded[..], Some(header)));
+
+        for (descriptor, encoded) in [
+            (Descriptor::Counter { min: Some(-1), max: None }, &[0x1f, 0, 1, 1, 0][..]),
+            (Descriptor::Map([7; 8]), &[0x1f, 1, 7, 7, 7, 7, 7, 7, 7, 7]),
+            (Descriptor::List([7; 8]), &[0x1f, 2, 7, 7, 7, 7, 7, 7, 7, 7]),
+        ] {
+            assert_eq!((&descriptor.encode()[..], Descriptor::decode(encoded)), (encoded, Some(descriptor)));
+        }
+
+        let parent = Some(create_facet_id([4, 0, 0, 0, 0, 0, 0, 0], true));
+        let record = FacetRecord { creator: None, parent, methods: ["get"].into_iter().collect() };
+        let encoded = b"\x01\x00\x01\x05\x01\x03get";
+        assert_eq!((&record.encode()[..], FacetRecord::decode(encoded)), (&encoded[..], Some(record.clone())));
+
+        assert_eq!(&*EntryKey::Number(1.0).append_to(Key::default()), [1, 0xbf, 0xf0, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(&*EntryKey::String(b"a").append_to(Key::default()), [2, b'a']);
+    }
+
+    #[test]
+    fn descriptor_tag_is_not_a_value_tag() {
+        assert!(vatline_value::Reader::new(&[&[DESCRIPTOR_TAG][..], &[1; 64]].concat()).read_item().is_err());
+    }
+
+    #[test]
+    fn number_keys_preserve_order() {
+        let numbers = [f64::NEG_INFINITY, -1e300, -2.0, -5e-324, 0.0, 5e-324, 1.0, 1.5, 9e15, f64::INFINITY];
+        let keys = numbers.map(|number| EntryKey::Number(number).append_to(Key::default()));
+        assert!(keys.is_sorted_by(|first, second| first < second));
+        assert_eq!(
+            keys.each_ref().map(|key| EntryKey::decode(key)),
+            numbers.map(|number| Some(EntryKey::Number(number)))
+        );
+        assert_eq!(EntryKey::Number(-0.0).append_to(Key::default()), keys[4]);
+    }
+}

@@ -1,0 +1,245 @@
+//! An in-memory [`Turn`] without concurrency, for tests and benchmarks of application code and of the engine.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use vatline_model::{
+    AddError, Bounds, Engine, Execution, Invocation, InvocationKind, Key, KeyRange, Message, NotFetched, ObjectId, Row,
+    RowAddress, Scan, TimelineId, Turn, decode_counter, encode_counter,
+};
+
+/// How the rows outside the target's timeline become available.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FetchMode {
+    /// They always are.
+    #[default]
+    Local,
+    /// [`Turn::wait_for_fetches`] returns true, as in the background lane.
+    Blocking,
+    /// [`Turn::wait_for_fetches`] returns false and the execution is repeated, as in the inline lane.
+    Repeating,
+}
+
+/// The rows of all timelines.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryStore {
+    pub rows: BTreeMap<RowAddress, Row>,
+    /// The messages of committed transactions with their delays in milliseconds, in send order.
+    pub messages: Vec<(Message, u64)>,
+    pub fetch_mode: FetchMode,
+    /// The highest timeline in use. `claim_vat` returns the ones above it.
+    pub last_timeline: TimelineId,
+}
+
+/// What the last execution of a transaction did. A row that is read or deleted whole has no column.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Trace {
+    pub reads: Vec<(RowAddress, Option<Key>)>,
+    pub writes: Vec<(RowAddress, Option<Key>)>,
+    pub additions: Vec<(RowAddress, Key)>,
+    /// Summed over all executions, as is `fetched_row_count`.
+    pub fetch_round_count: usize,
+    pub fetched_row_count: usize,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Request {
+    Row(RowAddress),
+    Scan(TimelineId, Scan),
+}
+
+/// One transaction. It changes the store in place, and undoes that unless it commits.
+pub struct MemoryTurn<'a> {
+    store: &'a mut MemoryStore,
+    home: TimelineId,
+    fetched: BTreeSet<Request>,
+    requested: Vec<Request>,
+    undo_log: Vec<(RowAddress, Row)>,
+    purged_prefixes: Vec<RowAddress>,
+    messages: Vec<(Message, u64)>,
+    claimed_count: u32,
+    trace: Trace,
+}
+
+impl MemoryStore {
+    /// Runs one transaction, and commits it if it returns and is not a query.
+    pub fn run_transaction(&mut self, engine: &mut dyn Engine, invocation: &Invocation) -> (Execution, Trace) {
+        self.last_timeline = self.last_timeline.max(invocation.target.timeline);
+        let mut turn = MemoryTurn::new(self, invocation.target.timeline);
+        loop {
+            let execution = engine.execute(invocation, &mut turn);
+            let trace = turn.trace.clone();
+            match (&execution, invocation.kind) {
+                (Execution::Returned(_), InvocationKind::Call | InvocationKind::CreateRoot) => turn.commit(),
+                _ => turn.roll_back(),
+            }
+            if execution != Execution::Incomplete {
+                return (execution, trace);
+            }
+        }
+    }
+}
+
+impl<'a> MemoryTurn<'a> {
+    /// The rows of `home` need no fetch.
+    pub fn new(store: &'a mut MemoryStore, home: TimelineId) -> Self {
+        Self {
+            store,
+            home,
+            fetched: BTreeSet::new(),
+            requested: Vec::new(),
+            undo_log: Vec::new(),
+            purged_prefixes: Vec::new(),
+            messages: Vec::new(),
+            claimed_count: 0,
+            trace: Trace::default(),
+        }
+    }
+
+    /// Undoes the last execution. The fetched rows remain fetched.
+    pub fn roll_back(&mut self) {
+        while let Some((address, row)) = self.undo_log.pop() {
+            self.store_row(&address, row);
+        }
+        self.purged_prefixes.clear();
+        self.messages.clear();
+        self.claimed_count = 0;
+        self.trace.reads.clear();
+        self.trace.writes.clear();
+        self.trace.additions.clear();
+    }
+
+    fn commit(&mut self) {
+        for prefix in std::mem::take(&mut self.purged_prefixes) {
+            let range = KeyRange::from_prefix(&prefix.key);
+            self.store.rows.extract_if(get_addresses(prefix.timeline, &range), |_, _| true).for_each(drop);
+        }
+        self.store.messages.append(&mut self.messages);
+        self.store.last_timeline.0 += self.claimed_count;
+    }
+
+    fn is_local(&self, timeline: TimelineId) -> bool {
+        self.store.fetch_mode == FetchMode::Local || timeline == self.home || timeline > self.store.last_timeline
+    }
+
+    fn is_fetched(&self, row: &RowAddress) -> bool {
+        self.is_local(row.timeline) || self.fetched.contains(&Request::Row(row.clone()))
+    }
+
+    fn require_row(&mut self, row: &RowAddress) -> Result<Row, NotFetched> {
+        self.peek_row(row).ok_or_else(|| {
+            self.requested.push(Request::Row(row.clone()));
+            NotFetched
+        })
+    }
+
+    fn store_row(&mut self, address: &RowAddress, row: Row) {
+        if row.is_empty() {
+            self.store.rows.remove(address);
+        } else {
+            self.store.rows.insert(address.clone(), row);
+        }
+    }
+
+    fn update_row(&mut self, address: &RowAddress, update: impl FnOnce(&Row) -> Row) {
+        let previous = self.store.rows.get(address).cloned().unwrap_or_default();
+        self.store_row(address, update(&previous));
+        self.undo_log.push((address.clone(), previous));
+    }
+}
+
+fn get_addresses(timeline: TimelineId, range: &KeyRange) -> std::ops::Range<RowAddress> {
+    RowAddress { timeline, key: range.start.clone() }..RowAddress { timeline, key: range.end.clone() }
+}
+
+impl Turn for MemoryTurn<'_> {
+    fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<Bytes>, NotFetched> {
+        let cell = self.require_row(row)?.share_column(column);
+        self.trace.reads.push((row.clone(), Some(column.into())));
+        Ok(cell)
+    }
+
+    fn read_row(&mut self, row: &RowAddress) -> Result<Row, NotFetched> {
+        self.require_row(row).inspect(|_| self.trace.reads.push((row.clone(), None)))
+    }
+
+    fn peek_row(&mut self, row: &RowAddress) -> Option<Row> {
+        self.is_fetched(row).then(|| self.store.rows.get(row).cloned().unwrap_or_default())
+    }
+
+    fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, NotFetched> {
+        let request = Request::Scan(timeline, scan.clone());
+        if !self.is_local(timeline) && !self.fetched.contains(&request) {
+            self.requested.push(request);
+            return Err(NotFetched);
+        }
+        let mut rows = self.store.rows.range(get_addresses(timeline, &scan.range));
+        let ordered_rows = std::iter::from_fn(|| if scan.is_reverse { rows.next_back() } else { rows.next() });
+        Ok(ordered_rows.take(scan.limit as usize).map(|(address, row)| (address.key.clone(), row.clone())).collect())
+    }
+
+    fn create_row(&mut self, row: &RowAddress) {
+        assert!(!self.store.rows.contains_key(row), "created row={row:?} exists");
+        if !self.is_local(row.timeline) {
+            self.fetched.insert(Request::Row(row.clone()));
+        }
+    }
+
+    fn write_cell(&mut self, row: &RowAddress, column: &[u8], value: Option<Bytes>) {
+        self.trace.writes.push((row.clone(), Some(column.into())));
+        self.update_row(row, |previous| previous.with_changes([(column, value.as_deref())]));
+    }
+
+    fn delete_row(&mut self, row: &RowAddress) {
+        self.trace.writes.push((row.clone(), None));
+        self.update_row(row, |_| Row::default());
+    }
+
+    fn add_to_cell(
+        &mut self,
+        row: &RowAddress,
+        column: &[u8],
+        delta: i64,
+        bounds: Option<Bounds>,
+    ) -> Result<(), AddError> {
+        if let Some(Bounds { min, max }) = bounds {
+            let value =
+                decode_counter(self.require_row(row).map_err(|NotFetched| AddError::NotFetched)?.get_column(column));
+            if !(min..=max).contains(&(value + delta)) {
+                return Err(AddError::OutOfBounds { value });
+            }
+        }
+        self.trace.additions.push((row.clone(), column.into()));
+        self.update_row(row, |previous| {
+            let sum = encode_counter(decode_counter(previous.get_column(column)) + delta);
+            previous.with_changes([(column, Some(&sum[..]))])
+        });
+        Ok(())
+    }
+
+    fn purge_rows(&mut self, prefix: &RowAddress) {
+        self.purged_prefixes.push(prefix.clone());
+    }
+
+    fn send_message(&mut self, _timeline: TimelineId, _sender: ObjectId, message: Message, delay_ms: u64) {
+        self.messages.push((message, delay_ms));
+    }
+
+    fn claim_vat(&mut self, _replica_count: Option<u8>) -> Result<TimelineId, NotFetched> {
+        self.claimed_count += 1;
+        Ok(TimelineId(self.store.last_timeline.0 + self.claimed_count))
+    }
+
+    fn prefetch_row(&mut self, row: &RowAddress) {
+        let _ = self.require_row(row);
+    }
+
+    fn wait_for_fetches(&mut self) -> bool {
+        assert!(!self.requested.is_empty(), "the engine waits without a request");
+        self.trace.fetch_round_count += 1;
+        for request in self.requested.drain(..) {
+            self.trace.fetched_row_count += usize::from(self.fetched.insert(request));
+        }
+        self.store.fetch_mode == FetchMode::Blocking
+    }
+}

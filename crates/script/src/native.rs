@@ -1,0 +1,56 @@
+//! The functions that the host provides to the modules in `js/`.
+
+macro_rules! define_natives {
+    ($($variant:ident = $name:literal,)*) => {
+        /// The discriminant is the function id in [`crate::quickjs::Host::call_function`].
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Native {
+            $($variant,)*
+        }
+
+        impl Native {
+            /// Each function with its name, in the order of the ids.
+            pub const ALL: &[(Self, &str)] = &[$((Self::$variant, $name),)*];
+        }
+    };
+}
+
+define_natives! {
+    InvokeMethod = "invokeMethod",
+    DescribeReference = "describeReference",
+    AdoptInstance = "adoptInstance",
+    Create = "create",
+    Destroy = "destroy",
+    GetRef = "getRef",
+    IsSameObject = "isSameObject",
+    Facet = "facet",
+    Revoke = "revoke",
+    Send = "send",
+    NewCounter = "newCounter",
+    CounterAdd = "counterAdd",
+    CounterGet = "counterGet",
+    CounterSet = "counterSet",
+    NewMap = "newMap",
+    MapGet = "mapGet",
+    MapHas = "mapHas",
+    MapSet = "mapSet",
+    MapDelete = "mapDelete",
+    MapGetSize = "mapGetSize",
+    MapScan = "mapScan",
+    NewList = "newList",
+    ListAppend = "listAppend",
+    ListGetLength = "listGetLength",
+    ListSlice = "listSlice",
+    StructuredClone = "structuredClone",
+    GetTime = "getTime",
+    GetRandom = "getRandom",
+    HasConsole = "hasConsole",
+    WriteConsole = "writeConsole",
+    ChargeSteps = "chargeSteps",
+}
+
+impl Native {
+    pub fn from_id(function_id: u16) -> Self {
+        Self::ALL[usize::from(function_id)].0
+    }
+}

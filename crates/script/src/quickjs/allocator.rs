@@ -1,0 +1,90 @@
+//! The allocator of a QuickJS runtime: Rust's global allocator, subject to a [`Budget`].
+//!
+//! QuickJS carves small objects out of 4 KiB arenas, so these functions see only arenas and larger blocks. Each block
+//! starts with a header that holds its size.
+
+use std::{
+    alloc::{self, Layout},
+    ffi::c_void,
+    ptr,
+};
+
+use rquickjs_sys as qjs;
+
+use super::Budget;
+
+const HEADER_BYTES: usize = 16;
+
+/// The opaque pointer of these functions is a [`Budget`] that outlives the runtime.
+pub const FUNCTIONS: qjs::JSMallocFunctions = qjs::JSMallocFunctions {
+    js_calloc: Some(allocate_zeroed),
+    js_malloc: Some(allocate),
+    js_free: Some(free),
+    js_realloc: Some(reallocate),
+    js_malloc_usable_size: Some(get_size),
+};
+
+fn get_layout(size: usize) -> Layout {
+    Layout::from_size_align(size + HEADER_BYTES, HEADER_BYTES).expect("the budget refuses sizes near isize::MAX")
+}
+
+unsafe extern "C" fn allocate(budget: *mut c_void, size: qjs::size_t) -> *mut c_void {
+    // SAFETY: QuickJS passes the runtime's opaque pointer, and a null block is allowed.
+    unsafe { reallocate(budget, ptr::null_mut(), size) }
+}
+
+unsafe extern "C" fn allocate_zeroed(budget: *mut c_void, count: qjs::size_t, size: qjs::size_t) -> *mut c_void {
+    let total_size = count.saturating_mul(size);
+    // SAFETY: a block that `allocate` returns has `total_size` writable bytes.
+    unsafe {
+        let block = allocate(budget, total_size);
+        if !block.is_null() {
+            block.write_bytes(0, total_size as usize);
+        }
+        block
+    }
+}
+
+unsafe extern "C" fn reallocate(budget: *mut c_void, block: *mut c_void, size: qjs::size_t) -> *mut c_void {
+    let size = size as usize;
+    // SAFETY: `budget` is the runtime's opaque pointer. `block` is null, or follows a header that this function wrote
+    // at the start of an allocation with `get_layout(old_size)`.
+    unsafe {
+        let budget = &*budget.cast::<Budget>();
+        let old_size = get_size(block) as usize;
+        if size > old_size && !budget.admit_allocation(size, size - old_size) {
+            return ptr::null_mut();
+        }
+        let header = if block.is_null() {
+            alloc::alloc(get_layout(size))
+        } else {
+            alloc::realloc(block.byte_sub(HEADER_BYTES).cast(), get_layout(old_size), get_layout(size).size())
+        };
+        if header.is_null() {
+            return ptr::null_mut();
+        }
+        budget.record_resize(old_size, size);
+        header.cast::<usize>().write(size);
+        header.add(HEADER_BYTES).cast()
+    }
+}
+
+unsafe extern "C" fn free(budget: *mut c_void, block: *mut c_void) {
+    if block.is_null() {
+        return;
+    }
+    // SAFETY: as in `reallocate`.
+    unsafe {
+        let size = get_size(block) as usize;
+        (*budget.cast::<Budget>()).record_resize(size, 0);
+        alloc::dealloc(block.byte_sub(HEADER_BYTES).cast(), get_layout(size));
+    }
+}
+
+unsafe extern "C" fn get_size(block: *const c_void) -> qjs::size_t {
+    if block.is_null() {
+        return 0;
+    }
+    // SAFETY: `reallocate` wrote the size into the header before the block.
+    unsafe { block.byte_sub(HEADER_BYTES).cast::<usize>().read() as qjs::size_t }
+}

@@ -1,0 +1,204 @@
+//! Enforces the limits on CPU time, heap and stack of one execution.
+//!
+//! The limits are checked when QuickJS polls for interrupts, which it does at calls and jumps, and when it allocates.
+//! Once a budget is interrupted, every poll throws, so code that swallows the interrupt (a promise executor does)
+//! cannot continue, and pending jobs end at their first call.
+
+use std::{
+    cell::Cell,
+    ffi::c_int,
+    ptr::NonNull,
+    time::{Duration, Instant},
+};
+
+use crate::Limits;
+
+/// The number of calls and jumps between two polls. With QuickJS's own 10,000, a loop around a built-in function that
+/// takes a millisecond would run for seconds.
+const POLL_INTERVAL: c_int = 32;
+/// Reading the thread's CPU clock is a system call, so an execution that is shorter than this never does it.
+const UNMETERED_TIME: Duration = Duration::from_millis(1);
+/// Blocks up to this size are granted for a while after an interrupt, so that QuickJS unwinds on its ordinary paths.
+const SMALL_BLOCK_BYTES: usize = 4096 + 64;
+const UNWINDING_HEAP_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resource {
+    CpuTime,
+    Heap,
+    Stack,
+    BuiltinSteps,
+}
+
+pub struct Budget {
+    limits: Cell<Limits>,
+    /// `JSContext::interrupt_counter`, while the context exists.
+    interrupt_counter: Cell<Option<NonNull<c_int>>>,
+    is_running: Cell<bool>,
+    is_interrupted: Cell<bool>,
+    exhausted: Cell<Option<Resource>>,
+    allocated_bytes: Cell<usize>,
+    /// The value of `allocated_bytes` above which the heap is exhausted or, after an interrupt, allocation fails.
+    heap_ceiling: Cell<usize>,
+    max_block_bytes: Cell<usize>,
+    stack_floor: Cell<usize>,
+    next_clock_check: Cell<Instant>,
+    /// The thread's CPU time at which the execution is over its limit.
+    cpu_deadline: Cell<Option<Duration>>,
+}
+
+impl Budget {
+    pub(super) fn new(limits: Limits) -> Self {
+        Self {
+            limits: Cell::new(limits),
+            interrupt_counter: Cell::new(None),
+            is_running: Cell::new(false),
+            is_interrupted: Cell::new(false),
+            exhausted: Cell::new(None),
+            allocated_bytes: Cell::new(0),
+            heap_ceiling: Cell::new(0),
+            max_block_bytes: Cell::new(0),
+            stack_floor: Cell::new(0),
+            next_clock_check: Cell::new(Instant::now()),
+            cpu_deadline: Cell::new(None),
+        }
+    }
+
+    /// # Safety
+    /// `counter` must stay valid for writes until it is replaced.
+    pub(super) unsafe fn set_interrupt_counter(&self, counter: Option<NonNull<c_int>>) {
+        self.interrupt_counter.set(counter);
+    }
+
+    pub(super) fn start(&self, limits: &Limits, start: Instant) {
+        self.limits.set(*limits);
+        self.is_running.set(true);
+        self.exhausted.set(None);
+        self.heap_ceiling.set(self.allocated_bytes.get().saturating_add(limits.heap_bytes));
+        self.max_block_bytes.set(limits.block_bytes);
+        self.stack_floor.set(get_stack_address().saturating_sub(limits.stack_bytes));
+        self.next_clock_check.set(start + UNMETERED_TIME);
+        self.cpu_deadline.set(None);
+        self.schedule_poll(POLL_INTERVAL);
+    }
+
+    pub(super) fn stop(&self) {
+        self.is_running.set(false);
+        self.is_interrupted.set(false);
+    }
+
+    /// Makes all JavaScript unwind.
+    pub fn interrupt(&self) {
+        if !self.is_interrupted.replace(true) {
+            self.heap_ceiling.set(self.allocated_bytes.get() + UNWINDING_HEAP_BYTES);
+        }
+        self.schedule_poll(0);
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.is_interrupted.get()
+    }
+
+    /// Interrupts the execution because of `resource`, unless it is already interrupted.
+    pub fn exhaust(&self, resource: Resource) {
+        if !self.is_interrupted() {
+            self.exhausted.set(Some(resource));
+            self.interrupt();
+        }
+    }
+
+    pub fn get_exhausted(&self) -> Option<Resource> {
+        self.exhausted.get()
+    }
+
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.allocated_bytes.get()
+    }
+
+    /// Counts memory that the host holds until the execution ends.
+    pub fn charge_heap(&self, byte_count: usize) {
+        self.heap_ceiling.set(self.heap_ceiling.get().saturating_sub(byte_count));
+        if self.allocated_bytes.get() > self.heap_ceiling.get() {
+            self.exhaust(Resource::Heap);
+        }
+    }
+
+    /// Announces a call of a built-in function that visits `step_count` elements without polling.
+    pub fn charge_steps(&self, step_count: f64) {
+        if step_count > self.limits.get().builtin_step_count as f64 {
+            self.exhaust(Resource::BuiltinSteps);
+        }
+        self.check_clock();
+    }
+
+    /// Applies [`Limits::bigint_block_bytes`] for the rest of the execution.
+    pub fn expect_bigints(&self) {
+        self.max_block_bytes.set(self.limits.get().bigint_block_bytes);
+    }
+
+    pub fn check_clock(&self) {
+        let now = Instant::now();
+        if now < self.next_clock_check.get() {
+            return;
+        }
+        let cpu_time = read_thread_cpu_time();
+        let remaining_time = self.limits.get().cpu_time.saturating_sub(UNMETERED_TIME);
+        let deadline = self.cpu_deadline.get().unwrap_or(cpu_time.saturating_add(remaining_time));
+        self.cpu_deadline.set(Some(deadline));
+        match deadline.checked_sub(cpu_time) {
+            Some(remaining_time) => self.next_clock_check.set(now + remaining_time.min(Duration::from_secs(1))),
+            None => self.exhaust(Resource::CpuTime),
+        }
+    }
+
+    /// Returns whether QuickJS must throw.
+    pub(super) fn poll(&self) -> bool {
+        if !self.is_running.get() {
+            return false;
+        }
+        if get_stack_address() < self.stack_floor.get() {
+            self.exhaust(Resource::Stack);
+        }
+        self.check_clock();
+        self.schedule_poll(if self.is_interrupted() { 0 } else { POLL_INTERVAL });
+        self.is_interrupted()
+    }
+
+    /// Returns whether a block may grow by `added_bytes` to `block_bytes`.
+    pub(super) fn admit_allocation(&self, block_bytes: usize, added_bytes: usize) -> bool {
+        if !self.is_running.get() {
+            return block_bytes < isize::MAX as usize / 2;
+        }
+        let is_below_ceiling = || self.allocated_bytes.get().saturating_add(added_bytes) <= self.heap_ceiling.get();
+        if block_bytes > self.max_block_bytes.get() || !is_below_ceiling() {
+            self.exhaust(Resource::Heap);
+        }
+        self.check_clock();
+        !self.is_interrupted() || (block_bytes <= SMALL_BLOCK_BYTES && is_below_ceiling())
+    }
+
+    pub(super) fn record_resize(&self, old_bytes: usize, new_bytes: usize) {
+        self.allocated_bytes.set(self.allocated_bytes.get() - old_bytes + new_bytes);
+    }
+
+    fn schedule_poll(&self, tick_count: c_int) {
+        if let Some(counter) = self.interrupt_counter.get() {
+            // SAFETY: the contract of `set_interrupt_counter`. QuickJS reloads the counter after every call it makes.
+            unsafe { counter.write(tick_count) };
+        }
+    }
+}
+
+#[inline(always)]
+fn get_stack_address() -> usize {
+    let marker = 0u8;
+    std::ptr::from_ref(std::hint::black_box(&marker)).addr()
+}
+
+fn read_thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for writes.
+    let status = unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
+    assert_eq!(status, 0, "clock_gettime(CLOCK_THREAD_CPUTIME_ID) failed");
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

@@ -1,0 +1,378 @@
+//! A QuickJS runtime with its only context: creation, modules, jobs and constructors of values.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    ffi::{CStr, CString, c_int, c_void},
+    mem::ManuallyDrop,
+    ptr::{self, NonNull},
+    rc::Rc,
+    time::Instant,
+};
+
+use rquickjs_sys as qjs;
+
+use super::{Budget, Host, JsResult, OwnedAtom, Settlement, Thrown, Value, allocator, callbacks};
+use crate::Limits;
+
+/// The value to which QuickJS sets its interrupt counter before it calls the handler.
+const QUICKJS_POLL_INTERVAL: c_int = 10_000;
+/// The distance between the budget's stack limit and QuickJS's own, whose error the application could catch. It holds
+/// the frames that are pushed between two polls.
+const STACK_MARGIN_BYTES: usize = 128 << 10;
+/// Garbage cycles accumulate up to this size, which bounds the duration of a collection between executions.
+const MAX_GARBAGE_BYTES: usize = 512 << 10;
+
+/// A shared handle. The runtime is freed with the last handle or value.
+#[derive(Clone)]
+pub struct Context(Rc<Runtime>);
+
+struct Runtime {
+    raw_runtime: *mut qjs::JSRuntime,
+    raw_context: *mut qjs::JSContext,
+    /// The allocator points to it, so it has an allocation of its own.
+    budget: Rc<Budget>,
+    host_class: qjs::JSClassID,
+    plain_class: qjs::JSClassID,
+    /// Set only while [`Context::enter`] runs.
+    host: Cell<Option<NonNull<dyn Host>>>,
+    /// Modules that have not been imported yet.
+    module_sources: RefCell<BTreeMap<String, String>>,
+    live_bytes_after_collection: Cell<usize>,
+}
+
+impl Context {
+    pub fn new(limits: &Limits) -> Self {
+        let budget = Rc::new(Budget::new(*limits));
+        // SAFETY: the budget outlives the runtime, and each pointer is checked before use. QuickJS only reads the
+        // table of exotic methods. The context's opaque pointer is valid until `Runtime::drop` frees the context.
+        unsafe {
+            let raw_runtime = qjs::JS_NewRuntime2(&allocator::FUNCTIONS, Rc::as_ptr(&budget).cast_mut().cast());
+            assert!(!raw_runtime.is_null(), "cannot allocate a QuickJS runtime");
+            let raw_context = qjs::JS_NewContext(raw_runtime);
+            assert!(!raw_context.is_null(), "cannot allocate a QuickJS context");
+
+            let host_class = qjs::JS_NewClassID(raw_runtime, &mut 0);
+            let definition = qjs::JSClassDef {
+                class_name: c"Object".as_ptr(),
+                finalizer: None,
+                gc_mark: None,
+                call: None,
+                exotic: (&raw const callbacks::HOST_OBJECT_METHODS).cast_mut(),
+            };
+            assert_eq!(qjs::JS_NewClass(raw_runtime, host_class, &definition), 0, "cannot register a QuickJS class");
+            let plain_object = qjs::JS_NewObject(raw_context);
+            let plain_class = qjs::JS_GetClassID(plain_object);
+            qjs::JS_FreeValue(raw_context, plain_object);
+            budget.set_interrupt_counter(Some(find_interrupt_counter(raw_runtime, raw_context)));
+
+            let runtime = Rc::new(Runtime {
+                raw_runtime,
+                raw_context,
+                budget,
+                host_class,
+                plain_class,
+                host: Cell::new(None),
+                module_sources: RefCell::default(),
+                live_bytes_after_collection: Cell::new(0),
+            });
+            qjs::JS_SetContextOpaque(raw_context, Rc::as_ptr(&runtime).cast_mut().cast());
+            qjs::JS_SetInterruptHandler(raw_runtime, Some(callbacks::poll_interrupt), ptr::null_mut());
+            qjs::JS_SetHostPromiseRejectionTracker(raw_runtime, Some(callbacks::track_rejection), ptr::null_mut());
+            let (normalize, load) = (callbacks::normalize_module_name, callbacks::load_module);
+            qjs::JS_SetModuleLoaderFunc(raw_runtime, Some(normalize), Some(load), ptr::null_mut());
+            Self(runtime)
+        }
+    }
+
+    /// # Safety
+    /// `raw_context` must belong to a context that outlives the result.
+    pub(super) unsafe fn borrow_raw(raw_context: *mut qjs::JSContext) -> ManuallyDrop<Self> {
+        // SAFETY: the opaque pointer came from `Rc::as_ptr`, and `ManuallyDrop` leaves the count unchanged.
+        ManuallyDrop::new(Self(unsafe { Rc::from_raw(qjs::JS_GetContextOpaque(raw_context).cast()) }))
+    }
+
+    pub(super) fn as_raw(&self) -> *mut qjs::JSContext {
+        self.0.raw_context
+    }
+
+    pub(super) fn get_host_class(&self) -> qjs::JSClassID {
+        self.0.host_class
+    }
+
+    pub(super) fn get_plain_class(&self) -> qjs::JSClassID {
+        self.0.plain_class
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.0.budget
+    }
+
+    /// Runs `action` with `host` and a budget that counts from `start`. What it leaves pending is discarded.
+    pub fn enter<T>(&self, host: &dyn Host, limits: &Limits, start: Instant, action: impl FnOnce() -> T) -> T {
+        struct Exit<'a>(&'a Context);
+        impl Drop for Exit<'_> {
+            fn drop(&mut self) {
+                self.0.0.host.set(None);
+                while self.0.has_pending_job() {
+                    self.0.budget().interrupt();
+                    let _ = self.0.run_job();
+                }
+                self.0.take_exception();
+                self.0.budget().stop();
+            }
+        }
+
+        let _exit = Exit(self);
+        // SAFETY: the runtime is live. The lifetime of `host` is erased, and `Exit` clears the pointer before it ends.
+        unsafe {
+            qjs::JS_UpdateStackTop(self.0.raw_runtime);
+            qjs::JS_SetMaxStackSize(self.0.raw_runtime, (limits.stack_bytes + STACK_MARGIN_BYTES) as qjs::size_t);
+            self.0.host.set(Some(std::mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(host.into())));
+        }
+        self.budget().start(limits, start);
+        action()
+    }
+
+    #[inline]
+    pub(super) fn with_host<T>(&self, action: impl FnOnce(&dyn Host) -> JsResult<T>) -> JsResult<T> {
+        // SAFETY: `enter` is running, and it borrows the host.
+        action(unsafe { self.0.host.get().ok_or(Thrown)?.as_ref() })
+    }
+
+    /// Runs promise jobs until there are none.
+    pub fn run_jobs(&self) -> JsResult<()> {
+        while self.has_pending_job() {
+            self.run_job()?;
+            self.check_interrupt()?;
+        }
+        self.check_interrupt()
+    }
+
+    pub fn check_interrupt(&self) -> JsResult<()> {
+        if self.budget().is_interrupted() { Err(Thrown) } else { Ok(()) }
+    }
+
+    fn has_pending_job(&self) -> bool {
+        // SAFETY: the runtime is live.
+        unsafe { qjs::JS_IsJobPending(self.0.raw_runtime) }
+    }
+
+    fn run_job(&self) -> JsResult<()> {
+        // SAFETY: the runtime is live.
+        check_status(unsafe { qjs::JS_ExecutePendingJob(self.0.raw_runtime, &mut ptr::null_mut()) }).map(drop)
+    }
+
+    /// Collects garbage cycles if enough have accumulated. Returns the size of the heap, in bytes.
+    pub fn collect_garbage(&self) -> usize {
+        let budget = self.budget();
+        if budget.get_allocated_bytes() > self.0.live_bytes_after_collection.get() + MAX_GARBAGE_BYTES {
+            // SAFETY: the runtime is live.
+            unsafe {
+                qjs::JS_RunGC(self.0.raw_runtime);
+                let threshold = budget.get_allocated_bytes() + 2 * MAX_GARBAGE_BYTES;
+                qjs::JS_SetGCThreshold(self.0.raw_runtime, threshold as qjs::size_t);
+            }
+            self.0.live_bytes_after_collection.set(budget.get_allocated_bytes());
+        }
+        budget.get_allocated_bytes()
+    }
+
+    /// Makes a module available to `import` and to [`Self::evaluate_module`].
+    pub fn add_module(&self, name: &str, source: String) {
+        self.0.module_sources.borrow_mut().insert(name.into(), source);
+    }
+
+    pub(super) fn compile_module(&self, name: &CStr) -> JsResult<Value> {
+        let source = self.0.module_sources.borrow_mut().remove(&*name.to_string_lossy());
+        let mut source = source.ok_or_else(|| self.throw_type_error(&format!("module {name:?} does not exist")))?;
+        let length = source.len() as qjs::size_t;
+        source.push('\0');
+        let flags = (qjs::JS_EVAL_TYPE_MODULE | qjs::JS_EVAL_FLAG_COMPILE_ONLY) as c_int;
+        // SAFETY: both strings are terminated, and the result is owned.
+        unsafe { self.adopt(qjs::JS_Eval(self.as_raw(), source.as_ptr().cast(), length, name.as_ptr(), flags)) }
+    }
+
+    /// Evaluates a module and its imports, and returns its namespace.
+    pub fn evaluate_module(&self, name: &CStr) -> JsResult<Value> {
+        let module = self.compile_module(name)?;
+        // SAFETY: `module` is a compiled module, which the context's module list keeps alive. The results are owned.
+        unsafe {
+            let definition = qjs::JS_VALUE_GET_PTR(module.as_raw()).cast();
+            let completion = self.adopt(qjs::JS_EvalFunction(self.as_raw(), module.into_raw()))?;
+            self.run_jobs()?;
+            match completion.get_settlement() {
+                Settlement::Fulfilled(_) => self.adopt(qjs::JS_GetModuleNamespace(self.as_raw(), definition)),
+                Settlement::Rejected(reason) => Err(self.throw(reason)),
+                Settlement::Pending => Err(self.throw_type_error("a module awaits at its top level")),
+            }
+        }
+    }
+
+    pub fn throw(&self, exception: Value) -> Thrown {
+        // SAFETY: the context takes ownership of the value.
+        unsafe { qjs::JS_Throw(self.as_raw(), exception.into_raw()) };
+        Thrown
+    }
+
+    pub fn throw_type_error(&self, message: &str) -> Thrown {
+        let message = CString::new(message).unwrap_or_default();
+        // SAFETY: the format has one `%s`, and `message` is a C string.
+        unsafe { qjs::JS_ThrowTypeError(self.as_raw(), c"%s".as_ptr(), message.as_ptr()) };
+        Thrown
+    }
+
+    pub fn take_exception(&self) -> Option<Value> {
+        // SAFETY: the result is owned.
+        unsafe { qjs::JS_HasException(self.as_raw()).then(|| self.wrap(qjs::JS_GetException(self.as_raw()))) }
+    }
+
+    pub fn get_global(&self) -> Value {
+        // SAFETY: the result is owned.
+        unsafe { self.wrap(qjs::JS_GetGlobalObject(self.as_raw())) }
+    }
+
+    pub fn new_undefined(&self) -> Value {
+        // SAFETY: an immediate value has no owner.
+        unsafe { self.wrap(qjs::JS_UNDEFINED) }
+    }
+
+    pub fn new_null(&self) -> Value {
+        // SAFETY: an immediate value has no owner.
+        unsafe { self.wrap(qjs::JS_NULL) }
+    }
+
+    pub fn new_boolean(&self, value: bool) -> Value {
+        // SAFETY: an immediate value has no owner.
+        unsafe { self.wrap(if value { qjs::JS_TRUE } else { qjs::JS_FALSE }) }
+    }
+
+    pub fn new_number(&self, value: f64) -> Value {
+        // SAFETY: an immediate value has no owner.
+        unsafe { self.wrap(qjs::JS_NewFloat64(value)) }
+    }
+
+    /// `text` is UTF-8, in which an unpaired surrogate may be encoded like a code point.
+    pub fn new_string(&self, text: impl AsRef<[u8]>) -> JsResult<Value> {
+        let text = text.as_ref();
+        // SAFETY: the pointer and length come from one slice, and the result is owned.
+        unsafe { self.adopt(qjs::JS_NewStringLen(self.as_raw(), text.as_ptr().cast(), text.len() as qjs::size_t)) }
+    }
+
+    pub fn new_bytes(&self, bytes: &[u8]) -> JsResult<Value> {
+        // SAFETY: the pointer and length come from one slice, and the result is owned.
+        unsafe { self.adopt(qjs::JS_NewUint8ArrayCopy(self.as_raw(), bytes.as_ptr(), bytes.len() as qjs::size_t)) }
+    }
+
+    pub fn new_date(&self, time_ms: f64) -> JsResult<Value> {
+        // SAFETY: the result is owned.
+        unsafe { self.adopt(qjs::JS_NewDate(self.as_raw(), time_ms)) }
+    }
+
+    pub fn new_object(&self) -> JsResult<Value> {
+        // SAFETY: the result is owned.
+        unsafe { self.adopt(qjs::JS_NewObject(self.as_raw())) }
+    }
+
+    /// Returns an `Error` with the current stack trace.
+    pub fn new_error(&self) -> JsResult<Value> {
+        // SAFETY: the result is owned.
+        unsafe { self.adopt(qjs::JS_NewError(self.as_raw())) }
+    }
+
+    pub fn new_array(&self, elements: impl IntoIterator<Item = Value>) -> JsResult<Value> {
+        let elements: smallvec::SmallVec<[_; 8]> = elements.into_iter().map(Value::into_raw).collect();
+        let length = c_int::try_from(elements.len()).expect("the heap limit is far below 2^31 values");
+        // SAFETY: QuickJS takes ownership of the elements, also when it fails. The result is owned.
+        unsafe { self.adopt(qjs::JS_NewArrayFrom(self.as_raw(), length, elements.as_ptr())) }
+    }
+
+    /// Returns an object whose properties the [`Host`] provides.
+    pub fn new_host_object(&self, prototype: &Value, handle: u64) -> JsResult<Value> {
+        // SAFETY: the result is owned. The opaque pointer is only ever converted back to an integer.
+        unsafe {
+            let raw_object = qjs::JS_NewObjectProtoClass(self.as_raw(), prototype.as_raw(), self.0.host_class);
+            let object = self.adopt(raw_object)?;
+            qjs::JS_SetOpaque(raw_object, ptr::without_provenance_mut(handle as usize));
+            Ok(object)
+        }
+    }
+
+    /// Returns a function that calls [`Host::call_function`]. `function_id` must be below 2^15.
+    pub fn new_function(&self, function_id: u16, data: &Value) -> JsResult<Value> {
+        let function: qjs::JSCFunctionData = Some(callbacks::call_function);
+        // SAFETY: QuickJS duplicates the one data value. The result is owned.
+        unsafe {
+            self.adopt(qjs::JS_NewCFunctionData(self.as_raw(), function, 0, function_id.into(), 1, &mut data.as_raw()))
+        }
+    }
+
+    /// Returns a pending promise and the function that resolves it.
+    pub fn new_promise(&self) -> JsResult<(Value, Value)> {
+        let mut functions = [qjs::JS_UNDEFINED; 2];
+        // SAFETY: on success, the promise and both functions are owned.
+        unsafe {
+            let promise = self.adopt(qjs::JS_NewPromiseCapability(self.as_raw(), functions.as_mut_ptr()))?;
+            let [resolve, _reject] = functions.map(|function| self.wrap(function));
+            Ok((promise, resolve))
+        }
+    }
+
+    pub fn new_resolved_promise(&self, value: &Value) -> JsResult<Value> {
+        // SAFETY: the value is borrowed, and the result is owned.
+        unsafe { self.adopt(qjs::JS_NewSettledPromise(self.as_raw(), false, value.as_raw())) }
+    }
+
+    pub fn new_atom(&self, text: impl AsRef<[u8]>) -> JsResult<OwnedAtom> {
+        let text = text.as_ref();
+        if !text.is_ascii() {
+            // `JS_NewAtomLen` first looks the bytes up as Latin-1, and could find another string.
+            return self.new_string(text)?.to_atom();
+        }
+        // SAFETY: the pointer and length come from one slice, and the result is owned.
+        unsafe { self.adopt_atom(qjs::JS_NewAtomLen(self.as_raw(), text.as_ptr().cast(), text.len() as qjs::size_t)) }
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        // SAFETY: no value is left, because each one holds a handle. Freeing runs no JavaScript.
+        unsafe {
+            self.budget.set_interrupt_counter(None);
+            qjs::JS_FreeContext(self.raw_context);
+            qjs::JS_FreeRuntime(self.raw_runtime);
+        }
+    }
+}
+
+/// Converts QuickJS's "negative on exception, else a boolean".
+pub(super) fn check_status(status: c_int) -> JsResult<bool> {
+    if status < 0 { Err(Thrown) } else { Ok(status > 0) }
+}
+
+/// Returns the address of `JSContext::interrupt_counter`, for which QuickJS has no setter.
+///
+/// A new context polls at its first call, which sets the counter to [`QUICKJS_POLL_INTERVAL`], and each later call
+/// decrements it. The counter is the one word of the context that follows that sequence.
+///
+/// # Safety
+/// The context must be live, and have no interrupt handler.
+unsafe fn find_interrupt_counter(runtime: *mut qjs::JSRuntime, context: *mut qjs::JSContext) -> NonNull<c_int> {
+    // SAFETY: the context is one zero-initialized allocation of the runtime, and only words within it are read.
+    // `Function.prototype` is a native function without side effects.
+    unsafe {
+        let word_count = qjs::js_malloc_usable_size_rt(runtime, context.cast::<c_void>()) as usize / size_of::<c_int>();
+        let function = qjs::JS_GetFunctionProto(context);
+        let call_and_read = || -> Vec<c_int> {
+            qjs::JS_Call(context, function, qjs::JS_UNDEFINED, 0, ptr::null_mut());
+            (0..word_count).map(|index| context.cast::<c_int>().add(index).read_volatile()).collect()
+        };
+        let (first, second) = (call_and_read(), call_and_read());
+        qjs::JS_FreeValue(context, function);
+        let is_counter =
+            |&index: &usize| (2..=QUICKJS_POLL_INTERVAL).contains(&first[index]) && second[index] == first[index] - 1;
+        let indexes: Vec<usize> = (0..word_count).filter(is_counter).collect();
+        assert_eq!(indexes.len(), 1, "this QuickJS release has another interrupt counter: indexes={indexes:?}");
+        NonNull::new_unchecked(context.cast::<c_int>().add(indexes[0]))
+    }
+}

@@ -1,0 +1,68 @@
+//! Converts exceptions to failures, and QuickJS stack traces to TypeScript positions.
+
+use std::fmt::Write;
+
+use vatline_bundle::{Bundle, Position};
+use vatline_model::{ErrorCode, Failure};
+
+use crate::{
+    limits::MAX_TEXT_BYTES,
+    quickjs::{JsResult, Value},
+};
+
+/// The messages with which QuickJS reports limits of its own.
+const LIMIT_MESSAGES: &[&str] = &[
+    "Maximum call stack size exceeded",
+    "stack overflow",
+    "out of memory",
+    "string too long",
+    "invalid string length",
+    "BigInt is too large to allocate",
+    "BigInt is too large",
+];
+
+/// Describes a thrown value. `format_value` is the console's formatter.
+pub fn describe_exception(bundle: &Bundle, exception: &Value, format_value: &Value) -> JsResult<Failure> {
+    if !exception.is_error() {
+        let message = format_value.apply(std::slice::from_ref(exception))?.to_text()?;
+        return Ok(Failure::new(ErrorCode::ApplicationError, truncate_text(message)));
+    }
+    let mut message = exception.get_named("message")?.to_text()?;
+    let name = exception.get_named("name")?.to_text()?;
+    let is_limit = matches!(&*name, "RangeError" | "InternalError") && LIMIT_MESSAGES.contains(&&*message);
+    if message.is_empty() {
+        message = name;
+    }
+    Ok(Failure {
+        code: if is_limit { ErrorCode::LimitExceeded } else { ErrorCode::ApplicationError },
+        message: truncate_text(message),
+        stack: map_stack_trace(bundle, &exception.get_named("stack")?.to_text()?),
+    })
+}
+
+/// Returns the frames of `stack` that are in application code, with source positions.
+pub fn map_stack_trace(bundle: &Bundle, stack: &str) -> Option<String> {
+    let mut mapped = String::new();
+    for (function, file, position) in stack.lines().filter_map(|line| map_frame(bundle, line)) {
+        let _ = writeln!(mapped, "    at {function} ({file}:{}:{})", position.line, position.column);
+    }
+    (!mapped.is_empty()).then(|| truncate_text(mapped))
+}
+
+/// Parses `at function (file:line:column)`. The file name can contain spaces and parentheses.
+fn map_frame<'a>(bundle: &'a Bundle, line: &'a str) -> Option<(&'a str, &'a str, Position)> {
+    let (function, location) = line.trim().strip_prefix("at ")?.strip_suffix(')')?.split_once(" (")?;
+    let mut parts = location.rsplitn(3, ':');
+    let generated = Position { column: parts.next()?.parse().ok()?, line: parts.next()?.parse().ok()? };
+    let module = bundle.get_module(parts.next()?)?;
+    Some((function, &module.name, module.source_map.find_source_position(generated)?))
+}
+
+pub fn truncate_text(mut text: String) -> String {
+    if text.len() > MAX_TEXT_BYTES {
+        text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
+        text.push_str("...");
+        text.shrink_to_fit();
+    }
+    text
+}

@@ -1,0 +1,103 @@
+use std::time::Duration;
+
+use vatline_model::{ErrorCode, Execution, InvocationKind, Lane};
+use vatline_script::{Limits, ScriptEngine};
+
+use crate::harness::*;
+
+const RUNAWAY_SOURCES: [&str; 2] =
+    [include_str!("../../examples/runaway.ts"), include_str!("../../examples/runaway_bigint.ts")];
+
+/// Runs each runaway method, and checks that the engine still works afterwards.
+fn run_runaway_methods(lane: Lane, limits: Limits, is_expected: fn(&Execution) -> bool) {
+    for source in RUNAWAY_SOURCES {
+        let bundle = vatline_compiler::compile_sources(&[("app.ts", source)]).unwrap();
+        let (_imports, classes) = source.split_once("from \"vatline\";").unwrap();
+        let mut harness = Harness::with_engine(ScriptEngine::with_limits(lane, limits), classes);
+        let initial_heap_bytes = harness.engine.get_heap_bytes();
+        for method in bundle.classes[0].methods.iter().map(|method| &method.name).filter(|name| *name != "ping") {
+            let execution = harness.execute(InvocationKind::Call, harness.root, method, &[]);
+            assert!(is_expected(&execution), "method={method}, execution={execution:?}");
+            harness.expect_result("ping", "1");
+            assert!(harness.engine.get_heap_bytes() < initial_heap_bytes + (5 << 20), "method={method}");
+        }
+    }
+}
+
+fn is_limit_exceeded(execution: &Execution) -> bool {
+    matches!(execution, Execution::Failed(failure) if failure.code == ErrorCode::LimitExceeded)
+}
+
+#[test]
+fn runaway_code_leaves_the_inline_lane() {
+    let is_expected = |execution: &Execution| *execution == Execution::OverBudget || is_limit_exceeded(execution);
+    run_runaway_methods(Lane::Inline, Limits::for_lane(Lane::Inline), is_expected);
+}
+
+#[test]
+fn runaway_code_fails_in_the_background_lane() {
+    let limits = Limits { cpu_time: Duration::from_millis(100), ..Limits::for_lane(Lane::Background) };
+    run_runaway_methods(Lane::Background, limits, is_limit_exceeded);
+}
+
+#[test]
+fn limits_of_the_inline_lane_are_never_reported_as_failures() {
+    let source = "function recurse(depth: number): number { return depth === 0 ? 0 : recurse(depth - 1) + 1; }
+        export default class Root extends Persistent {
+          allocate() { try { return new Uint8Array(8 << 20).length; } catch { return -1; } }
+          descend() { try { return recurse(1500); } catch { return -1; } }
+          join() { try { return new Array(1e6).join('').length; } catch { return -1; } }
+        }";
+    let limits = Limits { cpu_time: Duration::from_secs(60), ..Limits::for_lane(Lane::Inline) };
+    let mut inline = Harness::with_engine(ScriptEngine::with_limits(Lane::Inline, limits), source);
+    let mut background = Harness::new(source);
+    for (method, expected) in [("allocate", "8388608"), ("descend", "1500"), ("join", "0")] {
+        assert_eq!(
+            inline.execute(InvocationKind::Call, inline.root, method, &[]),
+            Execution::OverBudget,
+            "method={method}"
+        );
+        background.expect_result(method, expected);
+    }
+}
+
+#[test]
+fn size_limits_name_their_parameter() {
+    let mut harness = Harness::new(
+        "export default class Root extends Persistent {
+           first: unknown; second: unknown; third: unknown; map = new PersistentMap<number, unknown>();
+           storeLargeValue() { this.first = new Uint8Array(5 << 20); }
+           storeTwoFields() { this.first = this.second = new Uint8Array(3 << 20); }
+           storeThirdField() { this.third = new Uint8Array(3 << 20); }
+           storeDeepValue() { this.first = []; for (let depth = 0; depth < 100; depth++) this.first = [this.first]; }
+           storeLargeInteger() { this.first = 1n << 40000n; }
+           writeTooMuch() { for (let key = 0; key < 25; key++) this.map.set(key, new Uint8Array(1 << 20)); }
+         }",
+    );
+    harness.expect_result("storeTwoFields", "null");
+    for (method, message) in [
+        ("storeLargeValue", "Root.first: the encoded value exceeds max_value_bytes=4194304"),
+        ("storeThirdField", "max_object_bytes=8388608"),
+        ("storeDeepValue", "max_depth=100"),
+        ("storeLargeInteger", "max_bigint_bytes"),
+        ("writeTooMuch", "max_written_bytes"),
+    ] {
+        harness.expect_failure(method, ErrorCode::LimitExceeded, message);
+    }
+}
+
+#[test]
+fn wide_turns_are_within_the_limits() {
+    let mut harness = Harness::new(
+        "export default class Root extends Persistent {
+           map = new PersistentMap<number, number>();
+           receive(_index: number) {}
+           async run() {
+             for (let index = 0; index < 20000; index++) { send(getRef(this)).receive(index); this.map.set(index, index); }
+             return (await Promise.all(Array.from({ length: 10000 }, () => create(Root, [])))).length;
+           }
+         }",
+    );
+    harness.expect_result("run", "10000");
+    assert_eq!(harness.store.messages.len(), 20_000);
+}

@@ -1,0 +1,12 @@
+//! Tests of the application API, from TypeScript source to rows.
+
+mod calls;
+mod collections;
+mod facets;
+mod fetches;
+mod fields;
+mod harness;
+mod limits;
+mod sandbox;
+mod upgrades;
+mod values;
