@@ -16,7 +16,7 @@ use vatline_storage::{Checkpoint, DataDirectory, DataDirectoryOptions, LogSequen
 
 const TIMELINE_COUNT: usize = 4000;
 const ROW_COUNT: usize = 800_000;
-const CHECKPOINT_COUNT: usize = 16;
+const CHECKPOINT_COUNT: usize = 24;
 
 /// The allocator of the `vatline` binary.
 #[global_allocator]

@@ -36,8 +36,9 @@ use crate::{Checkpoint, LogSequence, StateReader, StateStore, StorageError, file
 
 const DATA_BLOCK_BYTES: u32 = 2048;
 const DATA_BLOCK_RESTART_INTERVAL: u8 = 16;
-/// The number of ingested tables that starts a compaction.
-const COMPACTION_TABLE_COUNT: u8 = 4;
+/// The number of uncompacted checkpoints that starts a compaction. The library's own threshold counts tables, of which
+/// one large checkpoint has several.
+const COMPACTION_RUN_COUNT: usize = 6;
 /// With this many uncompacted checkpoints, the next waits for compaction, because each one slows reads.
 const MAX_UNCOMPACTED_RUN_COUNT: usize = 12;
 const NOT_POISONED: &str = "no thread panicked while it held a lock of the store";
@@ -133,8 +134,9 @@ impl SharedTree {
         let _guard = self.compaction_lock.lock().expect(NOT_POISONED);
         loop {
             let version_id = tables::get_version_id(&self.tree);
-            let strategy = Arc::new(Leveled::default().with_l0_threshold(COMPACTION_TABLE_COUNT));
-            self.tree.compact(strategy, SeqNo::MAX).map_err(convert_error("compact", &self.directory))?;
+            self.tree
+                .compact(Arc::new(Leveled::default()), SeqNo::MAX)
+                .map_err(convert_error("compact", &self.directory))?;
             if tables::get_version_id(&self.tree) == version_id {
                 return Ok(());
             }
@@ -163,7 +165,9 @@ impl StateStore for LsmStore {
         ingestion::ingest_checkpoint(&shared.tree, &stored, checkpoint)
             .map_err(convert_error("write a checkpoint to", &shared.directory))?;
         shared.publish_view();
-        if let Some((sender, _)) = &self.compaction_thread {
+        if shared.tree.l0_run_count() >= COMPACTION_RUN_COUNT
+            && let Some((sender, _)) = &self.compaction_thread
+        {
             // A failure means that a request is pending, or that the thread has left an error for the next checkpoint.
             let _ = sender.try_send(());
         }
