@@ -60,7 +60,9 @@ fn main() {
 
     latencies.sort_unstable();
     let [p50, p99, max] = [COMMIT_COUNT / 2, COMMIT_COUNT * 99 / 100, COMMIT_COUNT - 1].map(|index| latencies[index]);
+    let slow_time: Duration = latencies.iter().filter(|latency| latency.as_millis() >= 5).sum();
     println!(
-        "cpu={cpu:.0?} p50={p50:.0?} p99={p99:.1?} max={max:.1?} recovery={recovery:.0?} replayed_bytes={replayed_bytes}"
+        "cpu={cpu:.0?} p50={p50:.0?} p99={p99:.1?} max={max:.1?} time_in_commits_over_5_ms={slow_time:.0?} \
+         recovery={recovery:.0?} replayed_bytes={replayed_bytes}"
     );
 }

@@ -2,20 +2,28 @@
 
 use lsm_tree::{AnyTree, Slice};
 
-use super::{keys, view::View};
+use super::{keys, view::View, write_back::WriteBack};
 use crate::Checkpoint;
 
 /// Writes and syncs the tables, and then adds them all to `tree` with one atomic and durable change of its manifest.
 /// `stored` is the state that `checkpoint` changes.
-pub(super) fn ingest_checkpoint(tree: &AnyTree, stored: &View, mut checkpoint: Checkpoint) -> lsm_tree::Result<()> {
+pub(super) fn ingest_checkpoint(
+    tree: &AnyTree,
+    mut write_back: WriteBack,
+    stored: &View,
+    mut checkpoint: Checkpoint,
+) -> lsm_tree::Result<()> {
     let mut ingestion = tree.ingestion()?;
     ingestion.write(keys::LOG_START, checkpoint.log_start.0.to_le_bytes())?;
     if let Some(metadata) = &checkpoint.node_metadata {
         ingestion.write(keys::NODE_METADATA, &metadata[..])?;
     }
-    let mut write_entry = |key: Slice, value: Option<&[u8]>| match value {
-        Some(value) => ingestion.write(key, value),
-        None => ingestion.write_tombstone(key),
+    let mut write_entry = |key: Slice, value: Option<&[u8]>| {
+        write_back.add_bytes(key.len() + value.map_or(0, <[u8]>::len))?;
+        match value {
+            Some(value) => ingestion.write(key, value),
+            None => ingestion.write_tombstone(key),
+        }
     };
     for (timeline, metadata) in &checkpoint.replica_metadata {
         write_entry(Slice::new(&keys::encode_replica_key(*timeline)), metadata.as_deref())?;

@@ -11,6 +11,7 @@ mod ingestion;
 mod keys;
 mod tables;
 mod view;
+mod write_back;
 
 use std::{
     fs::File,
@@ -27,15 +28,14 @@ use bytes::Bytes;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, CompressionType, Config, SeqNo, SequenceNumberCounter,
     compaction::Leveled,
-    config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy, RestartIntervalPolicy},
+    config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy},
 };
 use vatline_model::{Key, Row, Scan, TimelineId};
 
-use self::{damage::convert_error, view::View};
+use self::{damage::convert_error, view::View, write_back::WriteBack};
 use crate::{Checkpoint, LogSequence, StateReader, StateStore, StorageError, files};
 
 const DATA_BLOCK_BYTES: u32 = 2048;
-const DATA_BLOCK_RESTART_INTERVAL: u8 = 16;
 /// The number of uncompacted checkpoints that starts a compaction. The library's own threshold counts tables, of which
 /// one large checkpoint has several.
 const COMPACTION_RUN_COUNT: usize = 6;
@@ -109,11 +109,11 @@ fn open_tree(directory: &Path, cache_bytes: u64) -> lsm_tree::Result<AnyTree> {
     let tree = Config::new(directory, sequence_counter.clone(), SequenceNumberCounter::default())
         .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
         .data_block_size_policy(BlockSizePolicy::all(DATA_BLOCK_BYTES))
-        .data_block_restart_interval_policy(RestartIntervalPolicy::all(DATA_BLOCK_RESTART_INTERVAL))
         .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
         // An unpartitioned index or filter can exceed a shard of the cache, and is then read again for every lookup.
         .index_block_partitioning_policy(PartitioningPolicy::all(true))
         .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+        .with_compaction_filter_factory(Some(Arc::new(WriteBack::new(directory))))
         .open()?;
     sequence_counter.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
     Ok(tree)
@@ -162,7 +162,7 @@ impl StateStore for LsmStore {
             shared.compact_tables()?;
         }
         let stored = self.lock_view().clone();
-        ingestion::ingest_checkpoint(&shared.tree, &stored, checkpoint)
+        ingestion::ingest_checkpoint(&shared.tree, WriteBack::new(&shared.directory), &stored, checkpoint)
             .map_err(convert_error("write a checkpoint to", &shared.directory))?;
         shared.publish_view();
         if shared.tree.l0_run_count() >= COMPACTION_RUN_COUNT

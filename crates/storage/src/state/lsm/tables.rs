@@ -1,6 +1,11 @@
-//! Everything that depends on internals of `lsm-tree`. Check it against the crate's source when upgrading.
+//! Everything that depends on internals and on the file layout of `lsm-tree`.
+//! Check it against the crate's source when upgrading.
 
-use std::{ops::Range, path::Path};
+use std::{
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, KvPair, SeqNo, Slice, Tree, table::filter::standard_bloom};
 use vatline_model::Key;
@@ -56,6 +61,17 @@ impl TableSet {
 /// Returns a number that changes whenever the set of tables does.
 pub(super) fn get_version_id(tree: &AnyTree) -> u64 {
     tree.current_version().id()
+}
+
+/// Returns the paths of the `count` table files that were created last, complete or not.
+pub(super) fn list_newest_tables(directory: &Path, count: usize) -> io::Result<Vec<PathBuf>> {
+    let tables_path = directory.join(lsm_tree::file::TABLES_FOLDER);
+    let mut table_ids = Vec::new();
+    for entry in fs::read_dir(&tables_path)? {
+        table_ids.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
+    }
+    table_ids.sort_unstable();
+    Ok(table_ids.iter().rev().take(count).map(|id| tables_path.join(id.to_string())).collect())
 }
 
 /// Checks the list of tables against its checksum. The library stores that checksum without verifying it, and takes a
