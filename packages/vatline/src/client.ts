@@ -1,0 +1,157 @@
+// The client: calls, queries and outcomes.
+
+import type { CallableName, NotAMethod, Ref } from "../types/index.js";
+import { validateClientConfig, type ClientConfig } from "./config.js";
+import { convertFailedResponse, deliverRequest } from "./delivery.js";
+import { RefusedError, VatlineError } from "./errors.js";
+import { Call, type CallContext, type PreparedCall } from "./prepared-call.js";
+import {
+  MAX_FRAME_BYTES,
+  encodeAcknowledgement,
+  encodeOutcomeRequest,
+  encodeQuery,
+  type Invocation,
+} from "./protocol.js";
+import { createStub, requireToken } from "./reference.js";
+import { Router } from "./router.js";
+import { Session } from "./session.js";
+import { waitAtMost } from "./timing.js";
+import { parseToken, type Token } from "./token.js";
+import { parseTransactionId } from "./transaction-id.js";
+import { decodeValue, encodeValue } from "./value.js";
+
+const DEFAULT_TIMEOUT_MS = 10_000;
+/** The longest delay of a Node.js timer. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+/** Acknowledgements that no call has carried are sent at this interval. */
+const ACKNOWLEDGEMENT_INTERVAL_MS = 10_000;
+const ACKNOWLEDGEMENT_TIMEOUT_MS = 2000;
+/** Limits the bursts of acknowledgements, which would delay calls. */
+const MAX_ACKNOWLEDGEMENT_CONCURRENCY = 32;
+/** The rest of a frame is reserved for ids and acknowledgements. */
+const MAX_INVOCATION_BYTES = MAX_FRAME_BYTES - (1 << 20);
+
+export interface ClientOptions {
+  /** The limit of a request, including its repeats. The default is 10,000. */
+  timeoutMs?: number;
+}
+
+export interface CallOptions extends ClientOptions {
+  /**
+   * An idempotency key, or the id of an earlier call that is repeated. The default is the next number of the client's
+   * session, which costs the cluster less than a key.
+   */
+  id?: string;
+  /** Keeps the result for 24 hours, so that another process can repeat the call and get it. A key implies this. */
+  isRetained?: boolean;
+}
+
+/** The final outcome of a call. It never changes and never expires. */
+export type Outcome = "committed" | "aborted";
+
+/** The methods of an object, each of which returns a call without sending it. */
+export type CallPreparer<Target> = {
+  readonly [Name in keyof Target as CallableName<Name>]-?: Target[Name] extends (...args: infer Args) => infer Result
+    ? (...args: Args) => PreparedCall<Awaited<Result>>
+    : NotAMethod;
+};
+
+/** A session with a cluster. Create one for each process. It connects to a node when a request first needs it. */
+export class Client {
+  readonly #context: CallContext;
+  readonly #timeoutMs: number;
+  readonly #acknowledgementTimer: NodeJS.Timeout;
+
+  constructor(config: ClientConfig, { timeoutMs = DEFAULT_TIMEOUT_MS }: ClientOptions = {}) {
+    const session = new Session();
+    const router = new Router(validateClientConfig(config), session.id);
+    const decodeResult = (encoded: Buffer) => decodeValue(encoded, (token) => this.#createReference(token));
+    this.#context = { session, router, decodeResult };
+    this.#timeoutMs = validateTimeout(timeoutMs);
+    this.#acknowledgementTimer = setInterval(() => this.#flushAcknowledgements(), ACKNOWLEDGEMENT_INTERVAL_MS).unref();
+  }
+
+  /**
+   * Returns the reference that `token` denotes. Each call of one of its methods is a transaction, which resolves once it
+   * is durable. The references in results work in the same way.
+   */
+  getRef<Target>(token: string): Ref<Target> {
+    return this.#createReference(parseToken(token));
+  }
+
+  /** Returns a reference whose methods run without writes, on one consistent and fresh snapshot. */
+  query<Target>(target: Ref<Target>, { timeoutMs = this.#timeoutMs }: ClientOptions = {}): Ref<Target> {
+    const token = requireToken(target);
+    validateTimeout(timeoutMs);
+    return createStub(token, async (method, args) => {
+      const body = encodeQuery(createInvocation(token, method, args), timeoutMs);
+      const response = await deliverRequest(this.#context.router, { timeline: token.timeline, body }, timeoutMs);
+      if (response.type !== "query_result") throw convertFailedResponse(response);
+      return this.#context.decodeResult(response.result);
+    });
+  }
+
+  /** Prepares a call, so that its id is known before it is sent: `client.prepareCall(right).purchase(buyer)`. */
+  prepareCall<Target>(target: Ref<Target>, options: CallOptions = {}): CallPreparer<Target> {
+    const token = requireToken(target);
+    const timeoutMs = validateTimeout(options.timeoutMs ?? this.#timeoutMs);
+    return createStub(token, (method, args) => {
+      return new Call(this.#context, createInvocation(token, method, args), timeoutMs, options.id, options.isRetained);
+    });
+  }
+
+  /** Returns the outcome of the call on `target` with `id`. A call that has not arrived is aborted durably. */
+  async getOutcome(target: Ref, id: string, { timeoutMs = this.#timeoutMs }: ClientOptions = {}): Promise<Outcome> {
+    const token = requireToken(target);
+    const request = { timeline: token.timeline, body: encodeOutcomeRequest(token, parseTransactionId(id)) };
+    const response = await deliverRequest(this.#context.router, request, validateTimeout(timeoutMs));
+    if (response.type !== "outcome") throw convertFailedResponse(response);
+    return response.isCommitted ? "committed" : "aborted";
+  }
+
+  /** Sends the pending acknowledgements and disconnects. Without it, the last results are stored for 24 hours. */
+  async close(): Promise<void> {
+    clearInterval(this.#acknowledgementTimer);
+    // An acknowledgement is only an optimization, so an outage must not delay the caller for long.
+    await waitAtMost(ACKNOWLEDGEMENT_TIMEOUT_MS, this.#flushAcknowledgements());
+    this.#context.router.close();
+  }
+
+  #createReference<Target>(token: Token): Ref<Target> {
+    return createStub(token, async (method, args) => {
+      return new Call(this.#context, createInvocation(token, method, args), this.#timeoutMs).sendOnce();
+    });
+  }
+
+  async #flushAcknowledgements(): Promise<void> {
+    const { session, router } = this.#context;
+    const roots = session.listUnacknowledgedRoots().values();
+    const acknowledgeRoots = async () => {
+      for (const timeline of roots) {
+        const numbers = session.takeAcknowledgements(timeline);
+        if (numbers.length === 0) continue;
+        const body = encodeAcknowledgement(timeline, session.id, numbers);
+        await deliverRequest(router, { timeline, body }, ACKNOWLEDGEMENT_TIMEOUT_MS).catch((error: VatlineError) => {
+          if (error.isRetryable) session.queueAcknowledgements(timeline, numbers);
+        });
+      }
+    };
+    await Promise.all(Array.from({ length: MAX_ACKNOWLEDGEMENT_CONCURRENCY }, acknowledgeRoots));
+  }
+}
+
+function validateTimeout(timeoutMs: number): number {
+  if (!(timeoutMs > 0)) throw new RangeError(`timeoutMs=${timeoutMs} must be a positive number`);
+  return Math.min(timeoutMs, MAX_TIMEOUT_MS);
+}
+
+/** Refuses a request that a node would answer by closing the connection, which other requests share. */
+function createInvocation(target: Token, method: string, args: unknown[]): Invocation {
+  const encodedArguments = encodeValue(args, "arguments");
+  const byteCount = Buffer.byteLength(method) + encodedArguments.length;
+  if (byteCount > MAX_INVOCATION_BYTES) {
+    const message = `request of byte_count=${byteCount} exceeds max_byte_count=${MAX_INVOCATION_BYTES}`;
+    throw new RefusedError({ code: "limit_exceeded", message });
+  }
+  return { target, method, encodedArguments };
+}

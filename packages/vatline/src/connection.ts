@@ -1,0 +1,217 @@
+// The pipelined connection to one node, and its failure detection.
+//
+// A request is accepted only while the connection is established and the node answers, so a request that is not
+// accepted has provably not been sent. The requests of one event loop iteration share a write.
+
+import { connect, type SecureContext, type TLSSocket } from "node:tls";
+
+import { ByteWriter } from "./bytes.js";
+import type { Failure } from "./errors.js";
+import { HELLO, MAX_FRAME_BYTES, PING, decodeResponse, decodeWelcome, type Response } from "./protocol.js";
+
+const CONNECT_TIMEOUT_MS = 5000;
+/** The minimum time between a failure and the next attempt to connect. */
+const RECONNECT_DELAY_MS = 50;
+/** The interval at which a connection with outstanding requests is checked. A silent node is pinged. */
+const MONITOR_INTERVAL_MS = 100;
+/** A node that is silent for this many checks receives no new request until it answers. */
+const SUSPICION_CHECK_COUNT = 4;
+/** A node that is silent for this many checks is disconnected, so that a healed network does not wait for TCP. */
+const DISCONNECT_CHECK_COUNT = 44;
+const KEEPALIVE_INTERVAL_MS = 10_000;
+/** Writing a chunk of this size counts as activity of the node, since a ping waits behind a large request. */
+const WRITE_CHUNK_BYTES = 256 << 10;
+
+/** Receives `undefined` if the connection is lost first. */
+export type ResponseHandler = (response: Response | undefined) => void;
+
+export class Connection {
+  readonly node: number;
+  /** Takes effect at the next attempt to connect. */
+  address: string;
+  /** Why the node is not ready, unless no attempt to connect has failed yet. */
+  error: string | undefined;
+  /** The node's reason for rejecting this client. */
+  rejection: Failure | undefined;
+  lastCommitTime = -Infinity;
+
+  readonly #secureContext: SecureContext;
+  #status: "disconnected" | "connecting" | "ready" | "suspected" | "closed" = "disconnected";
+  #socket: TLSSocket | undefined;
+  #handshake = Promise.resolve();
+  #finishHandshake = () => {};
+  #failureTime = -Infinity;
+  #output: Buffer[] = [];
+  #isWriting = false;
+  #input: Buffer[] = [];
+  #inputByteCount = 0;
+  /** The input needed for the next length prefix or frame. */
+  #neededByteCount = 4;
+  #nextRequestId = 0;
+  #handlers = new Map<number, ResponseHandler>();
+  #timer: NodeJS.Timeout | undefined;
+  #isMonitoring = false;
+  #silentCheckCount = 0;
+
+  constructor(node: number, address: string, secureContext: SecureContext) {
+    this.node = node;
+    this.address = address;
+    this.#secureContext = secureContext;
+  }
+
+  get isReady(): boolean {
+    return this.#status === "ready";
+  }
+
+  /** Connects unless the last attempt has just failed, and returns whether the node is ready. */
+  async connect(): Promise<boolean> {
+    if (this.#status === "disconnected" && performance.now() >= this.#failureTime + RECONNECT_DELAY_MS) this.#open();
+    await this.#handshake;
+    return this.isReady;
+  }
+
+  /** Queues an encoded request body, or returns false if the node is not ready. */
+  sendRequest(body: Buffer, handleResponse: ResponseHandler): boolean {
+    if (this.isReady) this.#queueRequest(body, handleResponse);
+    return this.isReady;
+  }
+
+  /** Like `sendRequest`. The result is `undefined` if the node is not ready or the connection is lost. */
+  exchange(body: Buffer): Promise<Response | undefined> {
+    return new Promise((resolve) => {
+      if (!this.sendRequest(body, resolve)) resolve(undefined);
+    });
+  }
+
+  close(): void {
+    this.#disconnect("the client is closed");
+    this.#status = "closed";
+  }
+
+  #open(): void {
+    const separator = this.address.lastIndexOf(":");
+    const socket = connect({
+      host: this.address.slice(0, separator).replace(/^\[|\]$/g, ""),
+      port: Number(this.address.slice(separator + 1)),
+      servername: `node-${this.node}.vatline`,
+      secureContext: this.#secureContext,
+      rejectUnauthorized: true,
+    });
+    this.#socket = socket;
+    this.#status = "connecting";
+    this.#handshake = new Promise((resolve) => (this.#finishHandshake = resolve));
+    this.#setTimer(CONNECT_TIMEOUT_MS, () => this.#disconnect(`no handshake within timeout_ms=${CONNECT_TIMEOUT_MS}`));
+    const disconnect = (cause: string) => socket === this.#socket && this.#disconnect(cause);
+    // Only the timers of requests keep the process alive.
+    socket.unref().setNoDelay(true);
+    socket.on("secureConnect", () => this.#queueFrame([HELLO]));
+    socket.on("error", (error) => disconnect(error.message));
+    socket.on("close", () => disconnect("the node closed the connection"));
+    socket.on("data", (chunk: Buffer) => {
+      try {
+        if (socket === this.#socket) this.#handleInput(chunk);
+      } catch (error) {
+        disconnect(`malformed frame: ${(error as Error).message}`);
+      }
+    });
+  }
+
+  #disconnect(cause: string): void {
+    const handlers = [...this.#handlers.values()];
+    clearTimeout(this.#timer);
+    this.#socket?.destroy();
+    this.#socket = undefined;
+    this.#status = "disconnected";
+    this.error = cause;
+    this.#failureTime = performance.now();
+    this.#handlers.clear();
+    [this.#output, this.#isWriting, this.#isMonitoring] = [[], false, false];
+    [this.#input, this.#inputByteCount, this.#neededByteCount] = [[], 0, 4];
+    this.#finishHandshake();
+    for (const handleResponse of handlers) handleResponse(undefined);
+  }
+
+  #queueRequest(body: Buffer, handleResponse: ResponseHandler): void {
+    this.#handlers.set(++this.#nextRequestId, handleResponse);
+    this.#queueFrame([new ByteWriter().writeVarint(this.#nextRequestId).finish(), body]);
+    if (!this.#isMonitoring) {
+      this.#silentCheckCount = -1;
+      this.#checkNode();
+    }
+  }
+
+  #queueFrame(parts: Buffer[]): void {
+    const header = Buffer.allocUnsafe(4);
+    header.writeUInt32LE(parts.reduce((byteCount, part) => byteCount + part.length, 0));
+    this.#output.push(header, ...parts);
+    if (!this.#isWriting) {
+      this.#isWriting = true;
+      void this.#writeOutput(this.#socket!);
+    }
+  }
+
+  async #writeOutput(socket: TLSSocket): Promise<void> {
+    await new Promise((resolve) => process.nextTick(resolve));
+    while (socket === this.#socket && this.#output.length > 0) {
+      const output = Buffer.concat(this.#output.splice(0));
+      for (let offset = 0; offset < output.length && socket === this.#socket; offset += WRITE_CHUNK_BYTES) {
+        await new Promise((resolve) => socket.write(output.subarray(offset, offset + WRITE_CHUNK_BYTES), resolve));
+        if (offset + WRITE_CHUNK_BYTES <= output.length) this.#silentCheckCount = -1;
+      }
+    }
+    if (socket === this.#socket) this.#isWriting = false;
+  }
+
+  #handleInput(chunk: Buffer): void {
+    this.#silentCheckCount = -1;
+    if (this.#status === "suspected") [this.#status, this.error] = ["ready", undefined];
+    this.#input.push(chunk);
+    this.#inputByteCount += chunk.length;
+    if (this.#inputByteCount < this.#neededByteCount) return;
+    const socket = this.#socket;
+    let input = this.#input.length === 1 ? chunk : Buffer.concat(this.#input);
+    for (;;) {
+      this.#neededByteCount = 4 + (input.length < 4 ? 0 : input.readUInt32LE());
+      if (this.#neededByteCount - 4 > MAX_FRAME_BYTES) throw new RangeError(`length exceeds ${MAX_FRAME_BYTES} bytes`);
+      if (input.length < this.#neededByteCount) break;
+      const frame = input.subarray(4, this.#neededByteCount);
+      input = input.subarray(this.#neededByteCount);
+      this.#handleFrame(frame);
+      if (socket !== this.#socket) return;
+    }
+    [this.#input, this.#inputByteCount] = [input.length === 0 ? [] : [input], input.length];
+  }
+
+  #handleFrame(frame: Buffer): void {
+    if (this.#status === "connecting") {
+      this.rejection = decodeWelcome(frame);
+      if (this.rejection !== undefined) return this.#disconnect(this.rejection.message);
+      [this.#status, this.error] = ["ready", undefined];
+      this.#checkNode();
+      return this.#finishHandshake();
+    }
+    const { requestId, response } = decodeResponse(frame);
+    if (response.type === "committed") this.lastCommitTime = performance.now();
+    const handleResponse = this.#handlers.get(requestId);
+    this.#handlers.delete(requestId);
+    handleResponse?.(response);
+  }
+
+  /** Counts checks instead of reading a clock, so that a stall of this process is not attributed to the node. */
+  #checkNode(): void {
+    const ping = () => this.#queueRequest(PING, () => {});
+    this.#isMonitoring = this.#handlers.size > 0;
+    if (!this.#isMonitoring) return this.#setTimer(KEEPALIVE_INTERVAL_MS, ping);
+    this.#setTimer(MONITOR_INTERVAL_MS, () => this.#checkNode());
+    this.#silentCheckCount++;
+    if (this.#silentCheckCount === 1) ping();
+    if (this.#silentCheckCount === SUSPICION_CHECK_COUNT)
+      [this.#status, this.error] = ["suspected", "no answer to a ping"];
+    if (this.#silentCheckCount === DISCONNECT_CHECK_COUNT) this.#disconnect("no answer to a ping");
+  }
+
+  #setTimer(delayMs: number, callback: () => void): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(callback, delayMs).unref();
+  }
+}

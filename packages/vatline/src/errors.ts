@@ -1,0 +1,55 @@
+// Errors of requests, grouped by what the caller does next.
+
+import type { ErrorCode } from "../types/index.js";
+
+export interface Failure {
+  code: ErrorCode;
+  message: string;
+  /** The TypeScript stack trace of an error that arose in application code. */
+  stack?: string;
+}
+
+/** Returns false for the refusals that every copy of a request receives. */
+export function isTransient(code: ErrorCode): boolean {
+  return code === "overloaded" || code === "timeline_unavailable" || code === "timeout";
+}
+
+export abstract class VatlineError extends Error {
+  readonly code: ErrorCode;
+  /** Whether the same request, with the same id, can succeed later. */
+  abstract readonly isRetryable: boolean;
+
+  constructor({ code, message }: Failure) {
+    super(message);
+    this.name = new.target.name;
+    this.code = code;
+  }
+}
+
+/** The transaction or query failed and had no effect. This is final for a call's id. */
+export class AbortedError extends VatlineError {
+  readonly isRetryable = false;
+  /** The stack trace inside the application, if the error arose there. */
+  readonly applicationStack: string | undefined;
+
+  constructor(failure: Failure) {
+    super(failure);
+    this.applicationStack = failure.stack;
+  }
+}
+
+/** The request started nothing. If `isRetryable`, send it again later. */
+export class RefusedError extends VatlineError {
+  readonly isRetryable = isTransient(this.code);
+}
+
+/** No final answer arrived. A call, which has an `id`, may commit: send it again or ask for its outcome. */
+export class TimeoutError extends VatlineError {
+  readonly isRetryable = true;
+  readonly id: string | undefined;
+
+  constructor(cause: string, id?: string) {
+    super({ code: "timeout", message: id === undefined ? cause : `${cause}: the call with id=${id} may commit` });
+    this.id = id;
+  }
+}

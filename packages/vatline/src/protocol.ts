@@ -1,0 +1,174 @@
+// The messages of the binary protocol in postcard. `crates/model/src/client.rs` specifies them.
+
+import type { ErrorCode } from "../types/index.js";
+import { ByteReader, ByteWriter } from "./bytes.js";
+import type { Failure } from "./errors.js";
+import type { Token } from "./token.js";
+import type { TransactionId } from "./transaction-id.js";
+
+const PROTOCOL_VERSION = 1;
+export const MAX_FRAME_BYTES = 32 << 20;
+
+/** In the order of the wire format. */
+export const ERROR_CODES: readonly ErrorCode[] = [
+  "application_error",
+  "counter_out_of_bounds",
+  "invalid_argument",
+  "invalid_value",
+  "method_not_allowed",
+  "permission_denied",
+  "reference_revoked",
+  "object_destroyed",
+  "unawaited_call",
+  "limit_exceeded",
+  "read_only",
+  "cancelled",
+  "timeline_unavailable",
+  "invalid_request",
+  "id_reused",
+  "invalid_reference",
+  "overloaded",
+  "timeout",
+  "error_expired",
+];
+
+const enum RequestType {
+  Call,
+  Query,
+  Outcome,
+  Acknowledge,
+  Topology,
+  Ping,
+}
+
+export interface Invocation {
+  target: Token;
+  method: string;
+  encodedArguments: Buffer;
+}
+
+export interface Topology {
+  nodes: { id: number; address: string }[];
+  firstTimeline: number;
+  /** The replicas of consecutive timelines, with the preferred leader first. */
+  replicas: number[][];
+}
+
+export type Response =
+  | { type: "committed"; result: Buffer | undefined; isRetained: boolean }
+  | { type: "aborted"; failure: Failure; isRetained: boolean }
+  | { type: "query_result"; result: Buffer }
+  | { type: "outcome"; isCommitted: boolean }
+  | { type: "refused"; failure: Failure }
+  | { type: "not_leader" | "interrupted"; leader: number | undefined }
+  | { type: "topology"; topology: Topology }
+  | { type: "done" };
+
+export const HELLO = new ByteWriter().writeVarint(PROTOCOL_VERSION).writeByte(0).finish();
+export const PING = Buffer.of(RequestType.Ping);
+
+export function encodeCall(
+  invocation: Invocation,
+  id: TransactionId,
+  isRetained: boolean,
+  acknowledged: number[],
+): Buffer {
+  const writer = new ByteWriter().writeByte(RequestType.Call).writeByte(Number(isRetained));
+  return writeNumbers(writeInvocation(writeId(writer, id), invocation), acknowledged).finish();
+}
+
+export function encodeQuery(invocation: Invocation, timeoutMs: number): Buffer {
+  const writer = writeInvocation(new ByteWriter().writeByte(RequestType.Query), invocation);
+  return writer.writeVarint(Math.ceil(timeoutMs)).finish();
+}
+
+export function encodeOutcomeRequest(target: Token, id: TransactionId): Buffer {
+  return writeId(writeTarget(new ByteWriter().writeByte(RequestType.Outcome), target), id).finish();
+}
+
+export function encodeAcknowledgement(timeline: number, session: Buffer, numbers: number[]): Buffer {
+  const writer = new ByteWriter().writeByte(RequestType.Acknowledge).writeVarint(timeline).writeBytes(session);
+  return writeNumbers(writer, numbers).finish();
+}
+
+export function encodeTopologyRequest(firstTimeline: number, timelineCount: number): Buffer {
+  const writer = new ByteWriter().writeByte(RequestType.Topology);
+  return writer.writeVarint(firstTimeline).writeVarint(timelineCount).finish();
+}
+
+function writeTarget(writer: ByteWriter, { timeline, object, classId, facet, mac }: Token): ByteWriter {
+  writer.writeVarint(timeline).writeBytes(object).writeVarint(classId);
+  if (facet === undefined) writer.writeByte(0);
+  else writer.writeByte(1).writeBigVarint(facet);
+  return writer.writeBytes(mac);
+}
+
+function writeInvocation(writer: ByteWriter, { target, method, encodedArguments }: Invocation): ByteWriter {
+  return writeTarget(writer, target).writeString(method).writeSizedBytes(encodedArguments);
+}
+
+function writeId(writer: ByteWriter, id: TransactionId): ByteWriter {
+  if ("key" in id) return writer.writeByte(1).writeString(id.key);
+  return writer.writeByte(0).writeBytes(id.session).writeVarint(id.number);
+}
+
+function writeNumbers(writer: ByteWriter, numbers: number[]): ByteWriter {
+  writer.writeVarint(numbers.length);
+  for (const number of numbers) writer.writeVarint(number);
+  return writer;
+}
+
+/** Returns the reason why the node rejects the connection, if it does. */
+export function decodeWelcome(frame: Buffer): Failure | undefined {
+  const reader = new ByteReader(frame);
+  return reader.readOption(() => readFailure(reader));
+}
+
+export function decodeResponse(frame: Buffer): { requestId: number; response: Response } {
+  const reader = new ByteReader(frame);
+  const decoded = { requestId: reader.readVarint(), response: readResponseBody(reader) };
+  reader.finish();
+  return decoded;
+}
+
+function readResponseBody(reader: ByteReader): Response {
+  const readId = () => reader.readVarint();
+  const variant = reader.readVarint();
+  switch (variant) {
+    case 0:
+      return {
+        type: "committed",
+        result: reader.readOption(() => reader.readSizedBytes()),
+        isRetained: reader.readBoolean(),
+      };
+    case 1:
+      return { type: "aborted", failure: readFailure(reader), isRetained: reader.readBoolean() };
+    case 2:
+      return { type: "query_result", result: reader.readSizedBytes() };
+    case 3:
+      return { type: "outcome", isCommitted: reader.readBoolean() };
+    case 4:
+      return { type: "refused", failure: readFailure(reader) };
+    case 5:
+      return { type: "not_leader", leader: reader.readOption(readId) };
+    case 6:
+      return { type: "interrupted", leader: reader.readOption(readId) };
+    case 7: {
+      const nodes = reader.readSequence(() => ({ id: readId(), address: reader.readString() }));
+      const firstTimeline = readId();
+      const replicas = reader.readSequence(() => reader.readSequence(readId));
+      return { type: "topology", topology: { nodes, firstTimeline, replicas } };
+    }
+    case 8:
+      return { type: "done" };
+    default:
+      throw new RangeError(`response has the unknown variant=${variant}`);
+  }
+}
+
+function readFailure(reader: ByteReader): Failure {
+  const index = reader.readVarint();
+  const code = ERROR_CODES[index];
+  if (code === undefined) throw new RangeError(`response has the unknown error code=${index}`);
+  return { code, message: reader.readString(), stack: reader.readOption(() => reader.readString()) };
+}

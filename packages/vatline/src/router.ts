@@ -1,0 +1,204 @@
+// Which node leads each timeline.
+//
+// Placement is fetched in pages, on demand. The preferred leader is assumed until a node says otherwise. When a leader
+// is unknown, unreachable or slow, the waiting requests share one search: a round of probes to the replicas. A probe is
+// an empty acknowledgement, which only a leader answers with `done`.
+
+import { createSecureContext, type SecureContext } from "node:tls";
+
+import type { ClientConfig } from "./config.js";
+import { Connection } from "./connection.js";
+import type { Failure } from "./errors.js";
+import { encodeAcknowledgement, encodeTopologyRequest, type Topology } from "./protocol.js";
+import { sleep, waitAtMost } from "./timing.js";
+
+const TOPOLOGY_PAGE_SIZE = 1024;
+/** The time that a topology request waits for one node before it tries the next. */
+const TOPOLOGY_NODE_TIMEOUT_MS = 250;
+/** A timeline that stays leaderless may have moved, so its placement is fetched again at this interval. */
+const TOPOLOGY_REFRESH_INTERVAL_MS = 400;
+/** The minimum time between the starts of two searches for one timeline. */
+const SEARCH_INTERVAL_MS = 40;
+/** The time that a search waits for each of its steps. A later answer still updates the route. */
+const SEARCH_STEP_TIMEOUT_MS = 100;
+/** A timeline is unavailable after searches have failed for this long. */
+const UNAVAILABILITY_DELAY_MS = 1500;
+/** Failed searches that are further apart than this belong to different outages. */
+const OUTAGE_EXPIRY_MS = 60_000;
+
+export class Route {
+  readonly timeline: number;
+  replicas: Connection[] = [];
+  leader: Connection | undefined;
+  fetchTime = -Infinity;
+  search: Promise<void> | undefined;
+  nextSearchTime = -Infinity;
+  /** Consecutive searches that found no leader. */
+  outage: { startTime: number; lastSearchTime: number } | undefined;
+
+  constructor(timeline: number) {
+    this.timeline = timeline;
+  }
+
+  confirmLeader(leader: Connection): void {
+    this.leader = leader;
+    this.outage = undefined;
+  }
+
+  /** Returns true after a long outage, according to a search that ended after `time` or just before it. */
+  isUnavailable(time: number): boolean {
+    const { startTime = Infinity, lastSearchTime = 0 } = this.outage ?? {};
+    return lastSearchTime >= startTime + UNAVAILABILITY_DELAY_MS && lastSearchTime + SEARCH_STEP_TIMEOUT_MS >= time;
+  }
+}
+
+export class Router {
+  readonly #secureContext: SecureContext;
+  readonly #session: Buffer;
+  readonly #connections = new Map<number, Connection>();
+  readonly #routes = new Map<number, Route>();
+  /** The fetches in progress, by the first timeline of their page. */
+  readonly #fetches = new Map<number, Promise<void>>();
+  #nextNodeIndex: number;
+  isClosed = false;
+
+  constructor(config: ClientConfig, session: Buffer) {
+    this.#secureContext = createSecureContext({ ca: config.ca_certificate, minVersion: "TLSv1.3" });
+    this.#session = session;
+    // Clients start at different seeds.
+    this.#nextNodeIndex = session.readUInt16LE();
+    for (const { id, address } of config.seeds) this.#addNode(id, address);
+  }
+
+  getRoute(timeline: number): Route {
+    if (!this.#routes.has(timeline)) this.#routes.set(timeline, new Route(timeline));
+    return this.#routes.get(timeline)!;
+  }
+
+  /** Drops the route of a timeline that does not exist, so that invalid tokens do not accumulate state. */
+  forgetUnknownRoute(route: Route): void {
+    if (route.replicas.length === 0) this.#routes.delete(route.timeline);
+  }
+
+  /** Records that `connection` does not lead the timeline of `route`, and names `hint` instead. */
+  redirectRoute(route: Route, connection: Connection, hint: number | undefined): void {
+    if (route.leader !== connection) return;
+    route.leader = hint === undefined || hint === connection.node ? undefined : this.#connections.get(hint);
+  }
+
+  /** Returns a node's rejection of this client if there is one, and otherwise the state of each replica. */
+  describeOutage(route: Route): Failure {
+    const connections = route.replicas.length > 0 ? route.replicas : [...this.#connections.values()];
+    const failed = connections.filter(({ error }) => error !== undefined).slice(0, 5);
+    const causes = failed.map(({ node, address, error }) => `; node=${node} at ${address}: ${error}`);
+    const message = `timeline=${route.timeline} has no reachable leader${causes.join("")}`;
+    return failed.find(({ rejection }) => rejection)?.rejection ?? { code: "timeline_unavailable", message };
+  }
+
+  /** Joins the search for the leader, starting one if there is none. The result never rejects. */
+  joinSearch(route: Route): Promise<void> {
+    route.search ??= this.#searchLeader(route).finally(() => (route.search = undefined));
+    return route.search;
+  }
+
+  close(): void {
+    this.isClosed = true;
+    for (const connection of this.#connections.values()) connection.close();
+  }
+
+  #addNode(node: number, address: string): void {
+    const connection = this.#connections.get(node) ?? new Connection(node, address, this.#secureContext);
+    // A seed keeps the address that works for this client.
+    if (connection.error !== undefined) connection.address = address;
+    this.#connections.set(node, connection);
+  }
+
+  async #searchLeader(route: Route): Promise<void> {
+    if (route.nextSearchTime > performance.now()) await sleep(route.nextSearchTime - performance.now());
+    const startTime = performance.now();
+    const hadReadyLeader = route.leader?.isReady ?? false;
+    await this.#refreshPlacement(route);
+    if (!hadReadyLeader && route.leader && (await waitAtMost(SEARCH_STEP_TIMEOUT_MS, route.leader.connect()))) {
+      // Only the connection was missing.
+      if (route.outage === undefined && route.replicas.length > 0) return;
+    }
+    const hasFoundLeader = await this.#probeReplicas(route);
+    route.nextSearchTime = startTime + SEARCH_INTERVAL_MS;
+    const isLeaderOnlySlow = hadReadyLeader && route.leader?.isReady;
+    if (!hasFoundLeader && !isLeaderOnlySlow) {
+      const now = performance.now();
+      const outage = route.outage && now - route.outage.lastSearchTime < OUTAGE_EXPIRY_MS ? route.outage : undefined;
+      route.outage = { startTime: outage?.startTime ?? startTime, lastSearchTime: now };
+    }
+  }
+
+  /** Fetches the placement if it is unknown or suspect, and waits for it only if it is unknown. */
+  async #refreshPlacement(route: Route): Promise<void> {
+    const isOld = (time: number) => time + TOPOLOGY_REFRESH_INTERVAL_MS < performance.now();
+    const isSuspect = route.outage !== undefined && isOld(route.outage.startTime);
+    if (!isOld(route.fetchTime) || (route.replicas.length > 0 && !isSuspect)) return;
+    const firstTimeline = route.timeline - (route.timeline % TOPOLOGY_PAGE_SIZE);
+    if (!this.#fetches.has(firstTimeline)) {
+      this.#fetches.set(
+        firstTimeline,
+        this.#fetchPage(firstTimeline).finally(() => this.#fetches.delete(firstTimeline)),
+      );
+    }
+    if (route.replicas.length > 0) return;
+    await waitAtMost(SEARCH_STEP_TIMEOUT_MS, this.#fetches.get(firstTimeline)!);
+    // Any node can tell whether a token for a timeline without placement is valid.
+    if (route.replicas.length === 0) route.leader = [...this.#connections.values()].find(({ isReady }) => isReady);
+  }
+
+  /** Asks a ready node, or else each node in turn. After a failure, the next search repeats the request. */
+  async #fetchPage(firstTimeline: number): Promise<void> {
+    const connections = [...this.#connections.values()];
+    const ready = connections.filter(({ isReady }) => isReady);
+    const candidates = ready.length > 0 ? ready : connections;
+    const connection = candidates[this.#nextNodeIndex++ % candidates.length]!;
+    const fetchTopology = async () => {
+      await connection.connect();
+      const requestTime = performance.now();
+      const response = await connection.exchange(encodeTopologyRequest(firstTimeline, TOPOLOGY_PAGE_SIZE));
+      if (response?.type === "topology" && !this.isClosed) this.#applyTopology(response.topology, requestTime);
+    };
+    await waitAtMost(TOPOLOGY_NODE_TIMEOUT_MS, fetchTopology());
+  }
+
+  #applyTopology({ nodes, firstTimeline, replicas }: Topology, requestTime: number): void {
+    for (const { id, address } of nodes) this.#addNode(id, address);
+    for (const [index, nodeIds] of replicas.entries()) {
+      if (nodeIds.length === 0) continue;
+      const route = this.getRoute(firstTimeline + index);
+      const connections = nodeIds.flatMap((node) => this.#connections.get(node) ?? []);
+      if (route.replicas.length === 0) route.leader = connections[0];
+      route.replicas = connections;
+      route.fetchTime = requestTime;
+    }
+  }
+
+  /** Asks the replicas whether they lead the timeline, except for a leader that is ready but slow. */
+  async #probeReplicas(route: Route): Promise<boolean> {
+    const { leader } = route;
+    const candidates = route.replicas.filter((replica) => replica !== leader);
+    if (leader && (!leader.isReady || route.outage)) candidates.push(leader);
+    const probes = candidates.map((candidate) => this.#probeReplica(route, candidate));
+    const firstSuccess = new Promise<boolean>((resolve) => {
+      for (const probe of probes) void probe.then((isLeader) => isLeader && resolve(true));
+    });
+    const result = Promise.race([firstSuccess, Promise.all(probes).then((results) => results.includes(true))]);
+    return (await waitAtMost(SEARCH_STEP_TIMEOUT_MS, result)) ?? false;
+  }
+
+  async #probeReplica(route: Route, candidate: Connection): Promise<boolean> {
+    await candidate.connect();
+    const response = await candidate.exchange(encodeAcknowledgement(route.timeline, this.#session, []));
+    if (response?.type === "done") route.confirmLeader(candidate);
+    if (response?.type === "not_leader" && response.leader !== undefined) {
+      // A hint that names a known replica is ignored, since that replica answers for itself.
+      const hint = this.#connections.get(response.leader);
+      if (hint && !route.replicas.includes(hint)) route.leader = hint;
+    }
+    return response?.type === "done";
+  }
+}

@@ -1,0 +1,211 @@
+// The binary value format. `crates/value/src/tag.rs` specifies it. Nodes accept only the canonical encoding.
+
+import { types } from "node:util";
+
+import { ByteReader, ByteWriter } from "./bytes.js";
+import { RefusedError } from "./errors.js";
+import { findToken } from "./reference.js";
+import { FACET_TOKEN_TAG, TOKEN_TAG, readToken, writeToken, type Token } from "./token.js";
+
+const MAX_DEPTH = 100;
+
+const enum Tag {
+  Undefined,
+  Null,
+  False,
+  True,
+  Integer,
+  Float,
+  BigInt,
+  NegativeBigInt,
+  String,
+  Bytes,
+  Date,
+  InvalidDate,
+  Array,
+  Object,
+  Map,
+  Set,
+  // Each of these starts a range that holds a count, a length or an integer.
+  ShortArray = 0x20,
+  ShortObject = 0x30,
+  ShortString = 0x40,
+  SmallInteger = 0x80,
+}
+
+const CANONICAL_NAN = Uint8Array.of(0, 0, 0, 0, 0, 0, 0xf8, 0x7f);
+
+/** Encodes `value`. An error names the part that cannot be passed, by its path from `rootName`. */
+export function encodeValue(value: unknown, rootName: string): Buffer {
+  const writer = new ByteWriter();
+  const path: (string | number)[] = [];
+
+  function writeCount(count: number, tag: Tag, shortTag: Tag, shortLimit: number): void {
+    if (count < shortLimit) writer.writeByte(shortTag + count);
+    else writer.writeByte(tag).writeVarint(count);
+  }
+
+  function writeText(text: string): void {
+    const bytes = encodeWtf8(text);
+    writeCount(bytes.length, Tag.String, Tag.ShortString, 64);
+    writer.writeBytes(bytes);
+  }
+
+  function writeChild(key: string | number, child: unknown): void {
+    path.push(key);
+    writeValue(child);
+    path.pop();
+  }
+
+  function refuseValue(description: string): never {
+    const keys = path.map((key) => (typeof key === "number" ? `[${key}]` : `.${key}`));
+    const message = `${rootName}${keys.join("")} is ${description}, which cannot be passed to an object`;
+    throw new RefusedError({ code: "invalid_value", message });
+  }
+
+  function writeContainer(container: object): void {
+    if (path.length === MAX_DEPTH) {
+      const message = `${rootName} has a cycle, or its nesting exceeds max_depth=${MAX_DEPTH}`;
+      throw new RefusedError({ code: "limit_exceeded", message });
+    }
+    const prototype = Object.getPrototypeOf(container);
+    if (Array.isArray(container)) {
+      writeCount(container.length, Tag.Array, Tag.ShortArray, 16);
+      for (const [index, element] of container.entries()) writeChild(index, element);
+    } else if (types.isMap(container)) {
+      writer.writeByte(Tag.Map).writeVarint(container.size);
+      [...container].forEach((entry, index) => entry.forEach((part) => writeChild(index, part)));
+    } else if (types.isSet(container)) {
+      writer.writeByte(Tag.Set).writeVarint(container.size);
+      [...container].forEach((element, index) => writeChild(index, element));
+    } else if (prototype === null || Object.getPrototypeOf(prototype) === null) {
+      const entries = Object.entries(container);
+      writeCount(entries.length, Tag.Object, Tag.ShortObject, 16);
+      for (const [key, child] of entries) {
+        writeText(key);
+        writeChild(key, child);
+      }
+    } else {
+      refuseValue(`an instance of ${prototype.constructor?.name}`);
+    }
+  }
+
+  function writeValue(value: unknown): void {
+    if (value === undefined) writer.writeByte(Tag.Undefined);
+    else if (value === null) writer.writeByte(Tag.Null);
+    else if (typeof value === "boolean") writer.writeByte(value ? Tag.True : Tag.False);
+    else if (typeof value === "number") writeNumber(writer, value);
+    else if (typeof value === "bigint") writeBigInt(writer, value);
+    else if (typeof value === "string") writeText(value);
+    else if (typeof value !== "object") refuseValue(`a ${typeof value}`);
+    else if (types.isUint8Array(value)) writer.writeByte(Tag.Bytes).writeSizedBytes(value);
+    else if (types.isDate(value)) writeDate(writer, value.getTime());
+    else {
+      const token = findToken(value);
+      if (token === undefined) writeContainer(value);
+      else writeToken(writer, token);
+    }
+  }
+
+  writeValue(value);
+  return writer.finish();
+}
+
+function writeNumber(writer: ByteWriter, number: number): void {
+  if (Number.isNaN(number)) writer.writeByte(Tag.Float).writeBytes(CANONICAL_NAN);
+  else if (!Number.isSafeInteger(number) || Object.is(number, -0)) writer.writeByte(Tag.Float).writeFloat(number);
+  else if (number >= 0 && number < 128) writer.writeByte(Tag.SmallInteger + number);
+  else writer.writeByte(Tag.Integer).writeSignedVarint(number);
+}
+
+function writeBigInt(writer: ByteWriter, integer: bigint): void {
+  const digits = integer === 0n ? "" : (integer < 0n ? -integer : integer).toString(16);
+  const magnitude = Buffer.from(digits.length % 2 === 0 ? digits : `0${digits}`, "hex").reverse();
+  writer.writeByte(integer < 0n ? Tag.NegativeBigInt : Tag.BigInt).writeSizedBytes(magnitude);
+}
+
+function writeDate(writer: ByteWriter, timeMs: number): void {
+  if (Number.isNaN(timeMs)) writer.writeByte(Tag.InvalidDate);
+  else writer.writeByte(Tag.Date).writeSignedVarint(timeMs);
+}
+
+/** Decodes a value from a node. Each token becomes the result of `createReference`. */
+export function decodeValue(encoded: Buffer, createReference: (token: Token) => unknown): unknown {
+  const reader = new ByteReader(encoded);
+  const readPair = () => [readValue(), readValue()] as [string, unknown];
+  const readMagnitude = () => BigInt(`0x0${Buffer.from(reader.readSizedBytes()).reverse().toString("hex")}`);
+
+  function readValue(): unknown {
+    const tag = reader.readByte();
+    if (tag >= Tag.SmallInteger) return tag - Tag.SmallInteger;
+    if (tag >= Tag.ShortString) return decodeWtf8(reader.readBytes(tag - Tag.ShortString));
+    // `fromEntries` defines the key "__proto__" as an ordinary property.
+    if (tag >= Tag.ShortObject) return Object.fromEntries(reader.readSequence(readPair, tag - Tag.ShortObject));
+    if (tag >= Tag.ShortArray) return reader.readSequence(readValue, tag - Tag.ShortArray);
+    switch (tag) {
+      case Tag.Undefined:
+        return undefined;
+      case Tag.Null:
+        return null;
+      case Tag.False:
+      case Tag.True:
+        return tag === Tag.True;
+      case Tag.Integer:
+        return reader.readSignedVarint();
+      case Tag.Float:
+        return reader.readBytes(8).readDoubleLE();
+      case Tag.BigInt:
+        return readMagnitude();
+      case Tag.NegativeBigInt:
+        return -readMagnitude();
+      case Tag.String:
+        return decodeWtf8(reader.readSizedBytes());
+      case Tag.Bytes:
+        return new Uint8Array(reader.readSizedBytes());
+      case Tag.Date:
+        return new Date(reader.readSignedVarint());
+      case Tag.InvalidDate:
+        return new Date(NaN);
+      case Tag.Array:
+        return reader.readSequence(readValue);
+      case Tag.Object:
+        return Object.fromEntries(reader.readSequence(readPair));
+      case Tag.Map:
+        return new Map(reader.readSequence(readPair));
+      case Tag.Set:
+        return new Set(reader.readSequence(readValue));
+      case TOKEN_TAG:
+      case FACET_TOKEN_TAG:
+        return createReference(readToken(reader, tag));
+      default:
+        throw new RangeError(`value has the unknown tag=${tag}`);
+    }
+  }
+
+  const value = readValue();
+  reader.finish();
+  return value;
+}
+
+/** WTF-8 is UTF-8 in which a lone surrogate takes 3 bytes. */
+function encodeWtf8(text: string): Buffer {
+  if (text.isWellFormed()) return Buffer.from(text);
+  // The parts at odd indexes are the lone surrogates.
+  const parts = text.split(/(\p{Surrogate})/u).map((part, index) => {
+    const unit = part.charCodeAt(0);
+    return index % 2 === 0 ? Buffer.from(part) : Buffer.of(0xed, 0x80 | ((unit >> 6) & 0x3f), 0x80 | (unit & 0x3f));
+  });
+  return Buffer.concat(parts);
+}
+
+function decodeWtf8(bytes: Buffer): string {
+  let text = "";
+  let start = 0;
+  for (let offset = bytes.indexOf(0xed); offset >= 0; offset = bytes.indexOf(0xed, offset + 1)) {
+    const [high = 0, low = 0] = bytes.subarray(offset + 1, offset + 3);
+    if (high < 0xa0) continue;
+    text += bytes.toString("utf8", start, offset) + String.fromCharCode(0xd000 | ((high & 0x3f) << 6) | (low & 0x3f));
+    start = offset + 3;
+  }
+  return text + bytes.toString("utf8", start);
+}

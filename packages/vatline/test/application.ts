@@ -1,0 +1,85 @@
+// The application that the client's tests deploy. Compiling it also checks the types of the application API.
+
+import { Counter, Persistent, create, facet, getRef, isSameObject, revoke, send, type Ref } from "vatline";
+
+export class Account extends Persistent {
+  balance = new Counter(0, { min: 0 });
+  viewer?: Ref<Account>;
+  successors: Ref<Account>[] = [];
+
+  constructor(public owner: string) {
+    super();
+  }
+
+  deposit(amount: number) {
+    this.balance.add(amount);
+  }
+
+  async transfer(payee: Ref<Account>, amount: number) {
+    if (isSameObject(payee, this)) throw new Error(`${this.owner} cannot pay itself`);
+    this.balance.add(-amount);
+    await payee.deposit(amount);
+    return amount;
+  }
+
+  getBalance() {
+    return this.balance.get();
+  }
+
+  async replaceViewer() {
+    if (this.viewer) await revoke(this.viewer);
+    this.viewer = await facet(this, ["getBalance"]);
+    return this.viewer;
+  }
+
+  async scheduleDeposit(amount: number) {
+    send(getRef(this), { delayMs: 1 }).deposit(amount);
+    this.successors.push(getRef(this), await facet(getRef(this), ["deposit"]));
+    return getRef(this).getBalance();
+  }
+
+  _audit() {}
+}
+
+export class Savings extends Account {
+  #rate = 1;
+
+  getRate() {
+    return this.#rate;
+  }
+}
+
+export default class Bank extends Persistent {
+  openAccount(owner: string) {
+    return create(Account, [owner], { newVat: true });
+  }
+
+  echo<Value>(value: Value) {
+    return value;
+  }
+}
+
+/** Never runs. Each line with a directive must fail to compile. */
+export async function checkTypes(bank: Ref<Bank>, savings: Ref<Savings>, object: Account) {
+  const account: Ref<Account> = savings;
+  const balance: number = await (await (await bank.openAccount("ada")).replaceViewer()).getBalance();
+  await create(Savings, ["ada"], { near: account });
+  // @ts-expect-error The argument has the wrong type.
+  await account.deposit(`${balance}`);
+  // @ts-expect-error The reference is of another class.
+  await account.transfer(bank, 1);
+  // @ts-expect-error A reference to the parent class is not one to the subclass.
+  savings = account;
+  // @ts-expect-error An object is not a reference.
+  await savings.transfer(object, 1);
+  // @ts-expect-error A field is not available through a reference.
+  account.owner.toUpperCase();
+  // @ts-expect-error A name that starts with an underscore is not callable.
+  await account._audit();
+  // @ts-expect-error The constructor needs an argument.
+  await create(Account, []);
+  // @ts-expect-error The class has no such method.
+  await facet(account, ["withdraw"]);
+  // @ts-expect-error A message has no result.
+  send(account).getBalance().then;
+}

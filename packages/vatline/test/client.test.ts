@@ -1,0 +1,187 @@
+// The client against three node processes. `VATLINE_BINARY` overrides the debug build of the workspace.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { after, before, test } from "node:test";
+import { inspect } from "node:util";
+
+import { Client, getToken, loadClientConfig, type Ref } from "vatline/client";
+
+import type Bank from "./application.js";
+import type { Account } from "./application.js";
+
+const NODE_COUNT = 3;
+const binary =
+  process.env.VATLINE_BINARY ?? resolve("../..", process.env.CARGO_TARGET_DIR ?? "target", "debug/vatline");
+const clusterDirectory = mkdtempSync(join(tmpdir(), "vatline-client-"));
+let client: Client;
+let bank: Ref<Bank>;
+
+function runVatline(...args: string[]) {
+  return JSON.parse(
+    execFileSync(binary, [...args, "--cluster", clusterDirectory, "--json"], { stdio: "pipe" }).toString(),
+  );
+}
+
+function isPortFree(port: number): Promise<boolean> {
+  const server = createServer();
+  return new Promise((resolve) => {
+    server.on("error", () => resolve(false)).listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}
+
+/** Returns the first of `portCount` free ports, below the range that the system assigns to outgoing connections. */
+async function findFreePorts(portCount: number): Promise<number> {
+  for (;;) {
+    const basePort = randomInt(15_000, 15_990);
+    const results = await Promise.all(Array.from({ length: portCount }, (_, index) => isPortFree(basePort + index)));
+    if (results.every(Boolean)) return basePort;
+  }
+}
+
+function getProcessId(nodeId: number): number {
+  const manifest = JSON.parse(readFileSync(join(clusterDirectory, "cluster.json"), "utf8"));
+  return manifest.nodes.find((node: { id: number }) => node.id === nodeId).pid;
+}
+
+function findLeader(reference: Ref): number {
+  for (;;) {
+    const { leader } = runVatline("locate", getToken(reference));
+    if (leader !== null) return leader;
+  }
+}
+
+async function openFundedAccount(amount: number): Promise<Ref<Account>> {
+  const account = await bank.openAccount("ada");
+  await account.deposit(amount);
+  return account;
+}
+
+before(async () => {
+  runVatline("cluster", "start", "--nodes", `${NODE_COUNT}`, "--base-port", `${await findFreePorts(2 * NODE_COUNT)}`);
+  const { root } = runVatline("deploy", "test/application.ts");
+  client = new Client(await loadClientConfig(clusterDirectory));
+  bank = client.getRef<Bank>(root);
+});
+
+after(async () => {
+  await client?.close();
+  runVatline("cluster", "stop");
+  rmSync(clusterDirectory, { recursive: true });
+});
+
+test("every kind of value survives a round trip", async () => {
+  const integers = [0, 63, 64, 127, 128, -1, -64, -65, Number.MAX_SAFE_INTEGER, Number.MIN_SAFE_INTEGER];
+  const values = [
+    [undefined, null, true, false, ...integers, -0, 0.5, 2 ** 53, NaN, -Infinity],
+    [0n, 255n, 256n, -1n, -(2n ** 200n), new Date(-8.64e15), new Date(1_700_000_000_000)],
+    ["", "é🎵한", "\ufeffmark", "x".repeat(63), "x".repeat(64), "\ud800a\udfff", "y".repeat(3 << 20)],
+    [new Uint8Array([1, 2]), new Map([[{ key: 1 }, new Set([1n])]]), JSON.parse('{"__proto__": {"$ref": 1}}')],
+    Object.fromEntries(Array.from({ length: 16 }, (_, index) => [`key${index}`, Array(index + 1).fill(index)])),
+  ];
+  assert.deepEqual(await bank.echo(values), values);
+  assert.ok(Number.isNaN(((await bank.echo(new Date(NaN))) as Date).getTime()));
+});
+
+test("references pass as arguments and results, and print no token", async () => {
+  const [payer, payee] = await Promise.all([openFundedAccount(10), bank.openAccount("bob")]);
+  assert.equal(await payer.transfer(payee, 4), 4);
+  const viewer = await payee.replaceViewer();
+  assert.equal(await client.query(client.getRef<Account>(getToken(viewer))).getBalance(), 4);
+  assert.equal(getToken((await bank.echo(viewer)) as Ref), getToken(viewer));
+  assert.doesNotMatch(`${inspect(viewer, { showProxy: true })} ${JSON.stringify(viewer)} ${viewer}`, /vt1_/);
+
+  await assert.rejects(viewer.deposit(1), { name: "AbortedError", code: "method_not_allowed" });
+  await payee.replaceViewer();
+  await assert.rejects(viewer.getBalance(), { name: "AbortedError", code: "reference_revoked" });
+});
+
+test("errors name their cause", async () => {
+  const account = await openFundedAccount(1);
+  const applicationError = {
+    code: "application_error",
+    message: /ada cannot pay/,
+    applicationStack: /application\.ts:\d+/,
+  };
+  await assert.rejects(account.transfer(account, 1), applicationError);
+  await assert.rejects(account.deposit(-2), { code: "counter_out_of_bounds", isRetryable: false });
+  await assert.rejects(account.deposit("5" as never), { code: "invalid_argument" });
+  await assert.rejects(client.query(account).deposit(1), { code: "read_only" });
+  await assert.rejects(bank.echo({ hooks: [() => {}] }), {
+    code: "invalid_value",
+    message: /arguments\[0\].hooks\[0\]/,
+  });
+  const cycle: unknown[] = [];
+  cycle.push(cycle);
+  await assert.rejects(bank.echo(cycle), { name: "RefusedError", code: "limit_exceeded" });
+
+  const token = getToken(account);
+  assert.throws(() => client.getRef(token.slice(0, -3)), { code: "invalid_reference" });
+  const mistyped = client.getRef<Account>(`${token.slice(0, -5)}${token.at(-5) === "A" ? "B" : "A"}${token.slice(-4)}`);
+  await assert.rejects(mistyped.deposit(1), { name: "RefusedError", code: "invalid_reference" });
+  assert.equal(await account.getBalance(), 1);
+});
+
+test("another client learns an outcome from the id", async () => {
+  const account = await openFundedAccount(0);
+  const [sent, unsent] = [client.prepareCall(account).deposit(1), client.prepareCall(account).deposit(10)];
+  await Promise.all([sent.send(), sent.send()]);
+
+  const other = new Client(await loadClientConfig(clusterDirectory));
+  assert.equal(await other.getOutcome(account, sent.id), "committed");
+  assert.equal(await other.getOutcome(account, unsent.id), "aborted");
+  await other.close();
+  await assert.rejects(unsent.send(), { name: "AbortedError" });
+  assert.equal(await account.getBalance(), 1);
+});
+
+test("a repeated key returns the first result", async () => {
+  const [payer, payee] = await Promise.all([openFundedAccount(10), openFundedAccount(0)]);
+  const transfer = (amount: number) => client.prepareCall(payer, { id: "order-1" }).transfer(payee, amount).send();
+  assert.deepEqual([await transfer(3), await transfer(3)], [3, 3]);
+  await assert.rejects(transfer(4), { name: "RefusedError", code: "id_reused" });
+  assert.equal(await payee.getBalance(), 3);
+});
+
+for (const signal of ["SIGKILL", "SIGSTOP"] as const) {
+  test(`pipelined calls commit exactly once when the leader gets ${signal}`, async () => {
+    const [workerCount, callCount] = [32, 20];
+    const [payer, payee] = await Promise.all([openFundedAccount(workerCount * callCount), openFundedAccount(0)]);
+    const processId = getProcessId(findLeader(payer));
+    let commitCount = 0;
+    const transferRepeatedly = async () => {
+      for (let index = 0; index < callCount; index++) {
+        assert.equal(await payer.transfer(payee, 1), 1);
+        if (++commitCount === 100) process.kill(processId, signal);
+      }
+    };
+    try {
+      await Promise.all(Array.from({ length: workerCount }, transferRepeatedly));
+      assert.deepEqual([await payer.getBalance(), await payee.getBalance()], [0, workerCount * callCount]);
+    } finally {
+      if (signal === "SIGSTOP") process.kill(processId, "SIGCONT");
+      runVatline("cluster", "start");
+    }
+  });
+}
+
+test("a call that was refused during an outage can be sent again", async () => {
+  const account = await openFundedAccount(0);
+  runVatline("cluster", "stop");
+  const other = new Client(await loadClientConfig(clusterDirectory));
+  const call = other.prepareCall(account).deposit(1);
+  await assert.rejects(call.send(), { name: "RefusedError", code: "timeline_unavailable", isRetryable: true });
+  runVatline("cluster", "start");
+  for (let attemptCount = 1; ; attemptCount++) {
+    const error = await call.send().catch((error) => error);
+    if (error === undefined) break;
+    assert.ok(error.isRetryable && attemptCount < 100, error);
+  }
+  assert.equal(await other.query(account).getBalance(), 1);
+  await other.close();
+});

@@ -1,0 +1,156 @@
+// The application API of Vatline. The engine implements it.
+
+declare const objectType: unique symbol;
+
+/** The base class of objects. Every field persists, including `#private` fields and nested changes. */
+export abstract class Persistent {
+  /** Raise it to have `migrate` run once on each stored object of the class. The default is 1. */
+  static version: number;
+
+  /** Exists only in the type. It keeps an object from being passed where a reference is expected. */
+  readonly [objectType]: "object";
+
+  /** Runs in the first transaction that loads the object after a deploy raised `version`. */
+  protected migrate?(fromVersion: number): void | Promise<void>;
+}
+
+/** The type of an object's field on a reference. Only methods are available through a reference. */
+export interface NotAMethod {
+  readonly "add a method that returns this field": never;
+}
+
+/** `Name`, unless a member of that name is never callable through a reference. */
+export type CallableName<Name> = Name extends `_${string}` | "migrate" | "then" ? never : Name;
+
+/** A method as it is called through a reference: with the same arguments, and asynchronously. */
+export type RemoteMethod<Method> = Method extends (...args: infer Args) => infer Result
+  ? (...args: Args) => Promise<Awaited<Result>>
+  : NotAMethod;
+
+// The keys depend on names only. A filter on the members' types would be circular in a class that holds a reference to
+// its own kind, and would hide every method of `Ref<this>`.
+/** The right to call the public methods of an object, in any vat. A call joins the current transaction. */
+export type Ref<out Target = Persistent> = {
+  readonly [Name in keyof Target as CallableName<Name>]-?: Name extends typeof objectType
+    ? Target
+    : RemoteMethod<Target[Name]>;
+};
+
+type SentMethod<Method> = Method extends (...args: infer Args) => unknown ? (...args: Args) => void : NotAMethod;
+
+/** The methods of an object as one-way messages. */
+export type Sender<Target> = { readonly [Name in keyof Target as CallableName<Name>]-?: SentMethod<Target[Name]> };
+
+/** Where `create` puts an object. The default is the creator's vat. */
+export type Placement = { near: Ref } | { newVat: true; replicaCount?: 3 | 5 };
+
+/** Creates an object, which is callable at once. `args` are the arguments of its constructor. */
+export function create<Args extends unknown[], Target extends Persistent>(
+  objectClass: new (...args: Args) => Target,
+  args: NoInfer<Args>,
+  placement?: Placement,
+): Promise<Ref<Target>>;
+
+/** Returns the reference to `this`, which allows every public method. */
+export function getRef<Target extends Persistent>(object: Target): Ref<Target>;
+
+/** Returns whether both denote the same object. Facets count as their object. */
+export function isSameObject(first: Ref | Persistent, second: Ref | Persistent): boolean;
+
+/** Deletes `this` with its collections. Later calls on it fail with `object_destroyed`. */
+export function destroy(object: Persistent): void;
+
+/** Returns a new, revocable reference that allows only `methodNames`. Other calls fail with `method_not_allowed`. */
+export function facet<Target extends Persistent>(
+  target: Target,
+  methodNames: readonly NoInfer<keyof Target & string>[],
+): Promise<Ref<Target>>;
+export function facet<Target>(
+  target: Ref<Target>,
+  methodNames: readonly NoInfer<keyof Target & string>[],
+): Promise<Ref<Target>>;
+
+/** Disables a facet that this object created, and all facets derived from it, when the transaction commits. */
+export function revoke(facetRef: Ref): Promise<void>;
+
+/**
+ * Sends a one-way message when the transaction commits. It arrives exactly once, in send order, and runs as a
+ * transaction of its own. With `delayMs`, it is a durable timer.
+ */
+export function send<Target>(target: Ref<Target>, options?: { delayMs?: number }): Sender<Target>;
+
+/** A safe integer whose additions do not conflict with each other. It must be a field of an object. */
+export class Counter {
+  /** The bounds are inclusive. Violating one aborts the transaction with `counter_out_of_bounds`. */
+  constructor(initialValue?: number, bounds?: { min?: number; max?: number });
+  add(delta: number): void;
+  /** Reads the value, which conflicts with concurrent additions. */
+  get(): Promise<number>;
+  set(value: number): Promise<void>;
+}
+
+export interface ScanOptions<Key> {
+  /** The lowest key, inclusive. */
+  start?: Key;
+  /** The highest key, exclusive. */
+  end?: Key;
+  limit?: number;
+  reverse?: boolean;
+}
+
+/** An ordered map of any size, loaded by key. It must be a field of an object. */
+export class PersistentMap<Key extends string | number, Value> {
+  get(key: Key): Promise<Value | undefined>;
+  has(key: Key): Promise<boolean>;
+  set(key: Key, value: Value): void;
+  delete(key: Key): void;
+  getSize(): Promise<number>;
+  scan(options?: ScanOptions<Key>): Promise<[Key, Value][]>;
+}
+
+/** An append-only list of any size. It must be a field of an object. */
+export class PersistentList<Value> {
+  /** Writes the length, so appends to one list conflict with each other. */
+  append(value: Value): Promise<void>;
+  getLength(): Promise<number>;
+  /** Returns the elements from `start`, inclusive, to `end`, exclusive. */
+  slice(start?: number, end?: number): Promise<Value[]>;
+}
+
+/** The `code` of an error. */
+export type ErrorCode =
+  | "application_error"
+  | "counter_out_of_bounds"
+  | "invalid_argument"
+  | "invalid_value"
+  | "method_not_allowed"
+  | "permission_denied"
+  | "reference_revoked"
+  | "object_destroyed"
+  | "unawaited_call"
+  | "limit_exceeded"
+  | "read_only"
+  | "cancelled"
+  | "timeline_unavailable"
+  | "invalid_request"
+  | "id_reused"
+  | "invalid_reference"
+  | "overloaded"
+  | "timeout"
+  | "error_expired";
+
+declare global {
+  /** Merges with the declarations of Node.js and browsers. `vatline dev` and `vatline logs` show the output. */
+  interface Console {
+    debug(...values: unknown[]): void;
+    log(...values: unknown[]): void;
+    info(...values: unknown[]): void;
+    warn(...values: unknown[]): void;
+    error(...values: unknown[]): void;
+  }
+  // oxlint-disable-next-line no-var
+  var console: Console;
+}
+
+// Without this, a declaration file exports its private declarations too.
+export {};

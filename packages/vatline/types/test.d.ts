@@ -1,0 +1,64 @@
+// The API of the tests that `vatline test` runs.
+
+import type { ErrorCode, Ref } from "./index.js";
+
+/** A new cluster on which the application has just been deployed. Its time is virtual. */
+export interface TestCluster {
+  /** Returns the root object. Each call through a reference is one transaction. */
+  getRoot<Root>(): Ref<Root>;
+
+  /** Returns a reference whose calls are read-only queries. */
+  query<Target>(target: Ref<Target>): Ref<Target>;
+
+  /** Returns the cluster's `Date.now()`. */
+  getTime(): number;
+
+  /** Advances the clock, runs the timers that become due in order, and then drains the messages. */
+  advanceTime(durationMs: number): Promise<void>;
+
+  /** Returns when every sent message has been handled, including those that the handlers send. */
+  drainMessages(): Promise<void>;
+
+  /** Returns the messages whose handlers failed. A test that leaves one and never calls this fails. */
+  listDeadLetters(): Promise<DeadLetter[]>;
+
+  /** Returns the ids of the nodes that hold the vat of `target`. */
+  locate(target: Ref): Promise<{ timeline: number; replicas: number[]; leader: number }>;
+
+  /** Cuts the power of a node, which loses all that it has not synced. Calls in progress are retried. */
+  crashNode(nodeId: number): Promise<void>;
+
+  restartNode(nodeId: number): Promise<void>;
+
+  /** Deploys another version. `entryPath` is relative to the test file. */
+  deploy(entryPath: string): Promise<void>;
+}
+
+export interface DeadLetter {
+  method: string;
+  code: ErrorCode;
+  message: string;
+}
+
+export interface TestOptions {
+  /** The number of nodes, from 1 to 9. The default is 3. */
+  nodeCount?: number;
+  /** The entry module to deploy, relative to the test file. The default is the one that `vatline test` was given. */
+  entryPath?: string;
+}
+
+/** Declares a test. Each test gets a cluster of its own. */
+export function test(name: string, body: (cluster: TestCluster) => void | Promise<void>, options?: TestOptions): void;
+
+/** The error of a call that did not commit. */
+export class CallError extends Error {
+  readonly code: ErrorCode;
+}
+
+export function assert(condition: unknown, message?: string): asserts condition;
+
+/** Compares values deeply. Two references are equal if they have the same object and the same facet. */
+export function assertEqual<Value>(actual: Value, expected: NoInfer<Value>): void;
+
+/** Expects `call` to fail with `code`, and with a message that contains `messagePart`. */
+export function assertRejects(call: Promise<unknown>, code: ErrorCode, messagePart?: string): Promise<void>;
