@@ -34,6 +34,8 @@ pub struct Member {
     pub id: ReplicaId,
     pub incarnation: Incarnation,
     pub is_voter: bool,
+    /// The [`Membership::generation`] under which the member was added.
+    pub generation: u64,
 }
 
 /// Part of the replicated state. It takes effect when its log entry is committed.
@@ -65,6 +67,11 @@ impl Membership {
 
     pub fn find_member(&self, node: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.id.node == node)
+    }
+
+    /// Iterates over the members' nodes and the target nodes, with repeats.
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().map(|member| member.id.node).chain(self.target.iter().copied())
     }
 
     pub(crate) fn is_voter(&self, id: ReplicaId) -> bool {

@@ -1,0 +1,120 @@
+//! The state that all replicas of a node share.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use indexmap::IndexSet;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use vatline_model::{TimelineEvent, TimelineId, admin::replication::ReplicationReport};
+use vatline_storage::{LogSequence, StateStore};
+
+use crate::{
+    Config, Member, Membership, ReplicaId, entry::Batch, message::LogPosition, outbox::Outbox, peers::Peers,
+    replica::Leader, row_cache::CacheAccount,
+};
+
+pub(crate) struct Context {
+    pub config: Config,
+    /// The monotonic time of the latest input.
+    pub now: Duration,
+    pub rng: SmallRng,
+    /// Users choose keys, so maps of keys are seeded.
+    pub hash_seed: u64,
+    pub store: Arc<dyn StateStore>,
+    pub logger: slog::Logger,
+    pub outbox: Outbox,
+    pub peers: Peers,
+    pub events: VecDeque<TimelineEvent>,
+    pub counters: ReplicationReport,
+    pub cache_account: CacheAccount,
+    pub queues: Queues,
+    /// Every reachable peer has had the chance to object to this node's disk.
+    pub is_ready: bool,
+    pub is_disk_stalled: bool,
+    pub is_stopping: bool,
+    /// Leaders that have stepped down. They take reads and writes until their `LeadershipLost` has been delivered.
+    pub deposed_leaders: FxHashMap<TimelineId, Box<Leader>>,
+    pub write_counts: FxHashMap<TimelineId, u64>,
+    /// Buffers are shared by all timelines, so that they stay in the CPU cache and an idle timeline has none.
+    pub spare_batches: Vec<Batch>,
+    pub encode_buffer: Vec<u8>,
+    pub spare_raft_messages: Vec<raft::eraftpb::Message>,
+    pub spare_raft_entries: Vec<raft::eraftpb::Entry>,
+}
+
+/// The timelines that need work, so that nothing has to scan the idle ones. Any item can be stale.
+#[derive(Default)]
+pub(crate) struct Queues {
+    /// Leaders whose open batch is proposed at the next flush.
+    pub immediate_batches: Vec<TimelineId>,
+    /// The deadline, timeline and entry index of each deferred batch, in order of deadline.
+    pub deferred_batches: VecDeque<(Duration, TimelineId, u64)>,
+    /// Entries that a leader has appended, with the record that makes each durable.
+    pub unsynced_proposals: VecDeque<(LogSequence, TimelineId, LogPosition)>,
+    /// Deadlines of elections and of leadership transfers.
+    pub timers: BinaryHeap<Reverse<(Duration, TimelineId)>>,
+    /// Leaders to examine at the next tick.
+    pub active_leaders: Vec<TimelineId>,
+    /// Leaders whose membership change or transfer may advance at the next flush.
+    pub changing_leaders: Vec<TimelineId>,
+    /// Followers that wait for a snapshot from this node.
+    pub snapshot_requests: IndexSet<(TimelineId, ReplicaId), FxBuildHasher>,
+    /// Replicas that have changed since the last checkpoint.
+    pub dirty_replicas: Vec<TimelineId>,
+    /// The led timelines, in the order in which cache eviction visits them.
+    pub eviction_order: IndexSet<TimelineId, FxBuildHasher>,
+}
+
+impl Context {
+    pub fn new(now: Duration, config: Config, store: Arc<dyn StateStore>, outbox: Outbox, peers: Peers) -> Self {
+        let mut rng = SmallRng::seed_from_u64(config.seed);
+        Self {
+            now,
+            hash_seed: rng.random(),
+            rng,
+            store,
+            logger: slog::Logger::root(slog::Discard, slog::o!()),
+            outbox,
+            peers,
+            events: VecDeque::new(),
+            counters: ReplicationReport::default(),
+            cache_account: CacheAccount { byte_count: 0, max_bytes: config.cache_bytes, hit_count: 0, miss_count: 0 },
+            queues: Queues::default(),
+            is_ready: false,
+            is_disk_stalled: false,
+            is_stopping: false,
+            deposed_leaders: FxHashMap::default(),
+            write_counts: FxHashMap::default(),
+            spare_batches: Vec::new(),
+            encode_buffer: Vec::new(),
+            spare_raft_messages: Vec::new(),
+            spare_raft_entries: Vec::new(),
+            config,
+        }
+    }
+
+    /// Returns true unless `member` is known to be unable to acknowledge entries.
+    pub fn is_available(&self, member: &Member) -> bool {
+        if member.id.node == self.config.node {
+            !self.is_disk_stalled
+        } else {
+            !self.peers.is_suspected(member.id.node) && !self.peers.is_lost(member)
+        }
+    }
+
+    pub fn has_quorum(&self, membership: &Membership) -> bool {
+        let available = membership.members.iter().filter(|member| member.is_voter && self.is_available(member));
+        available.count() > membership.voters().count() / 2
+    }
+
+    /// Returns true if the log or the checkpoints are behind by more than `factor` times their limit.
+    pub fn is_disk_backlogged(&self, factor: usize) -> bool {
+        self.outbox.get_unsynced_bytes() > factor.saturating_mul(self.config.max_unsynced_bytes)
+            || self.outbox.bytes_since_checkpoint > factor.saturating_mul(self.config.max_uncheckpointed_bytes)
+    }
+}

@@ -1,0 +1,218 @@
+//! The payload of a log entry.
+//!
+//! ```text
+//! (empty)                                       the first entry of a term
+//! 1 clock:u64le turn_count turns:bytes write*   a batch; turns holds `TurnRecord`s in postcard
+//! 2 membership                                  a `Membership` in postcard
+//! write = kind:u8 key:bytes value:bytes         counts and lengths are LEB128
+//! ```
+//!
+//! Entries come from this process, from a checksummed disk or from an authenticated peer, so a malformed one is a
+//! violated invariant.
+
+use serde::Deserialize;
+use smallvec::SmallVec;
+use vatline_model::{Key, Row, Timestamp, TurnRecord};
+
+use crate::Membership;
+
+const BATCH_TAG: u8 = 1;
+const MEMBERSHIP_TAG: u8 = 2;
+const WELL_FORMED: &str = "a log entry is well-formed";
+
+/// A smaller row is always written whole, so that a checkpoint need not read it.
+const MIN_PATCHED_ROW_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WriteKind {
+    /// The value is the row. An empty row deletes.
+    Put = 0,
+    /// Like `Put`, for a key that was absent.
+    Insert = 1,
+    /// The value is a sequence of `name:bytes is_present:u8 [value:bytes]`, ascending by name.
+    Patch = 2,
+}
+
+pub(crate) enum Payload<'a> {
+    Empty,
+    Batch(BatchView<'a>),
+    Membership(Membership),
+}
+
+impl<'a> Payload<'a> {
+    pub fn decode(data: &'a [u8]) -> Self {
+        match data.split_first() {
+            None => Self::Empty,
+            Some((&BATCH_TAG, remaining)) => {
+                let (clock, content) = remaining.split_first_chunk().expect(WELL_FORMED);
+                Self::Batch(BatchView { clock: Timestamp(u64::from_le_bytes(*clock)), content })
+            }
+            Some((&MEMBERSHIP_TAG, remaining)) => Self::Membership(postcard::from_bytes(remaining).expect(WELL_FORMED)),
+            Some((tag, _)) => panic!("log entry has unknown tag={tag}"),
+        }
+    }
+}
+
+pub(crate) fn encode_membership(membership: &Membership) -> Vec<u8> {
+    postcard::to_extend(membership, vec![MEMBERSHIP_TAG]).expect("a membership is serializable")
+}
+
+/// Iterates over the `(kind, key, value)` writes of the entry `data`, whatever its type.
+pub(crate) fn decode_writes(data: &[u8]) -> impl Iterator<Item = (WriteKind, &[u8], &[u8])> {
+    let mut remaining = match Payload::decode(data) {
+        Payload::Batch(batch) => batch.split_sections().1,
+        _ => &[],
+    };
+    std::iter::from_fn(move || {
+        let kind = [WriteKind::Put, WriteKind::Insert, WriteKind::Patch][usize::from(*remaining.split_off_first()?)];
+        Some((kind, split_bytes(&mut remaining), split_bytes(&mut remaining)))
+    })
+}
+
+pub(crate) fn decode_row(value: &[u8]) -> Row {
+    Row::decode(value).expect(WELL_FORMED)
+}
+
+/// Returns `row` with `patch` applied. Patches set absolute values, so they can be replayed over a newer row.
+pub(crate) fn apply_patch(row: &Row, mut patch: &[u8]) -> Row {
+    row.with_changes(std::iter::from_fn(|| {
+        let name = (!patch.is_empty()).then(|| split_bytes(&mut patch))?;
+        Some((name, (split_length(&mut patch) == 1).then(|| split_bytes(&mut patch))))
+    }))
+}
+
+fn encode_patch(old_row: &Row, new_row: &Row) -> Vec<u8> {
+    let mut changes = SmallVec::<[(&[u8], Option<&[u8]>); 8]>::new();
+    let mut old_columns = old_row.columns().peekable();
+    for (name, value) in new_row.columns() {
+        while let Some((removed_name, _)) = old_columns.next_if(|column| column.0 < name) {
+            changes.push((removed_name, None));
+        }
+        if old_columns.next_if(|column| column.0 == name) != Some((name, value)) {
+            changes.push((name, Some(value)));
+        }
+    }
+    changes.extend(old_columns.map(|(name, _)| (name, None)));
+    let mut patch = Vec::new();
+    for (name, value) in changes {
+        push_bytes(&mut patch, name);
+        patch.push(value.is_some().into());
+        value.inspect(|value| push_bytes(&mut patch, value));
+    }
+    patch
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct BatchView<'a> {
+    pub clock: Timestamp,
+    /// The turns and the writes, which is what the digest covers.
+    pub content: &'a [u8],
+}
+
+impl<'a> BatchView<'a> {
+    pub fn is_empty(self) -> bool {
+        self.content == [0, 0]
+    }
+
+    pub fn get_turn_count(mut self) -> u64 {
+        split_length(&mut self.content) as u64
+    }
+
+    pub fn turns(self) -> impl Iterator<Item = TurnRecord> + 'a {
+        let mut deserializer = postcard::Deserializer::from_bytes(self.split_sections().0);
+        (0..self.get_turn_count()).map(move |_| TurnRecord::deserialize(&mut deserializer).expect(WELL_FORMED))
+    }
+
+    /// Returns the encoded turns and the encoded writes.
+    fn split_sections(mut self) -> (&'a [u8], &'a [u8]) {
+        split_length(&mut self.content);
+        (split_bytes(&mut self.content), self.content)
+    }
+}
+
+struct PendingWrite {
+    key: Key,
+    row: Row,
+    was_absent: bool,
+    /// The row before the batch, if it is large enough for a patch.
+    large_old_row: Option<Row>,
+}
+
+/// The writes and turns that will form the next entry of a timeline.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub clock: Timestamp,
+    writes: Vec<PendingWrite>,
+    turn_count: usize,
+    turns: Vec<u8>,
+}
+
+impl Batch {
+    /// Adds the first write of `key`, and returns its position. `old_row` is `None` if it is unknown.
+    pub fn push_write(&mut self, key: Key, row: Row, old_row: Option<Row>) -> usize {
+        let was_absent = old_row.as_ref().is_some_and(Row::is_empty);
+        let large_old_row = old_row.filter(|old_row| old_row.as_bytes().len() >= MIN_PATCHED_ROW_BYTES);
+        self.writes.push(PendingWrite { key, row, was_absent, large_old_row });
+        self.writes.len() - 1
+    }
+
+    pub fn replace_write(&mut self, position: usize, row: Row) {
+        self.writes[position].row = row;
+    }
+
+    pub fn push_turn(&mut self, record: &TurnRecord) {
+        self.turn_count += 1;
+        postcard::to_io(record, &mut self.turns).expect("a turn record is serializable");
+    }
+
+    pub fn get_write_count(&self) -> usize {
+        self.writes.len()
+    }
+
+    /// Appends the entry's payload to `output`, and leaves the batch empty.
+    pub fn encode_and_clear(&mut self, output: &mut Vec<u8>) {
+        output.push(BATCH_TAG);
+        output.extend_from_slice(&std::mem::take(&mut self.clock).0.to_le_bytes());
+        push_length(output, std::mem::take(&mut self.turn_count));
+        push_bytes(output, &self.turns);
+        self.turns.clear();
+        for PendingWrite { key, row, was_absent, large_old_row } in self.writes.drain(..) {
+            if was_absent && row.is_empty() {
+                continue;
+            }
+            let patch = large_old_row.map(|old_row| encode_patch(&old_row, &row));
+            let (kind, value) = match &patch {
+                Some(patch) if patch.len() < row.as_bytes().len() / 2 => (WriteKind::Patch, &patch[..]),
+                _ if was_absent => (WriteKind::Insert, row.as_bytes()),
+                _ => (WriteKind::Put, row.as_bytes()),
+            };
+            output.push(kind as u8);
+            push_bytes(output, &key);
+            push_bytes(output, value);
+        }
+    }
+}
+
+fn push_length(output: &mut Vec<u8>, mut length: usize) {
+    while length >= 0x80 {
+        output.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    output.push(length as u8);
+}
+
+fn push_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    push_length(output, bytes.len());
+    output.extend_from_slice(bytes);
+}
+
+fn split_length(remaining: &mut &[u8]) -> usize {
+    let (length, rest) = postcard::take_from_bytes(remaining).expect(WELL_FORMED);
+    *remaining = rest;
+    length
+}
+
+fn split_bytes<'a>(remaining: &mut &'a [u8]) -> &'a [u8] {
+    let length = split_length(remaining);
+    remaining.split_off(..length).expect(WELL_FORMED)
+}

@@ -1,0 +1,342 @@
+//! The entries that one replica holds in memory, and the state that applying them yields.
+//!
+//! Entries are packed into runs, so that they need no allocation of their own and a checkpoint can take all applied
+//! entries of a replica in constant time.
+//!
+//! # Invariants
+//! - Runs are consecutive. Sealed runs hold only applied entries, and are in the state store or in the running job.
+//! - `first_index - 1 <= checkpointed_index <= open.base.index <= applied.index <= last_index`.
+
+use std::{collections::VecDeque, mem, ops::RangeInclusive, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vatline_model::{Timestamp, admin::replication::TurnDescription};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{Membership, entry::Payload};
+
+/// Everything except the rows that the entries up to `index` determine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AppliedState {
+    pub index: u64,
+    pub term: u64,
+    pub turn_count: u64,
+    /// A chain of XXH3-128 hashes over the non-empty batches. It detects divergence, not forgery.
+    pub digest: u128,
+    pub clock: Timestamp,
+    pub membership: Arc<Membership>,
+}
+
+impl AppliedState {
+    pub fn new(membership: Arc<Membership>) -> Self {
+        Self { index: 0, term: 0, turn_count: 0, digest: 0, clock: Timestamp(0), membership }
+    }
+
+    /// Returns true if the entry changed the membership.
+    fn apply_entry(&mut self, term: u64, data: &[u8]) -> bool {
+        self.index += 1;
+        self.term = term;
+        match Payload::decode(data) {
+            Payload::Empty => {}
+            Payload::Batch(batch) => {
+                self.clock = self.clock.max(batch.clock);
+                if !batch.is_empty() {
+                    self.turn_count += batch.get_turn_count();
+                    self.digest = chain_digest(self.digest, xxh3_128(batch.content));
+                }
+            }
+            Payload::Membership(membership) => {
+                self.membership = Arc::new(membership);
+                return true;
+            }
+        }
+        false
+    }
+}
+
+fn chain_digest(digest: u128, value: u128) -> u128 {
+    xxh3_128([digest.to_le_bytes(), value.to_le_bytes()].as_flattened())
+}
+
+pub(crate) fn format_digest(digest: u128) -> String {
+    format!("{digest:032x}")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct EntryHeader {
+    term: u64,
+    end_offset: usize,
+}
+
+/// Consecutive entries, and the state before the first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EntryRun {
+    pub base: AppliedState,
+    headers: Vec<EntryHeader>,
+    #[serde(with = "serde_bytes")]
+    data: Vec<u8>,
+}
+
+impl EntryRun {
+    pub fn new(base: AppliedState) -> Self {
+        Self { base, headers: Vec::new(), data: Vec::new() }
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.base.index + self.headers.len() as u64
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.data.capacity() + self.headers.capacity() * size_of::<EntryHeader>()
+    }
+
+    /// Returns the offset at which the entry after `index` starts.
+    fn get_end_offset(&self, index: u64) -> usize {
+        ((index - self.base.index) as usize).checked_sub(1).map_or(0, |position| self.headers[position].end_offset)
+    }
+
+    fn get_entry(&self, index: u64) -> (u64, &[u8]) {
+        let header = self.headers[(index - self.base.index - 1) as usize];
+        (header.term, &self.data[self.get_end_offset(index - 1)..header.end_offset])
+    }
+
+    /// Iterates over `(term, data)`.
+    pub fn entries(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        (self.base.index + 1..=self.last_index()).map(|index| self.get_entry(index))
+    }
+
+    /// Stores the entry at `index`, and discards any entries that were at or after it.
+    pub fn put_entry(&mut self, index: u64, term: u64, data: &[u8]) {
+        let (base_index, last_index) = (self.base.index, self.last_index());
+        assert!(
+            base_index < index && index <= last_index + 1,
+            "index={index} does not continue the log from base_index={base_index} to last_index={last_index}"
+        );
+        if index <= last_index {
+            self.truncate_after(index - 1);
+        }
+        self.data.extend_from_slice(data);
+        self.headers.push(EntryHeader { term, end_offset: self.data.len() });
+    }
+
+    fn truncate_after(&mut self, index: u64) {
+        self.data.truncate(self.get_end_offset(index));
+        self.headers.truncate((index - self.base.index) as usize);
+    }
+
+    /// Iterates over the turns of the entries up to `last_index`, starting with the turn `from_turn_index`.
+    pub fn turns(&self, from_turn_index: u64, last_index: u64) -> impl Iterator<Item = TurnDescription> {
+        let mut state = self.base.clone();
+        let entries = self.entries().take((last_index - self.base.index) as usize);
+        let batches = entries.filter_map(move |(term, data)| {
+            let first_turn_index = state.turn_count + 1;
+            state.apply_entry(term, data);
+            match Payload::decode(data) {
+                Payload::Batch(batch) if state.turn_count >= from_turn_index => {
+                    Some((first_turn_index, state.digest, batch))
+                }
+                _ => None,
+            }
+        });
+        batches.flat_map(move |(first_turn_index, digest, batch)| {
+            let turns = (first_turn_index..).zip(batch.turns()).filter(move |turn| turn.0 >= from_turn_index);
+            turns.map(move |(index, turn)| TurnDescription {
+                index,
+                digest: format_digest(chain_digest(digest, index.into())),
+                timestamp: turn.timestamp,
+                root: turn.root,
+                object: turn.object.to_string(),
+                method: String::from_utf8_lossy(&turn.method).into_owned(),
+                error: turn.error,
+            })
+        })
+    }
+}
+
+pub(crate) struct EntryLog {
+    pub applied: AppliedState,
+    /// The state store holds the writes of all entries up to here.
+    pub checkpointed_index: u64,
+    first_index: u64,
+    open: EntryRun,
+    sealed: VecDeque<Arc<EntryRun>>,
+    /// The entry count and byte count of the last sealed run, which predict those of the open one.
+    capacity_hint: (usize, usize),
+}
+
+impl EntryLog {
+    /// `run` starts where the rows in the state store end.
+    pub fn new(run: EntryRun) -> Self {
+        Self {
+            applied: run.base.clone(),
+            checkpointed_index: run.base.index,
+            first_index: run.base.index + 1,
+            open: run,
+            sealed: VecDeque::new(),
+            capacity_hint: (0, 0),
+        }
+    }
+
+    pub fn first_index(&self) -> u64 {
+        self.first_index
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.open.last_index()
+    }
+
+    /// The entries that no checkpoint has taken.
+    pub fn open_run(&self) -> &EntryRun {
+        &self.open
+    }
+
+    pub fn get_unapplied_bytes(&self) -> usize {
+        self.open.data.len() - self.open.get_end_offset(self.applied.index)
+    }
+
+    /// Returns `None` if the entry is compacted or does not exist.
+    pub fn get_term(&self, index: u64) -> Option<u64> {
+        if index > self.last_index() || index + 1 < self.first_index {
+            None
+        } else if index >= self.applied.index
+            && self.open.headers.last().is_none_or(|last| last.term == self.applied.term)
+        {
+            Some(self.applied.term)
+        } else {
+            let run = self.find_run(index + 1);
+            Some(if index == run.base.index { run.base.term } else { run.get_entry(index).0 })
+        }
+    }
+
+    /// Iterates over `(term, data)` of retained entries.
+    pub fn entries(&self, indexes: RangeInclusive<u64>) -> impl Iterator<Item = (u64, &[u8])> {
+        indexes.map(|index| self.find_run(index).get_entry(index))
+    }
+
+    fn find_run(&self, index: u64) -> &EntryRun {
+        if index > self.open.base.index {
+            &self.open
+        } else {
+            &self.sealed[self.sealed.partition_point(|run| run.last_index() < index)]
+        }
+    }
+
+    pub fn put_entry(&mut self, index: u64, term: u64, data: &[u8]) {
+        assert!(index > self.applied.index, "index={index} overwrites applied_index={}", self.applied.index);
+        if self.capacity_hint.0 > 0 {
+            let (entry_count, byte_count) = mem::take(&mut self.capacity_hint);
+            self.open.headers.reserve(entry_count);
+            self.open.data.reserve(byte_count);
+        }
+        self.open.put_entry(index, term, data);
+    }
+
+    /// Applies the entry after `applied.index`, and returns true if it changed the membership.
+    pub fn apply_next_entry(&mut self) -> bool {
+        let (term, data) = self.open.get_entry(self.applied.index + 1);
+        self.applied.apply_entry(term, data)
+    }
+
+    /// Returns a run that starts at `base`, with this log's later entries if the log contains `base`.
+    pub fn copy_entries_after(&self, base: AppliedState) -> EntryRun {
+        let mut run = EntryRun::new(base);
+        if self.get_term(run.base.index) == Some(run.base.term) {
+            for (term, data) in self.entries(run.base.index + 1..=self.last_index()) {
+                run.put_entry(run.last_index() + 1, term, data);
+            }
+        }
+        run
+    }
+
+    /// Moves the applied entries of the open run to a sealed one, for a checkpoint.
+    pub fn seal_applied_entries(&mut self) -> Option<Arc<EntryRun>> {
+        if self.applied.index == self.open.base.index {
+            return None;
+        }
+        let unapplied = self.copy_entries_after(self.applied.clone());
+        let mut run = mem::replace(&mut self.open, unapplied);
+        run.truncate_after(self.applied.index);
+        self.capacity_hint = (run.headers.len(), run.data.len());
+        let run = Arc::new(run);
+        self.sealed.push_back(run.clone());
+        Some(run)
+    }
+
+    /// Records that the state store holds all sealed runs.
+    pub fn mark_checkpointed(&mut self) {
+        self.checkpointed_index = self.open.base.index;
+    }
+
+    /// Drops the checkpointed runs that end at or before `index`.
+    pub fn compact_through(&mut self, index: u64) {
+        while let Some(run) = self.sealed.pop_front_if(|run| run.last_index() <= index.min(self.checkpointed_index)) {
+            self.first_index = run.last_index() + 1;
+        }
+    }
+
+    pub fn get_first_retained_turn_index(&self) -> u64 {
+        self.find_run(self.first_index).base.turn_count + 1
+    }
+
+    /// Iterates over the retained, applied turns from `from_turn_index` on.
+    pub fn turns(&self, from_turn_index: u64) -> impl Iterator<Item = TurnDescription> {
+        let runs = || self.sealed.iter().map(|run| &**run).chain([&self.open]);
+        let end_states = runs().skip(1).map(|next_run| &next_run.base).chain([&self.applied]);
+        let runs = runs().zip(end_states).filter(move |(_, end)| end.turn_count >= from_turn_index);
+        runs.flat_map(move |(run, end)| run.turns(from_turn_index, end.index))
+    }
+}
+
+impl raft::Storage for EntryLog {
+    /// Only the membership. The caller of `Raft::new` loads the term, the vote and the commit index.
+    fn initial_state(&self) -> raft::Result<raft::RaftState> {
+        let mut state = raft::RaftState::default();
+        for member in &self.applied.membership.members {
+            let ids = if member.is_voter { &mut state.conf_state.voters } else { &mut state.conf_state.learners };
+            ids.push(member.id.to_raft_id());
+        }
+        Ok(state)
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: raft::GetEntriesContext,
+    ) -> raft::Result<Vec<raft::eraftpb::Entry>> {
+        let mut remaining_bytes = max_size.into().unwrap_or(u64::MAX);
+        let mut entries = Vec::new();
+        for (index, (term, data)) in (low..).zip(self.entries(low..=high - 1)) {
+            entries.push(raft::eraftpb::Entry {
+                index,
+                term,
+                data: Bytes::copy_from_slice(data),
+                ..Default::default()
+            });
+            remaining_bytes = remaining_bytes.saturating_sub((data.len() + size_of::<EntryHeader>()) as u64);
+            if remaining_bytes == 0 {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        self.get_term(index).ok_or_else(|| raft::StorageError::Compacted.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.first_index)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.open.last_index())
+    }
+
+    /// Snapshots are streamed outside `raft`.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<raft::eraftpb::Snapshot> {
+        Err(raft::StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

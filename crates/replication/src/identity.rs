@@ -1,0 +1,69 @@
+//! Detection of a disk that has lost synced writes.
+//!
+//! Such a disk passes every local check, so peers must catch it. A node counts its log records, and announces the
+//! durable count ahead of any message that depends on it. Each peer persists the latest announcement as a [`Witness`]
+//! and repeats it in its heartbeats. A witness that the node's own boot history cannot explain proves the disk old.
+
+use std::collections::VecDeque;
+
+use rand::{Rng, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
+
+use crate::Incarnation;
+
+const MAX_REMEMBERED_BOOT_COUNT: usize = 64;
+
+/// One run of a node's process on one disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Boot {
+    pub incarnation: Incarnation,
+    pub number: u64,
+    /// Random, so that a boot from an old disk differs from the lost boot with the same number.
+    pub id: u64,
+}
+
+/// States that `boot` had `record_count` durable records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    pub boot: Boot,
+    pub record_count: u64,
+}
+
+/// The latest boots of this incarnation, each with the record count that it started from. Never empty.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BootHistory(VecDeque<Witness>);
+
+impl BootHistory {
+    /// Starts a new incarnation.
+    pub fn new(rng: &mut SmallRng, record_count: u64) -> Self {
+        let boot = Boot { incarnation: Incarnation(rng.random()), number: 1, id: rng.random() };
+        Self([Witness { boot, record_count }].into())
+    }
+
+    pub fn with_next_boot(mut self, rng: &mut SmallRng, record_count: u64) -> Self {
+        let previous = self.get_current_boot();
+        self.0.push_back(Witness {
+            boot: Boot { number: previous.number + 1, id: rng.random(), ..previous },
+            record_count,
+        });
+        if self.0.len() > MAX_REMEMBERED_BOOT_COUNT {
+            self.0.pop_front();
+        }
+        self
+    }
+
+    pub fn get_current_boot(&self) -> Boot {
+        self.0[self.0.len() - 1].boot
+    }
+
+    /// Returns true if `witness` saw this incarnation with records that are no longer on the disk.
+    pub fn is_refuted_by(&self, witness: &Witness) -> bool {
+        let oldest = self.0[0].boot;
+        if witness.boot.incarnation != oldest.incarnation || witness.boot.number < oldest.number {
+            return false;
+        }
+        let position = (witness.boot.number - oldest.number) as usize;
+        self.0.get(position).is_none_or(|start| start.boot != witness.boot)
+            || self.0.get(position + 1).is_some_and(|next_start| next_start.record_count < witness.record_count)
+    }
+}

@@ -1,0 +1,257 @@
+//! The messages between replicators. The order of variants and fields is part of the wire format.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use vatline_model::{Key, Row, TimelineId};
+
+use crate::{
+    Incarnation, Member, Membership,
+    entry_log::AppliedState,
+    identity::{Boot, Witness},
+};
+
+/// An opaque message. It may be lost, duplicated, reordered or arbitrarily late.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Message(pub(crate) NodeMessage);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum NodeMessage {
+    Replica(Route, ReplicaMessage),
+    Heartbeat(Box<Heartbeat>),
+    /// The sender's count of durable records. It precedes other messages whenever it has changed.
+    Durability {
+        boot_id: u64,
+        record_count: u64,
+    },
+    CreationProbe {
+        probe: ProbeId,
+        timelines: Vec<TimelineId>,
+    },
+    /// `absent` are the probed timelines of which this incarnation has never had a replica.
+    CreationReply {
+        probe: ProbeId,
+        incarnation: Incarnation,
+        absent: Vec<TimelineId>,
+        existing: Vec<TimelineId>,
+    },
+    /// The initial membership of a timeline that exists.
+    Genesis {
+        timeline: TimelineId,
+        membership: Arc<Membership>,
+    },
+    SnapshotChunk(Route, Box<SnapshotChunk>),
+    SnapshotReply {
+        session_id: u64,
+        reply: SnapshotReply,
+    },
+}
+
+/// Addresses a message between two replicas, whose nodes the transport names.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Route {
+    pub timeline: TimelineId,
+    pub sender_serial: u32,
+    pub recipient_serial: u32,
+}
+
+impl Route {
+    pub fn reverse(self) -> Self {
+        Self { sender_serial: self.recipient_serial, recipient_serial: self.sender_serial, ..self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WireEntry {
+    pub term: u64,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ReplicaMessage {
+    Append {
+        term: u64,
+        previous: LogPosition,
+        commit_index: u64,
+        entries: SmallVec<[WireEntry; 1]>,
+    },
+    AppendAccepted {
+        term: u64,
+        index: u64,
+        commit_index: u64,
+    },
+    AppendRejected {
+        term: u64,
+        index: u64,
+        commit_index: u64,
+        hint: LogPosition,
+    },
+    VoteRequest {
+        is_pre_vote: bool,
+        term: u64,
+        last: LogPosition,
+        commit: LogPosition,
+    },
+    VoteReply {
+        is_pre_vote: bool,
+        term: u64,
+        is_granted: bool,
+        commit: LogPosition,
+    },
+    /// The leader has stepped down in favor of the recipient, which has all entries.
+    TimeoutNow {
+        term: u64,
+    },
+    /// The sender does not lead in `term`, or no longer does.
+    Resigned {
+        term: u64,
+    },
+    /// Asks for `Removed`, `Missing` or `Resigned` if one applies, and otherwise for an `Append` if `is_leaderless`.
+    Inquiry {
+        term: u64,
+        is_leaderless: bool,
+    },
+    /// The addressed replica does not exist, or, if `is_hosted`, has incomplete rows.
+    Missing {
+        is_hosted: bool,
+    },
+    /// A committed membership has removed the recipient.
+    Removed,
+}
+
+impl ReplicaMessage {
+    pub fn from_raft(mut message: eraftpb::Message) -> Self {
+        let (term, index, commit_index) = (message.term, message.index, message.commit);
+        let position = LogPosition { term: message.log_term, index };
+        let commit = LogPosition { term: message.commit_term, index: commit_index };
+        match message.msg_type {
+            MessageType::MsgAppend => {
+                let entries = message.entries.iter_mut();
+                let entries = entries.map(|entry| WireEntry { term: entry.term, data: entry.take_data() }).collect();
+                Self::Append { term, previous: position, commit_index, entries }
+            }
+            MessageType::MsgAppendResponse if message.reject => Self::AppendRejected {
+                term,
+                index,
+                commit_index,
+                hint: LogPosition { index: message.reject_hint, ..position },
+            },
+            MessageType::MsgAppendResponse => Self::AppendAccepted { term, index, commit_index },
+            kind @ (MessageType::MsgRequestVote | MessageType::MsgRequestPreVote) => {
+                Self::VoteRequest { is_pre_vote: kind == MessageType::MsgRequestPreVote, term, last: position, commit }
+            }
+            kind @ (MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse) => {
+                let is_pre_vote = kind == MessageType::MsgRequestPreVoteResponse;
+                Self::VoteReply { is_pre_vote, term, is_granted: !message.reject, commit }
+            }
+            kind => unreachable!("raft sent a message of type={kind:?}, which this wrapper never causes"),
+        }
+    }
+
+    /// Returns `None` for a message that is not Raft's.
+    pub fn into_raft(self, from: u64) -> Option<eraftpb::Message> {
+        let mut message = eraftpb::Message { from, ..Default::default() };
+        (message.msg_type, message.term) = match self {
+            Self::Append { term, previous, commit_index, entries } => {
+                (message.log_term, message.index, message.commit) = (previous.term, previous.index, commit_index);
+                let convert =
+                    |(WireEntry { term, data }, index)| eraftpb::Entry { index, term, data, ..Default::default() };
+                message.entries = entries.into_iter().zip(previous.index + 1..).map(convert).collect();
+                (MessageType::MsgAppend, term)
+            }
+            Self::AppendAccepted { term, index, commit_index } => {
+                (message.index, message.commit) = (index, commit_index);
+                (MessageType::MsgAppendResponse, term)
+            }
+            Self::AppendRejected { term, index, commit_index, hint } => {
+                (message.index, message.commit, message.reject) = (index, commit_index, true);
+                (message.log_term, message.reject_hint) = (hint.term, hint.index);
+                (MessageType::MsgAppendResponse, term)
+            }
+            Self::VoteRequest { is_pre_vote, term, last, commit } => {
+                (message.log_term, message.index) = (last.term, last.index);
+                (message.commit_term, message.commit) = (commit.term, commit.index);
+                (if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }, term)
+            }
+            Self::VoteReply { is_pre_vote, term, is_granted, commit } => {
+                (message.commit_term, message.commit, message.reject) = (commit.term, commit.index, !is_granted);
+                (
+                    if is_pre_vote {
+                        MessageType::MsgRequestPreVoteResponse
+                    } else {
+                        MessageType::MsgRequestVoteResponse
+                    },
+                    term,
+                )
+            }
+            Self::TimeoutNow { term } => (MessageType::MsgTimeoutNow, term),
+            Self::Resigned { .. } | Self::Inquiry { .. } | Self::Missing { .. } | Self::Removed => return None,
+        };
+        // `raft` takes term 0 for a local message, and skips its term checks.
+        (message.term > 0).then_some(message)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub boot: Boot,
+    /// Orders the heartbeats of one boot.
+    pub number: u64,
+    /// A random value that a new boot of the recipient must echo, which a late heartbeat of a past boot cannot.
+    pub challenge: u64,
+    pub echo: u64,
+    pub record_count: u64,
+    /// What the sender has witnessed of the recipient.
+    pub witnesses: SmallVec<[Witness; 1]>,
+    /// The sender hears the recipient, has checked its own disk, and that disk is making progress.
+    pub is_healthy: bool,
+    pub is_stopping: bool,
+    /// The sender watches the recipient, and needs its heartbeats.
+    pub is_watching: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ProbeId {
+    pub boot_id: u64,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SnapshotChunk {
+    pub session_id: u64,
+    pub number: u64,
+    /// Present in the first chunk.
+    pub header: Option<SnapshotHeader>,
+    pub rows: Vec<(Key, Row)>,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SnapshotHeader {
+    pub leader_term: u64,
+    /// `state.membership` can predate the recipient.
+    pub recipient: Member,
+    pub state: AppliedState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum SnapshotReply {
+    /// The chunk is durable, and the next may follow.
+    Stored {
+        number: u64,
+    },
+    /// The recipient has the snapshot's state, or a later one.
+    Complete,
+    /// The recipient needs a snapshot at a higher index.
+    Outdated,
+    Refused,
+}

@@ -1,0 +1,128 @@
+//! The log records and messages that leave the node, and the order between them.
+//!
+//! # Invariants
+//! - A message is released only after the record that it depends on is durable.
+//! - A peer receives the durable record count before any message that was released under it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rustc_hash::FxHashMap;
+use vatline_model::NodeId;
+use vatline_storage::{LogBatch, LogSequence};
+
+use crate::{
+    message::{Message, NodeMessage},
+    record::Record,
+};
+
+/// The least space that a batch takes in the log.
+const MIN_BATCH_BYTES: usize = vatline_storage::BLOCK_BYTES;
+
+struct UnsyncedBatch {
+    last_sequence: LogSequence,
+    record_count: u64,
+    byte_count: usize,
+    submitted_at: Duration,
+}
+
+pub(crate) struct Outbox {
+    pub boot_id: u64,
+    /// The number of records for which [`Record::is_counted`] holds, since the disk was empty.
+    pub record_count: u64,
+    pub durable_record_count: u64,
+    pub durable_sequence: LogSequence,
+    /// The log space that was used since the last checkpoint was started.
+    pub bytes_since_checkpoint: usize,
+    batch: LogBatch,
+    unsynced_batches: VecDeque<UnsyncedBatch>,
+    submitted_bytes: usize,
+    released_messages: VecDeque<(NodeId, Message)>,
+    /// In ascending order of sequence.
+    held_messages: VecDeque<(LogSequence, NodeId, NodeMessage)>,
+    announced_counts: FxHashMap<NodeId, u64>,
+}
+
+impl Outbox {
+    pub fn new(durable_sequence: LogSequence, record_count: u64, replayed_bytes: usize) -> Self {
+        Self {
+            boot_id: 0,
+            record_count,
+            durable_record_count: record_count,
+            durable_sequence,
+            bytes_since_checkpoint: replayed_bytes,
+            batch: LogBatch::new(durable_sequence.next()),
+            unsynced_batches: VecDeque::new(),
+            submitted_bytes: 0,
+            released_messages: VecDeque::new(),
+            held_messages: VecDeque::new(),
+            announced_counts: FxHashMap::default(),
+        }
+    }
+
+    pub fn append_record(&mut self, record: &Record) -> LogSequence {
+        self.record_count += u64::from(record.is_counted());
+        self.batch.append_serialized(record)
+    }
+
+    pub fn last_sequence(&self) -> LogSequence {
+        self.batch.last_sequence()
+    }
+
+    pub fn has_open_batch(&self) -> bool {
+        !self.batch.is_empty()
+    }
+
+    pub fn get_unsynced_bytes(&self) -> usize {
+        self.submitted_bytes + self.batch.byte_count()
+    }
+
+    pub fn get_oldest_unsynced_time(&self) -> Option<Duration> {
+        self.unsynced_batches.front().map(|batch| batch.submitted_at)
+    }
+
+    pub fn take_batch(&mut self, now: Duration) -> LogBatch {
+        let (last_sequence, byte_count) = (self.batch.last_sequence(), self.batch.byte_count());
+        let record_count = self.record_count;
+        self.unsynced_batches.push_back(UnsyncedBatch { last_sequence, record_count, byte_count, submitted_at: now });
+        self.submitted_bytes += byte_count;
+        self.bytes_since_checkpoint += byte_count;
+        self.batch.take_records()
+    }
+
+    pub fn handle_sync(&mut self, durable_sequence: LogSequence) {
+        self.durable_sequence = self.durable_sequence.max(durable_sequence);
+        let mut synced_bytes = 0;
+        while let Some(batch) = self.unsynced_batches.pop_front_if(|batch| batch.last_sequence <= durable_sequence) {
+            self.durable_record_count = batch.record_count;
+            synced_bytes += batch.byte_count;
+        }
+        self.submitted_bytes -= synced_bytes;
+        self.bytes_since_checkpoint += MIN_BATCH_BYTES.saturating_sub(synced_bytes);
+        while let Some((_, node, message)) = self.held_messages.pop_front_if(|held| held.0 <= durable_sequence) {
+            self.send_message(node, message);
+        }
+    }
+
+    pub fn send_message(&mut self, node: NodeId, message: NodeMessage) {
+        let record_count = self.durable_record_count;
+        if self.announced_counts.insert(node, record_count) != Some(record_count) {
+            let durability = NodeMessage::Durability { boot_id: self.boot_id, record_count };
+            self.released_messages.push_back((node, Message(durability)));
+        }
+        self.released_messages.push_back((node, Message(message)));
+    }
+
+    /// Sends `message` once the record at `sequence` is durable.
+    pub fn send_message_after(&mut self, sequence: LogSequence, node: NodeId, message: NodeMessage) {
+        if sequence <= self.durable_sequence {
+            self.send_message(node, message);
+        } else {
+            let sequence = self.held_messages.back().map_or(sequence, |held| held.0.max(sequence));
+            self.held_messages.push_back((sequence, node, message));
+        }
+    }
+
+    pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {
+        self.released_messages.pop_front()
+    }
+}

@@ -1,0 +1,182 @@
+//! The failure detector: one state per peer, however many timelines it shares with this node.
+//!
+//! A peer is suspected if its connection was reset, if it is silent, or if its heartbeats report that it cannot hear
+//! this node or that its disk is stalled. One-way partitions are therefore seen from both ends. Silence is counted in
+//! ticks, not in time, so that a pause of this node does not make it suspect everyone.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
+use vatline_model::NodeId;
+
+use crate::{
+    Incarnation, Member, Membership,
+    identity::{Boot, Witness},
+    message::Heartbeat,
+    record::StoredPeer,
+};
+
+const MAX_WITNESSED_INCARNATION_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    pub stored: StoredPeer,
+    /// `stored` has changed since it was last logged.
+    pub needs_record: bool,
+    /// The boot that has answered this process's challenge.
+    pub boot: Option<Boot>,
+    pub challenge: u64,
+    /// The peer's latest challenge.
+    pub echo: u64,
+    pub is_watched: bool,
+    pub is_suspected: bool,
+    pub is_stopping: bool,
+    pub is_disconnected: bool,
+    pub silent_tick_count: u32,
+    /// For how many more ticks the peer gets heartbeats because it watches this node.
+    pub watcher_tick_count: u32,
+    reports_unhealthy: bool,
+    heartbeat_number: u64,
+}
+
+impl Peer {
+    /// Takes in a heartbeat of the accepted boot, or of a new one that has answered the challenge.
+    pub fn accept_heartbeat(&mut self, heartbeat: &Heartbeat, rng: &mut SmallRng) {
+        if self.boot != Some(heartbeat.boot) {
+            self.boot = Some(heartbeat.boot);
+            self.challenge = rng.random();
+            let witnesses = &mut self.stored.witnesses;
+            witnesses.retain(|witness| witness.boot.incarnation != heartbeat.boot.incarnation);
+            witnesses.truncate(MAX_WITNESSED_INCARNATION_COUNT - 1);
+            witnesses.insert(0, Witness { boot: heartbeat.boot, record_count: 0 });
+            self.needs_record = true;
+        } else if heartbeat.number <= self.heartbeat_number {
+            return;
+        }
+        self.heartbeat_number = heartbeat.number;
+        self.echo = heartbeat.challenge;
+        self.reports_unhealthy = !heartbeat.is_healthy;
+        self.is_stopping = heartbeat.is_stopping;
+        self.is_disconnected = false;
+        self.silent_tick_count = 0;
+        self.witness_record_count(heartbeat.boot.id, heartbeat.record_count);
+    }
+
+    pub fn witness_record_count(&mut self, boot_id: u64, record_count: u64) {
+        if let Some(witness) = self.stored.witnesses.first_mut()
+            && witness.boot.id == boot_id
+            && witness.record_count < record_count
+        {
+            witness.record_count = record_count;
+            self.needs_record = true;
+        }
+    }
+}
+
+pub(crate) struct Peers {
+    own_node: NodeId,
+    suspicion_tick_count: u32,
+    peers: FxHashMap<NodeId, Peer>,
+    awaited_count: usize,
+    /// Peers that have just become watched, and have not been sent a heartbeat.
+    pub newly_watched: Vec<NodeId>,
+    /// A membership has changed, so some watched peers may no longer share a timeline.
+    pub is_watch_set_stale: bool,
+}
+
+impl Peers {
+    pub fn new(own_node: NodeId, suspicion_tick_count: u32, stored: BTreeMap<NodeId, StoredPeer>) -> Self {
+        Self {
+            own_node,
+            suspicion_tick_count,
+            awaited_count: stored.values().filter(|stored| stored.is_awaited).count(),
+            peers: stored.into_iter().map(|(node, stored)| (node, Peer { stored, ..Peer::default() })).collect(),
+            newly_watched: Vec::new(),
+            is_watch_set_stale: false,
+        }
+    }
+
+    pub fn get(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.get(&node)
+    }
+
+    pub fn get_mut(&mut self, node: NodeId) -> Option<&mut Peer> {
+        self.peers.get_mut(&node)
+    }
+
+    pub fn get_or_insert(&mut self, node: NodeId, rng: &mut SmallRng) -> &mut Peer {
+        let peer = self.peers.entry(node).or_default();
+        if peer.challenge == 0 {
+            peer.challenge = rng.random();
+        }
+        peer
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.peers.iter().map(|(node, peer)| (*node, peer))
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (NodeId, &mut Peer)> {
+        self.peers.iter_mut().map(|(node, peer)| (*node, peer))
+    }
+
+    pub fn watch_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes.into_iter().filter(|node| *node != self.own_node) {
+            let peer = self.peers.entry(node).or_default();
+            if !peer.is_watched {
+                peer.is_watched = true;
+                peer.silent_tick_count = 0;
+                self.newly_watched.push(node);
+            }
+        }
+    }
+
+    pub fn watch_membership(&mut self, membership: &Membership) {
+        self.watch_nodes(membership.nodes());
+    }
+
+    pub fn is_heard(&self, peer: &Peer) -> bool {
+        !peer.is_disconnected && peer.silent_tick_count < self.suspicion_tick_count
+    }
+
+    /// Recomputes whether `node` is suspected, and returns true if that has changed.
+    pub fn update_suspicion(&mut self, node: NodeId) -> bool {
+        let Some(peer) = self.peers.get(&node) else { return false };
+        let is_suspected = peer.is_watched && (!self.is_heard(peer) || peer.reports_unhealthy);
+        let peer = self.peers.get_mut(&node).expect("the peer was just found");
+        std::mem::replace(&mut peer.is_suspected, is_suspected) != is_suspected
+    }
+
+    pub fn is_suspected(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|peer| peer.is_suspected)
+    }
+
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|peer| peer.is_stopping)
+    }
+
+    /// Returns the incarnation of `node`, if it has completed the handshake and is not suspected.
+    pub fn get_healthy_incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        Some(self.get(node).filter(|peer| !peer.is_suspected)?.boot?.incarnation)
+    }
+
+    /// Returns true if the node of `member` is known to run on another disk than the one that holds the replica.
+    pub fn is_lost(&self, member: &Member) -> bool {
+        self.get(member.id.node).and_then(|peer| peer.boot).is_some_and(|boot| boot.incarnation != member.incarnation)
+    }
+
+    pub fn set_awaited(&mut self, node: NodeId, is_awaited: bool) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.stored.is_awaited != is_awaited) {
+            peer.stored.is_awaited = is_awaited;
+            peer.needs_record = true;
+            self.awaited_count = if is_awaited { self.awaited_count + 1 } else { self.awaited_count - 1 };
+        }
+    }
+
+    /// Returns true if this node's disk is a copy to which a member of `membership` could still object.
+    pub fn is_any_awaited(&self, membership: &Membership) -> bool {
+        let is_awaited = |member: &Member| self.get(member.id.node).is_some_and(|peer| peer.stored.is_awaited);
+        self.awaited_count > 0 && membership.members.iter().any(is_awaited)
+    }
+}

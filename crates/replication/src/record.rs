@@ -1,0 +1,113 @@
+//! What replication stores: log records and checkpoint metadata, in postcard.
+//!
+//! The order of variants and fields is part of the disk format. A checkpoint holds the complete state at its
+//! `log_start`, including entries that were not applied, so recovery needs only the later records.
+
+use std::{borrow::Cow, collections::BTreeMap};
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use vatline_model::{Key, NodeId, Row, TimelineId};
+
+use crate::{
+    Member,
+    entry_log::EntryRun,
+    identity::{BootHistory, Witness},
+};
+
+/// The first byte of all metadata, and a field of the first record of every boot.
+pub(crate) const FORMAT_VERSION: u8 = 1;
+
+/// The state store keeps the values of [`crate::Replicator::put_node_value`] as the rows of this timeline.
+pub(crate) const NODE_VALUE_TIMELINE: TimelineId = TimelineId(u32::MAX);
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Record<'a> {
+    /// A boot with another incarnation discards all replicas.
+    Boot {
+        format_version: u8,
+        history: Cow<'a, BootHistory>,
+    },
+    /// Replaces the entries at and after `index`.
+    Entry {
+        timeline: TimelineId,
+        index: u64,
+        term: u64,
+        commit_index: u64,
+        #[serde(with = "serde_bytes")]
+        data: &'a [u8],
+    },
+    HardState {
+        timeline: TimelineId,
+        state: HardState,
+    },
+    /// Replaces everything that is stored about the replica, except its rows.
+    Replica {
+        timeline: TimelineId,
+        stored: StoredReplica,
+    },
+    Peer {
+        node: NodeId,
+        stored: Cow<'a, StoredPeer>,
+    },
+    NodeValue {
+        key: Key,
+        row: Row,
+    },
+}
+
+impl Record<'_> {
+    /// Whether the record adds to the count that peers witness. `Peer` records do not, or idle nodes would record
+    /// each other's counts forever.
+    pub fn is_counted(&self) -> bool {
+        !matches!(self, Self::Peer { .. })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HardState {
+    pub term: u64,
+    /// A Raft id, or 0.
+    pub vote: u64,
+    pub commit_index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum StoredReplica {
+    Hosted(Box<ReplicaImage>),
+    /// No replica with a serial up to `serial` may be created on this incarnation again.
+    Removed {
+        serial: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReplicaImage {
+    /// The replica as it was added.
+    pub member: Member,
+    pub hard_state: HardState,
+    /// Whether the state store has the rows as of `run.base`. False while a snapshot is incomplete.
+    pub has_rows: bool,
+    pub run: EntryRun,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredPeer {
+    /// The latest witness of each recent incarnation of the peer, with the current one first.
+    pub witnesses: SmallVec<[Witness; 1]>,
+    /// This node's disk is a copy, and the peer has not yet had the chance to object.
+    pub is_awaited: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredNode {
+    pub history: BootHistory,
+    pub record_count: u64,
+    pub peers: BTreeMap<NodeId, StoredPeer>,
+}
+
+pub(crate) fn encode_metadata(metadata: &impl Serialize) -> bytes::Bytes {
+    let mut encoded = vec![FORMAT_VERSION];
+    postcard::to_io(metadata, &mut encoded).expect("metadata is serializable");
+    encoded.into()
+}

@@ -1,0 +1,185 @@
+//! When a replica campaigns, and when it supports another's campaign.
+//!
+//! A replica has a timer only while it has no live leader. Available voters campaign in a fixed order, one
+//! `election_delay` apart, so the first usually wins at once. Retries back off exponentially, so that overload does not
+//! feed itself. A replica with a live leader ignores pre-votes, which makes a false suspicion harmless.
+
+use std::{cmp::Reverse, time::Duration};
+
+use raft::{StateRole, eraftpb};
+use rand::Rng;
+
+use super::{Replica, step_raft};
+use crate::{
+    ReplicaId,
+    context::Context,
+    message::{LogPosition, ReplicaMessage},
+};
+
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct ElectionTimer {
+    deadline: Option<Duration>,
+    attempt_count: u32,
+}
+
+impl Replica {
+    /// Returns the leader, which can be this replica, unless it is unknown or suspected.
+    pub fn get_live_leader(&self, context: &Context) -> Option<ReplicaId> {
+        let leader = ReplicaId::from_raft_id(self.raft.leader_id);
+        (self.raft.leader_id != raft::INVALID_ID && !context.peers.is_suspected(leader.node)).then_some(leader)
+    }
+
+    pub(super) fn can_campaign(&self, context: &Context) -> bool {
+        let membership = self.membership();
+        self.has_rows
+            && membership.is_voter(self.member.id)
+            && !context.is_stopping
+            && !context.is_disk_stalled
+            && !context.peers.is_any_awaited(membership)
+            && context.has_quorum(membership)
+    }
+
+    /// Returns the number of available voters that campaign before `id`. The preferred leader is first. The order of
+    /// the others rotates with the timeline, which spreads the leaderships of a failed node.
+    fn get_rank(&self, context: &Context, id: ReplicaId) -> u32 {
+        let membership = self.membership();
+        let mut voters: smallvec::SmallVec<[_; 6]> = (membership.members.iter())
+            .filter(|member| {
+                member.is_voter && context.is_available(member) && !context.peers.is_stopping(member.id.node)
+            })
+            .map(|member| member.id)
+            .collect();
+        let rotation = self.timeline.0 as usize % voters.len().max(1);
+        voters.rotate_left(rotation);
+        voters.sort_by_key(|voter| membership.target.first() != Some(&voter.node));
+        voters.iter().take_while(|voter| **voter != id).count() as u32
+    }
+
+    fn set_election_deadline(&mut self, context: &mut Context, delay: Duration) {
+        let deadline = context.now + delay;
+        self.election.deadline = Some(deadline);
+        context.queues.timers.push(Reverse((deadline, self.timeline)));
+    }
+
+    fn schedule_retry(&mut self, context: &mut Context) {
+        let backoff = context.config.election_delay
+            * (2 << self.election.attempt_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT));
+        let delay = context.rng.random_range(backoff..2 * backoff);
+        self.set_election_deadline(context, delay);
+    }
+
+    /// Starts the timer afresh if there is no live leader. Voters after the first also wait for `extra_delay`.
+    pub fn schedule_ranked_campaign(&mut self, context: &mut Context, extra_delay: Duration) {
+        if self.get_live_leader(context).is_some() {
+            self.election = ElectionTimer::default();
+            return;
+        }
+        // An election is under way if this replica has just campaigned or voted. One that has failed twice is not.
+        let is_election_running = self.raft.leader_id == raft::INVALID_ID
+            && self.election.attempt_count == 1
+            && self.election.deadline.is_some();
+        if !is_election_running {
+            let rank = self.get_rank(context, self.member.id);
+            self.election.attempt_count = 0;
+            self.set_election_deadline(context, context.config.election_delay * rank + extra_delay * rank.min(1));
+        }
+    }
+
+    pub(super) fn update_election_timer(&mut self, context: &mut Context, has_new_vote: bool) {
+        if self.leader.is_some() || self.get_live_leader(context).is_some() {
+            self.election = ElectionTimer::default();
+        } else if has_new_vote || self.election.deadline.is_none() {
+            self.election.attempt_count = self.election.attempt_count.max(1);
+            self.schedule_retry(context);
+        }
+    }
+
+    /// Reacts to evidence that `id` does not lead.
+    pub(super) fn forget_leader(&mut self, context: &mut Context, id: ReplicaId) {
+        if self.leader.is_none() && self.raft.leader_id == id.to_raft_id() {
+            self.raft.leader_id = raft::INVALID_ID;
+            self.schedule_ranked_campaign(context, Duration::ZERO);
+        }
+    }
+
+    pub fn handle_timer(&mut self, context: &mut Context) {
+        if self.leader.is_some() {
+            return self.request_change_step(context);
+        }
+        let is_due = self.election.deadline.take_if(|deadline| *deadline <= context.now).is_some();
+        // Without a quorum the timer stops, until the health of a member changes.
+        if !is_due || !context.is_ready || !context.has_quorum(self.membership()) {
+            return;
+        }
+        self.election.attempt_count += 1;
+        self.schedule_retry(context);
+        if self.can_campaign(context) {
+            context.counters.campaigns_total += 1;
+            let message = eraftpb::Message { msg_type: eraftpb::MessageType::MsgHup, ..Default::default() };
+            self.drive_raft(context, |raft| step_raft(raft, message));
+        } else {
+            self.send_inquiry(context);
+        }
+    }
+
+    /// Checks that this replica's leader still leads, or looks for one, and that the replica is still a member.
+    pub fn send_inquiry(&self, context: &mut Context) {
+        let leader = self.get_live_leader(context);
+        let inquiry = ReplicaMessage::Inquiry { term: self.raft.term, is_leaderless: leader.is_none() };
+        match leader {
+            Some(leader) if leader == self.member.id => {}
+            Some(leader) => self.send_message(context, leader, inquiry),
+            None => self.other_members().for_each(|member| self.send_message(context, member.id, inquiry.clone())),
+        }
+    }
+
+    /// Returns true if `raft` should answer the pre-vote of `sender`, whose log ends at `sender_last`.
+    pub(super) fn admit_pre_vote(
+        &mut self,
+        context: &mut Context,
+        sender: ReplicaId,
+        term: u64,
+        sender_last: LogPosition,
+    ) -> bool {
+        if term <= self.raft.term {
+            // The rejection tells the sender the current term.
+            return true;
+        }
+        if self.leader.is_some() {
+            self.probe_follower(context, sender);
+            return false;
+        }
+        self.forget_leader(context, sender);
+        if self.get_live_leader(context).is_some() {
+            return false;
+        }
+        let own_last = LogPosition { term: self.raft.raft_log.last_term(), index: self.log().last_index() };
+        let delay = context.config.election_delay;
+        match self.raft.state {
+            // Of two simultaneous first campaigns with equal logs, only the one with the lower rank continues.
+            StateRole::PreCandidate
+                if own_last == sender_last
+                    && self.election.attempt_count == 1
+                    && self.can_campaign(context)
+                    && self.get_rank(context, self.member.id) < self.get_rank(context, sender) =>
+            {
+                return false;
+            }
+            // The sender cannot get this vote, so waiting for it would only lose time.
+            StateRole::Follower if own_last > sender_last && self.election.attempt_count == 0 => {
+                self.set_election_deadline(context, delay / 8 * self.get_rank(context, self.member.id));
+            }
+            // The sender gets the time to finish.
+            StateRole::Follower
+                if own_last <= sender_last
+                    && self.election.deadline.is_some_and(|deadline| deadline < context.now + delay) =>
+            {
+                self.set_election_deadline(context, delay);
+            }
+            _ => {}
+        }
+        true
+    }
+}

@@ -1,0 +1,299 @@
+//! The leader's side of a replica: batches, proposals and retransmission.
+//!
+//! # Invariants
+//! - The open batch becomes the entry at `Leader::next_index`, which is its [`BatchNumber`]. It is proposed in this
+//!   term or dropped.
+//! - A retransmission is an `Append` without entries. The follower's rejection then asks for exactly what it lacks, so
+//!   a follower that is merely slow is not sent anything twice.
+
+use std::mem;
+
+use bytes::Bytes;
+use raft::{ProgressState, StateRole, eraftpb};
+use vatline_model::{BatchNumber, Epoch, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency};
+
+use super::{Replica, reconfiguration::Change, step_raft};
+use crate::{
+    ReplicaId,
+    context::Context,
+    entry::Batch,
+    message::{LogPosition, ReplicaMessage},
+    row_cache::RowCache,
+};
+
+pub(crate) struct Leader {
+    pub rows: RowCache,
+    pub batch: Option<Batch>,
+    pub next_index: u64,
+    /// Whether the first entry of the term is applied, and `LeadershipGained` was raised.
+    pub is_serving: bool,
+    pub(super) change: Change,
+    term: u64,
+    first_index: u64,
+    /// The highest index that was reported as committed.
+    reported_index: u64,
+    /// The queue that the open batch is in.
+    queued_urgency: Option<Urgency>,
+    /// Whether the leader is in `Queues::active_leaders`.
+    is_active: bool,
+    last_index_at_tick: u64,
+}
+
+impl Leader {
+    pub fn open_batch(&mut self, spare_batches: &mut Vec<Batch>) -> &mut Batch {
+        self.batch.get_or_insert_with(|| spare_batches.pop().unwrap_or_default())
+    }
+
+    pub fn request_commit(
+        &mut self,
+        context: &mut Context,
+        timeline: TimelineId,
+        clock: Timestamp,
+        urgency: Urgency,
+    ) -> BatchNumber {
+        let batch = self.open_batch(&mut context.spare_batches);
+        batch.clock = batch.clock.max(clock);
+        match (self.queued_urgency, urgency) {
+            (Some(Urgency::Immediate), _) | (Some(Urgency::Deferred), Urgency::Deferred) => {
+                return BatchNumber(self.next_index);
+            }
+            (_, Urgency::Immediate) => context.queues.immediate_batches.push(timeline),
+            (None, Urgency::Deferred) => {
+                let deadline = context.now + context.config.deferred_batch_delay;
+                context.queues.deferred_batches.push_back((deadline, timeline, self.next_index));
+            }
+        }
+        self.queued_urgency = Some(urgency);
+        BatchNumber(self.next_index)
+    }
+}
+
+impl Replica {
+    /// Follows the role of `raft`, and reports what has been applied.
+    pub(super) fn update_role(&mut self, context: &mut Context) {
+        let is_leader = self.raft.state == StateRole::Leader;
+        if self.leader.as_ref().is_some_and(|leader| !is_leader || leader.term != self.raft.term) {
+            self.drop_leader(context);
+        }
+        if !is_leader {
+            return;
+        }
+        if self.leader.is_none() {
+            self.create_leader(context);
+        }
+        let (timeline, log) = (self.timeline, self.raft.store());
+        let leader = self.leader.as_deref_mut().expect("the leader was just created");
+        if log.applied.index > leader.reported_index {
+            leader.reported_index = log.applied.index;
+            if mem::replace(&mut leader.is_serving, true) {
+                context.events.push_back(TimelineEvent::Committed { timeline, batch: BatchNumber(log.applied.index) });
+            } else {
+                let first_index = log.checkpointed_index + 1;
+                for (index, (_, data)) in (first_index..).zip(log.entries(first_index..=log.applied.index)) {
+                    leader.rows.replay_entry(&*context.store, &mut context.cache_account, index, data);
+                }
+                let (epoch, clock) = (Epoch(leader.first_index), log.applied.clock);
+                context.events.push_back(TimelineEvent::LeadershipGained { timeline, epoch, clock });
+                self.request_change_step(context);
+                return;
+            }
+        }
+        if !leader.change.is_idle() {
+            self.request_change_step(context);
+        }
+    }
+
+    fn create_leader(&mut self, context: &mut Context) {
+        let first_index = self.log().last_index();
+        self.leader = Some(Box::new(Leader {
+            rows: RowCache::new(self.timeline, self.log().checkpointed_index, context.hash_seed),
+            batch: None,
+            next_index: first_index + 1,
+            is_serving: false,
+            change: Change::default(),
+            term: self.raft.term,
+            first_index,
+            reported_index: first_index - 1,
+            queued_urgency: None,
+            is_active: false,
+            last_index_at_tick: 0,
+        }));
+        context.counters.elections_total += 1;
+        context.queues.eviction_order.insert(self.timeline);
+        self.activate_leader(context);
+    }
+
+    /// Discards the leader's state. `raft` has stepped down, or the replica is being discarded.
+    pub fn drop_leader(&mut self, context: &mut Context) {
+        let Some(leader) = self.leader.take() else { return };
+        context.queues.eviction_order.swap_remove(&self.timeline);
+        if leader.is_serving {
+            context.events.push_back(TimelineEvent::LeadershipLost { timeline: self.timeline });
+            if let Some(earlier) = context.deposed_leaders.insert(self.timeline, leader) {
+                context.cache_account.byte_count -= earlier.rows.byte_count();
+            }
+        }
+    }
+
+    pub(super) fn step_down(&mut self, context: &mut Context) {
+        let term = self.raft.term;
+        self.drive_raft(context, |raft| raft.become_follower(term, raft::INVALID_ID));
+    }
+
+    /// Proposes the open batch, unless a leadership transfer holds it back.
+    pub fn propose_batch(&mut self, context: &mut Context) {
+        let Some(leader) = self.leader.as_deref_mut() else { return };
+        leader.queued_urgency = None;
+        let Some(mut batch) = leader.batch.take_if(|_| !leader.change.is_holding_proposals()) else { return };
+        if batch.get_write_count() > 0 {
+            *context.write_counts.entry(self.timeline).or_default() += batch.get_write_count() as u64;
+        }
+        context.encode_buffer.clear();
+        batch.encode_and_clear(&mut context.encode_buffer);
+        context.spare_batches.push(batch);
+        let data = Bytes::copy_from_slice(&context.encode_buffer);
+        self.propose_entry(context, data);
+    }
+
+    pub(super) fn propose_entry(&mut self, context: &mut Context, data: Bytes) {
+        let leader = self.leader.as_deref_mut().expect("only a leader proposes");
+        let (next_index, last_index) = (leader.next_index, self.raft.store().last_index());
+        assert!(next_index == last_index + 1, "next_index={next_index} does not follow last_index={last_index}");
+        leader.next_index += 1;
+        context.counters.entries_proposed_total += 1;
+        context.counters.entry_bytes_proposed_total += data.len() as u64;
+        self.activate_leader(context);
+        self.drive_raft(context, |raft| {
+            let is_appended = raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
+            assert!(is_appended, "raft has no limit on uncommitted entries");
+            raft.bcast_append();
+        });
+    }
+
+    pub fn handle_proposal_sync(&mut self, context: &mut Context, position: LogPosition) {
+        if self.leader.is_some() && self.raft.term == position.term {
+            self.drive_raft(context, |raft| raft.on_persist_entries(position.index, position.term));
+        }
+    }
+
+    pub(super) fn handle_append_reply(&mut self, context: &mut Context, sender: ReplicaId, reply: ReplicaMessage) {
+        let raft_id = sender.to_raft_id();
+        let Some(message) = reply.into_raft(raft_id) else { return };
+        let (is_current, is_rejection, index) = (message.term == self.raft.term, message.reject, message.index);
+        let was_probed_at_index = |progress: &raft::Progress| {
+            progress.state == ProgressState::Probe && progress.next_idx == index + 1 && progress.matched == index
+        };
+        let is_at_matched =
+            is_current && self.leader.is_some() && self.raft.prs().get(raft_id).is_some_and(was_probed_at_index);
+        if is_at_matched && is_rejection {
+            // The follower has lost entries that it acknowledged.
+            return self.mark_member_lost(context, sender);
+        }
+        self.drive_raft(context, |raft| {
+            step_raft(raft, message);
+            if is_at_matched {
+                // `raft` ends probing only for an acknowledgement that advances `matched`.
+                raft.mut_prs().get_mut(raft_id).expect("the progress was just found").become_replicate();
+                if index < raft.raft_log.last_index() {
+                    raft.send_append(raft_id);
+                }
+            }
+        });
+        if is_rejection && self.leader.is_some() && self.needs_snapshot(sender) {
+            context.queues.snapshot_requests.insert((self.timeline, sender));
+        }
+    }
+
+    fn needs_snapshot(&self, follower: ReplicaId) -> bool {
+        let progress = self.raft.prs().get(follower.to_raft_id());
+        progress.is_some_and(|progress| {
+            progress.state != ProgressState::Snapshot && progress.next_idx < self.log().first_index()
+        })
+    }
+
+    /// Tells `follower` the leader, the commit index and the last entry that it was sent.
+    pub fn probe_follower(&mut self, context: &mut Context, follower: ReplicaId) {
+        self.activate_leader(context);
+        let progress = self.raft.prs().get(follower.to_raft_id());
+        let Some(progress) = progress.filter(|progress| progress.state != ProgressState::Snapshot) else { return };
+        let index = progress.next_idx - 1;
+        match self.log().get_term(index) {
+            Some(previous_term) => {
+                let (term, commit_index) = (self.raft.term, self.raft.raft_log.committed);
+                let previous = LogPosition { term: previous_term, index };
+                self.send_message(
+                    context,
+                    follower,
+                    ReplicaMessage::Append { term, previous, commit_index, entries: Default::default() },
+                );
+            }
+            None => drop(context.queues.snapshot_requests.insert((self.timeline, follower))),
+        }
+    }
+
+    pub fn activate_leader(&mut self, context: &mut Context) {
+        if let Some(leader) = &mut self.leader
+            && !mem::replace(&mut leader.is_active, true)
+        {
+            context.queues.active_leaders.push(self.timeline);
+        }
+    }
+
+    /// Retransmits to followers that have been behind for a whole tick, and sends the commit index if no later entry
+    /// has carried it. The leader stays active while an available follower lacks anything.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        let (last_index, commit_index) = (self.log().last_index(), self.raft.raft_log.committed);
+        let Some(leader) = self.leader.as_deref_mut() else { return };
+        if !mem::take(&mut leader.is_active) {
+            return;
+        }
+        let expected_index = mem::replace(&mut leader.last_index_at_tick, last_index);
+        let is_changing = !leader.change.is_idle();
+        for position in 0..self.membership().members.len() {
+            let member = self.membership().members[position];
+            let Some(progress) = self.raft.prs().get(member.id.to_raft_id()) else { continue };
+            let is_current = progress.matched == last_index && progress.committed_index >= commit_index;
+            if member.id == self.member.id || is_current || !context.is_available(&member) {
+                continue;
+            }
+            context.counters.retransmissions_total += u64::from(progress.matched < expected_index);
+            if progress.matched < expected_index || expected_index == last_index {
+                self.probe_follower(context, member.id);
+            }
+            self.activate_leader(context);
+        }
+        if is_changing || commit_index < last_index {
+            self.activate_leader(context);
+            self.request_change_step(context);
+        }
+    }
+
+    pub(super) fn review_leadership(&mut self, context: &mut Context, changed_node: NodeId) {
+        if context.is_disk_stalled || !context.has_quorum(self.membership()) {
+            self.step_down(context);
+            for member in
+                self.other_members().filter(|member| context.is_available(member)).copied().collect::<Vec<_>>()
+            {
+                self.send_message(context, member.id, ReplicaMessage::Resigned { term: self.raft.term });
+            }
+            return;
+        }
+        self.request_change_step(context);
+        let Some(member) = self.other_members().find(|member| member.id.node == changed_node).copied() else { return };
+        if context.is_available(&member) {
+            self.probe_follower(context, member.id);
+        } else if let Some(progress) = self.raft.mut_prs().get_mut(member.id.to_raft_id()) {
+            // Sending stops until the follower has answered a probe.
+            if progress.state == ProgressState::Replicate {
+                progress.become_probe();
+            }
+            progress.pause();
+        }
+    }
+
+    /// Returns true if this replica leads, and a follower may still need the entry at `index`.
+    pub fn is_entry_needed(&self, index: u64) -> bool {
+        let is_behind = |progress: &raft::Progress| progress.matched.max(progress.pending_snapshot) < index;
+        self.leader.is_some() && self.raft.prs().iter().any(|(_, progress)| is_behind(progress))
+    }
+}

@@ -1,0 +1,370 @@
+//! One replica: a `raft::Raft`, driven directly instead of through `RawNode`, whose `Ready` allocates and copies.
+//!
+//! # Invariants
+//! - After [`Replica::advance`], every entry is in the [`EntryLog`] and in a log record, and every committed entry is
+//!   applied, whether or not its record is durable. A checkpoint waits for the records.
+//! - A leader's messages wait for the record of its term. Every other reply waits for the replica's latest record.
+//! - The commit index is logged with each entry, so a replica never holds two membership changes that it does not
+//!   know to be committed, also after a restart.
+
+mod election;
+mod leader;
+mod reconfiguration;
+
+use std::{mem, sync::Arc};
+
+use election::ElectionTimer;
+pub(crate) use leader::Leader;
+use raft::{
+    Raft, StateRole,
+    eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2},
+};
+use vatline_model::{LeaderStatus, NodeId, TimelineId};
+use vatline_storage::LogSequence;
+
+use crate::{
+    Member, Membership, ReplicaId,
+    context::Context,
+    entry_log::EntryLog,
+    message::{LogPosition, NodeMessage, ReplicaMessage, Route},
+    record::{HardState, Record, ReplicaImage, StoredReplica},
+};
+
+const MAX_APPEND_BYTES: u64 = 256 << 10;
+const MAX_INFLIGHT_APPEND_COUNT: usize = 64;
+
+/// What the local replica of a timeline knows.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaStatus<'a> {
+    pub timeline: TimelineId,
+    /// The latest committed membership that the replica has applied.
+    pub membership: &'a Membership,
+    /// Whether the replica leads the timeline and serves it.
+    pub is_leader: bool,
+    /// Whether the replica is a voter with complete rows.
+    pub is_voter: bool,
+    /// Whether the members are at their target. A leader also requires that no change is pending and that no member
+    /// has lost its disk.
+    pub is_settled: bool,
+    pub turn_count: u64,
+}
+
+pub(crate) struct Replica {
+    pub timeline: TimelineId,
+    /// This replica as it was added.
+    pub member: Member,
+    pub raft: Raft<EntryLog>,
+    /// Present exactly while `raft` is the leader.
+    pub leader: Option<Box<Leader>>,
+    /// See [`ReplicaImage::has_rows`]. Without rows, a replica votes but takes no entries and does not campaign.
+    pub has_rows: bool,
+    /// Whether the replica is in `Queues::dirty_replicas`.
+    pub is_dirty: bool,
+    /// The replica's latest record.
+    pub last_sequence: LogSequence,
+    vote_sequence: LogSequence,
+    logged_term_and_vote: (u64, u64),
+    election: ElectionTimer,
+}
+
+impl Replica {
+    pub fn new(context: &mut Context, timeline: TimelineId, image: ReplicaImage) -> Box<Self> {
+        let ReplicaImage { member, hard_state: HardState { term, vote, commit_index }, has_rows, run } = image;
+        let mut log = EntryLog::new(run);
+        while log.applied.index < commit_index {
+            log.apply_next_entry();
+        }
+        context.peers.watch_membership(&log.applied.membership);
+        let config = raft::Config {
+            id: member.id.to_raft_id(),
+            // A range of one value makes the only random number that `raft` draws a constant.
+            election_tick: 2,
+            heartbeat_tick: 1,
+            min_election_tick: 2,
+            max_election_tick: 3,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..Default::default()
+        };
+        let mut raft = Raft::new(&config, log, &context.logger).expect("the Raft configuration is valid");
+        raft.load_state(&eraftpb::HardState { term, vote, commit: commit_index, ..Default::default() });
+        raft.raft_log.applied = commit_index;
+        raft.maybe_free_inflight_buffers();
+        Box::new(Self {
+            timeline,
+            member,
+            raft,
+            leader: None,
+            has_rows,
+            is_dirty: false,
+            last_sequence: LogSequence::default(),
+            vote_sequence: LogSequence::default(),
+            logged_term_and_vote: (term, vote),
+            election: ElectionTimer::default(),
+        })
+    }
+
+    pub fn log(&self) -> &EntryLog {
+        self.raft.store()
+    }
+
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.log().applied.membership
+    }
+
+    pub fn get_hard_state(&self) -> HardState {
+        HardState { term: self.raft.term, vote: self.raft.vote, commit_index: self.raft.raft_log.committed }
+    }
+
+    /// Describes the replica on top of the rows of its sealed entries.
+    pub fn to_stored(&self) -> StoredReplica {
+        let (member, has_rows, run) = (self.member, self.has_rows, self.log().open_run().clone());
+        StoredReplica::Hosted(Box::new(ReplicaImage { member, hard_state: self.get_hard_state(), has_rows, run }))
+    }
+
+    /// Logs the whole replica, which must have no sealed entries.
+    pub fn log_image(&mut self, context: &mut Context) {
+        self.append_record(context, &Record::Replica { timeline: self.timeline, stored: self.to_stored() });
+        self.vote_sequence = self.last_sequence;
+    }
+
+    pub fn get_status(&self) -> ReplicaStatus<'_> {
+        let membership = self.membership();
+        ReplicaStatus {
+            timeline: self.timeline,
+            membership,
+            is_leader: self.leader.as_ref().is_some_and(|leader| leader.is_serving),
+            is_voter: self.has_rows && membership.is_voter(self.member.id),
+            is_settled: membership.is_at_target() && self.leader.as_ref().is_none_or(|leader| leader.change.is_idle()),
+            turn_count: self.log().applied.turn_count,
+        }
+    }
+
+    pub fn get_leader_status(&self, context: &Context) -> LeaderStatus {
+        match self.get_live_leader(context) {
+            Some(leader) => LeaderStatus::Known(leader.node),
+            None if context.has_quorum(self.membership()) => LeaderStatus::Electing,
+            None => LeaderStatus::NoQuorum,
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, sender: ReplicaId, message: ReplicaMessage) {
+        if context.peers.is_any_awaited(self.membership()) {
+            return;
+        }
+        let is_for_raft = match &message {
+            ReplicaMessage::Append { entries, .. } => {
+                if !self.has_rows {
+                    self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });
+                }
+                // The leader retransmits what a backlogged follower drops.
+                self.has_rows && (entries.is_empty() || !context.is_disk_backlogged(2))
+            }
+            ReplicaMessage::AppendAccepted { .. } | ReplicaMessage::AppendRejected { .. } => {
+                return self.handle_append_reply(context, sender, message);
+            }
+            ReplicaMessage::VoteRequest { .. } | ReplicaMessage::Inquiry { .. }
+                if self.membership().has_removed(sender) =>
+            {
+                if self.leader.as_ref().is_none_or(|leader| !leader.change.is_removal_unannounced(sender)) {
+                    self.send_message(context, sender, ReplicaMessage::Removed);
+                }
+                false
+            }
+            &ReplicaMessage::VoteRequest { is_pre_vote, term, last, .. } => {
+                !is_pre_vote || self.admit_pre_vote(context, sender, term, last)
+            }
+            ReplicaMessage::VoteReply { .. } => true,
+            ReplicaMessage::TimeoutNow { .. } => self.can_campaign(context),
+            &ReplicaMessage::Resigned { term } => {
+                if term >= self.raft.term {
+                    self.forget_leader(context, sender);
+                }
+                false
+            }
+            &ReplicaMessage::Inquiry { term, is_leaderless } => {
+                if self.leader.is_none() && !is_leaderless {
+                    self.send_message(context, sender, ReplicaMessage::Resigned { term });
+                } else if self.leader.is_some() && is_leaderless {
+                    self.probe_follower(context, sender);
+                }
+                false
+            }
+            &ReplicaMessage::Missing { is_hosted } => {
+                self.handle_missing_replica(context, sender, is_hosted);
+                false
+            }
+            ReplicaMessage::Removed => unreachable!("the replicator deletes a removed replica"),
+        };
+        if is_for_raft && let Some(message) = message.into_raft(sender.to_raft_id()) {
+            self.drive_raft(context, |raft| step_raft(raft, message));
+        }
+    }
+
+    fn handle_missing_replica(&mut self, context: &mut Context, sender: ReplicaId, is_hosted: bool) {
+        self.forget_leader(context, sender);
+        let membership = self.membership();
+        let Some(member) = membership.find_member(sender.node).filter(|member| member.id == sender) else { return };
+        let progress = self.leader.as_ref().and(self.raft.prs().get(sender.to_raft_id()));
+        if context.peers.is_lost(member) {
+            // The leader replaces the member.
+        } else if !is_hosted && membership.version == 0 {
+            let genesis = NodeMessage::Genesis { timeline: self.timeline, membership: membership.clone() };
+            context.outbox.send_message(sender.node, genesis);
+        } else if progress.is_some_and(|progress| is_hosted || progress.matched == 0) {
+            context.queues.snapshot_requests.insert((self.timeline, sender));
+        }
+    }
+
+    /// Runs `action`, and then carries out everything that it made `raft` ask for.
+    pub fn drive_raft(&mut self, context: &mut Context, action: impl FnOnce(&mut Raft<EntryLog>)) {
+        mem::swap(&mut self.raft.msgs, &mut context.spare_raft_messages);
+        mem::swap(&mut self.raft.raft_log.unstable.entries, &mut context.spare_raft_entries);
+        action(&mut self.raft);
+        self.advance(context);
+        mem::swap(&mut self.raft.msgs, &mut context.spare_raft_messages);
+        mem::swap(&mut self.raft.raft_log.unstable.entries, &mut context.spare_raft_entries);
+    }
+
+    fn advance(&mut self, context: &mut Context) {
+        let has_new_vote = self.logged_term_and_vote != (self.raft.term, self.raft.vote);
+        if has_new_vote {
+            self.logged_term_and_vote = (self.raft.term, self.raft.vote);
+            self.log_hard_state(context);
+            self.vote_sequence = self.last_sequence;
+        }
+        self.store_unstable_entries(context);
+        self.apply_committed_entries(context);
+        self.update_role(context);
+        self.update_election_timer(context, has_new_vote);
+
+        let mut messages = mem::take(&mut self.raft.msgs);
+        for message in messages.drain(..) {
+            self.send_message(context, ReplicaId::from_raft_id(message.to), ReplicaMessage::from_raft(message));
+        }
+        self.raft.msgs = messages;
+    }
+
+    fn append_record(&mut self, context: &mut Context, record: &Record) {
+        self.last_sequence = context.outbox.append_record(record);
+        self.mark_dirty(context);
+    }
+
+    pub fn mark_dirty(&mut self, context: &mut Context) {
+        if !mem::replace(&mut self.is_dirty, true) {
+            context.queues.dirty_replicas.push(self.timeline);
+        }
+    }
+
+    /// Logs the applied index as the commit index, because the entries above it may be about to be replaced.
+    fn log_hard_state(&mut self, context: &mut Context) {
+        let state = HardState { commit_index: self.log().applied.index, ..self.get_hard_state() };
+        self.append_record(context, &Record::HardState { timeline: self.timeline, state });
+    }
+
+    fn store_unstable_entries(&mut self, context: &mut Context) {
+        let (timeline, is_leader) = (self.timeline, self.raft.state == StateRole::Leader);
+        let raft_log = &mut self.raft.raft_log;
+        if let Some(last) = raft_log.unstable.entries.last() {
+            let last = LogPosition { term: last.term, index: last.index };
+            for eraftpb::Entry { index, term, data, .. } in &raft_log.unstable.entries {
+                let (index, term, commit_index) = (*index, *term, raft_log.committed.min(*index));
+                self.last_sequence =
+                    context.outbox.append_record(&Record::Entry { timeline, index, term, commit_index, data });
+                raft_log.store.put_entry(index, term, data);
+            }
+            raft_log.stable_entries(last.index, last.term);
+            if is_leader {
+                context.queues.unsynced_proposals.push_back((self.last_sequence, timeline, last));
+            }
+            self.mark_dirty(context);
+        }
+        if !is_leader {
+            // Only a leader uses `persisted`, and only to commit entries of its own term, which follow these in the
+            // log. Followers therefore need no notification of a sync.
+            self.raft.raft_log.persisted = self.log().last_index();
+        }
+    }
+
+    fn apply_committed_entries(&mut self, context: &mut Context) {
+        while self.log().applied.index < self.raft.raft_log.committed {
+            let has_new_membership = self.raft.mut_store().apply_next_entry();
+            self.raft.raft_log.applied += 1;
+            context.counters.entries_applied_total += 1;
+            self.mark_dirty(context);
+            if has_new_membership {
+                self.adopt_membership(context);
+            }
+        }
+    }
+
+    /// Passes the membership that was just applied to `raft`.
+    fn adopt_membership(&mut self, context: &mut Context) {
+        let membership = self.membership().clone();
+        context.peers.watch_membership(&membership);
+        context.peers.is_watch_set_stale = true;
+        self.log_hard_state(context);
+        if self.raft.state != StateRole::Follower && (self.leader.is_none() || !membership.is_voter(self.member.id)) {
+            // Votes from the previous membership must not be counted, and a removed leader must not lead.
+            let term = self.raft.term;
+            self.raft.become_follower(term, raft::INVALID_ID);
+        }
+
+        let tracker = self.raft.prs();
+        let ids = || tracker.iter().map(|(raft_id, _)| ReplicaId::from_raft_id(*raft_id));
+        let removed = ids().find(|id| membership.has_removed(*id));
+        let changed = membership.members.iter().find(|member| {
+            let raft_id = member.id.to_raft_id();
+            tracker.get(raft_id).is_none() || tracker.conf().voters().contains(raft_id) != member.is_voter
+        });
+        let change = match (removed, changed) {
+            (Some(id), _) => Some((ConfChangeType::RemoveNode, id)),
+            (_, Some(member)) if member.is_voter => Some((ConfChangeType::AddNode, member.id)),
+            (_, member) => member.map(|member| (ConfChangeType::AddLearnerNode, member.id)),
+        };
+        if let Some((change_type, id)) = change {
+            let change = ConfChangeSingle { change_type, node_id: id.to_raft_id(), ..Default::default() };
+            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+            self.raft.apply_conf_change(&change).expect("a membership change affects one member");
+        }
+        if self.raft.state == StateRole::Leader {
+            self.announce_membership(context, removed);
+        }
+    }
+
+    pub fn get_route(&self, recipient: ReplicaId) -> Route {
+        Route { timeline: self.timeline, sender_serial: self.member.id.serial, recipient_serial: recipient.serial }
+    }
+
+    fn send_message(&self, context: &mut Context, recipient: ReplicaId, message: ReplicaMessage) {
+        let sequence = if self.leader.is_some() { self.vote_sequence } else { self.last_sequence };
+        let message = NodeMessage::Replica(self.get_route(recipient), message);
+        context.outbox.send_message_after(sequence, recipient.node, message);
+    }
+
+    fn other_members(&self) -> impl Iterator<Item = &Member> {
+        self.membership().members.iter().filter(|member| member.id.node != self.member.id.node)
+    }
+
+    /// Reacts to a change in the health of `node`, which may be this node.
+    pub fn handle_health_change(&mut self, context: &mut Context, node: NodeId, has_restarted: bool) {
+        let leader = ReplicaId::from_raft_id(self.raft.leader_id);
+        let is_affected = node == self.member.id.node || node == leader.node;
+        if !is_affected && self.membership().nodes().all(|other| other != node) {
+            return;
+        }
+        if self.leader.is_some() {
+            self.review_leadership(context, node);
+        } else if has_restarted && node == leader.node {
+            self.forget_leader(context, leader);
+        } else {
+            self.schedule_ranked_campaign(context, Default::default());
+        }
+    }
+}
+
+fn step_raft(raft: &mut Raft<EntryLog>, message: eraftpb::Message) {
+    raft.step(message).expect("only proposals can fail, and they are appended directly");
+}

@@ -1,0 +1,254 @@
+//! How a leader moves its timeline to the target nodes, replaces lost members and hands over its leadership.
+//!
+//! Each step is one entry that changes one member, and is derived from the committed membership alone, so any later
+//! leader continues the work. A leader proposes a step only after the previous one and an entry of its own term are
+//! applied (Ongaro, "Consensus: Bridging Theory and Practice", section 4.1, with the correction of 2015).
+
+use std::{cmp::Reverse, mem, time::Duration};
+
+use raft::ProgressState;
+use smallvec::SmallVec;
+use vatline_model::NodeId;
+
+use super::Replica;
+use crate::{Member, Membership, ReplicaId, context::Context, entry::encode_membership, message::ReplicaMessage};
+
+/// A follower counts as caught up if it lacks at most this many committed entries.
+const MAX_LAG_ENTRY_COUNT: u64 = 64;
+
+#[derive(Clone, Copy)]
+enum Transfer {
+    Requested(ReplicaId),
+    /// No entry is proposed until the follower has them all, or until `deadline`.
+    Draining {
+        successor: ReplicaId,
+        deadline: Duration,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Change {
+    /// Some step remains, whether or not it is possible now.
+    is_unfinished: bool,
+    /// Whether the leader is in `Queues::changing_leaders`.
+    is_queued: bool,
+    /// The entry of this leader's latest step.
+    step_index: u64,
+    requested_target: Option<(u64, Vec<NodeId>)>,
+    /// Members that have lost acknowledged entries, although their incarnation is unchanged.
+    lost_members: Vec<ReplicaId>,
+    /// Removed members are told only when the others know the removal to be committed. Until then, the others could
+    /// need their votes.
+    unannounced_removals: Vec<ReplicaId>,
+    transfer: Option<Transfer>,
+}
+
+impl Change {
+    pub fn is_idle(&self) -> bool {
+        !self.is_unfinished
+    }
+
+    pub fn is_holding_proposals(&self) -> bool {
+        matches!(self.transfer, Some(Transfer::Draining { .. }))
+    }
+
+    pub fn is_removal_unannounced(&self, id: ReplicaId) -> bool {
+        self.unannounced_removals.contains(&id)
+    }
+}
+
+impl Replica {
+    fn get_change(&mut self) -> &mut Change {
+        &mut self.leader.as_mut().expect("only a leader changes the membership").change
+    }
+
+    pub fn request_change_step(&mut self, context: &mut Context) {
+        if self.leader.is_some() && !mem::replace(&mut self.get_change().is_queued, true) {
+            context.queues.changing_leaders.push(self.timeline);
+        }
+    }
+
+    pub fn request_target(&mut self, context: &mut Context, generation: u64, nodes: &[NodeId]) {
+        if self.leader.is_some() && generation > self.membership().generation {
+            let change = self.get_change();
+            if change.requested_target.as_ref().is_none_or(|requested| requested.0 < generation) {
+                change.requested_target = Some((generation, nodes.to_vec()));
+                change.is_unfinished = true;
+                self.request_change_step(context);
+            }
+        }
+    }
+
+    pub(super) fn mark_member_lost(&mut self, context: &mut Context, id: ReplicaId) {
+        if !self.get_change().lost_members.contains(&id) {
+            self.get_change().lost_members.push(id);
+            self.request_change_step(context);
+        }
+    }
+
+    /// Sends the commit index of a membership change at once, because it changes what a majority is.
+    pub(super) fn announce_membership(&mut self, context: &mut Context, removed: Option<ReplicaId>) {
+        context.counters.membership_changes_total += 1;
+        self.get_change().unannounced_removals.extend(removed);
+        self.request_change_step(context);
+        let available: SmallVec<[_; 6]> =
+            self.other_members().filter(|member| context.is_available(member)).copied().collect();
+        available.iter().for_each(|member| self.probe_follower(context, member.id));
+    }
+
+    fn is_caught_up(&self, context: &Context, member: &Member) -> bool {
+        context.is_available(member)
+            && self.raft.prs().get(member.id.to_raft_id()).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate
+                    && progress.matched + MAX_LAG_ENTRY_COUNT >= self.raft.raft_log.committed
+            })
+    }
+
+    /// Iterates over the voters that could take over the leadership.
+    pub fn successors<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = &'a Member> {
+        self.other_members().filter(|member| {
+            member.is_voter && !context.peers.is_stopping(member.id.node) && self.is_caught_up(context, member)
+        })
+    }
+
+    pub fn request_transfer(&mut self, context: &mut Context, node: NodeId) -> bool {
+        let is_free = self.leader.as_ref().is_some_and(|leader| leader.is_serving && leader.change.transfer.is_none());
+        let successor = self.successors(context).find(|member| member.id.node == node).map(|member| member.id);
+        let Some(successor) = successor.filter(|_| is_free) else { return false };
+        self.get_change().transfer = Some(Transfer::Requested(successor));
+        self.request_change_step(context);
+        true
+    }
+
+    fn request_any_transfer(&mut self, context: &mut Context) {
+        let target = &self.membership().target;
+        let get_position =
+            |member: &&Member| target.iter().position(|node| *node == member.id.node).unwrap_or(usize::MAX);
+        if let Some(node) = self.successors(context).min_by_key(get_position).map(|member| member.id.node) {
+            self.request_transfer(context, node);
+        }
+    }
+
+    /// Takes the next step of a transfer or a membership change. It runs only in a flush, because it closes the batch.
+    pub fn take_change_step(&mut self, context: &mut Context) {
+        let Some(leader) = self.leader.as_deref_mut() else { return };
+        leader.change.is_queued = false;
+        if !leader.is_serving {
+            return;
+        }
+        leader.change.is_unfinished = true;
+        if !context.has_quorum(self.membership()) {
+            // The membership has changed to one whose majority is suspected.
+            return self.review_leadership(context, self.member.id.node);
+        }
+        self.announce_removals(context);
+        if let Some(transfer) = self.get_change().transfer {
+            self.advance_transfer(context, transfer);
+        } else if context.is_stopping {
+            self.request_any_transfer(context);
+        } else if self.get_change().step_index <= self.log().applied.index {
+            self.advance_membership(context);
+        }
+        if self.leader.as_ref().is_some_and(|leader| leader.change.is_unfinished) {
+            self.activate_leader(context);
+        }
+    }
+
+    fn announce_removals(&mut self, context: &mut Context) {
+        let step_index = self.get_change().step_index;
+        let knows_commit = |member: &Member| {
+            self.raft.prs().get(member.id.to_raft_id()).is_some_and(|progress| progress.committed_index >= step_index)
+        };
+        if self.other_members().all(|member| !member.is_voter || !context.is_available(member) || knows_commit(member))
+        {
+            for id in mem::take(&mut self.get_change().unannounced_removals) {
+                self.send_message(context, id, ReplicaMessage::Removed);
+            }
+        }
+    }
+
+    fn advance_transfer(&mut self, context: &mut Context, transfer: Transfer) {
+        let (successor, deadline) = match transfer {
+            Transfer::Draining { successor, deadline } => (successor, deadline),
+            Transfer::Requested(successor) => {
+                self.propose_batch(context);
+                let deadline = context.now + context.config.transfer_timeout;
+                self.get_change().transfer = Some(Transfer::Draining { successor, deadline });
+                context.queues.timers.push(Reverse((deadline, self.timeline)));
+                (successor, deadline)
+            }
+        };
+        let last_index = self.log().last_index();
+        let progress = self.raft.prs().get(successor.to_raft_id());
+        if self.log().applied.index == last_index && progress.is_some_and(|progress| progress.matched == last_index) {
+            context.counters.leadership_transfers_total += 1;
+            self.send_message(context, successor, ReplicaMessage::TimeoutNow { term: self.raft.term });
+            self.step_down(context);
+        } else if context.now >= deadline {
+            self.get_change().transfer = None;
+            self.propose_batch(context);
+        }
+    }
+
+    fn advance_membership(&mut self, context: &mut Context) {
+        let membership = self.membership().clone();
+        let change = self.get_change();
+        change.lost_members.retain(|id| !membership.has_removed(*id));
+        let next = match change.requested_target.take().filter(|requested| requested.0 > membership.generation) {
+            Some((generation, nodes)) => {
+                Some(membership.with_change(|next| (next.generation, next.target) = (generation, nodes.into())))
+            }
+            None => self.plan_member_change(context, &membership),
+        };
+        if let Some(next) = next {
+            self.propose_batch(context);
+            self.get_change().step_index = self.log().last_index() + 1;
+            self.propose_entry(context, encode_membership(&next).into());
+        } else if membership.is_at_target() {
+            let change = self.get_change();
+            change.is_unfinished = !change.unannounced_removals.is_empty();
+        } else if !membership.target.contains(&self.member.id.node)
+            && membership.voters().count() > membership.target.len()
+        {
+            // The successor removes this replica.
+            self.request_any_transfer(context);
+        }
+    }
+
+    fn plan_member_change(&self, context: &Context, membership: &Membership) -> Option<Membership> {
+        let lost_members = &self.leader.as_ref()?.change.lost_members;
+        let is_in_target = |member: &Member| membership.target.contains(&member.id.node);
+        let remove_member =
+            |member: &Member| membership.with_change(|next| next.members.retain(|other| other != member));
+
+        let is_useless = |member: &&Member| {
+            context.peers.is_lost(member)
+                || lost_members.contains(&member.id)
+                || (!member.is_voter && !is_in_target(member))
+        };
+        if let Some(member) = self.other_members().find(is_useless) {
+            return Some(remove_member(member));
+        }
+
+        if membership.voters().count() > membership.target.len() {
+            let surplus = self.other_members().filter(|member| !is_in_target(member));
+            let next = surplus.min_by_key(|member| context.is_available(member)).map(remove_member);
+            if let Some(next) = next.filter(|next| context.has_quorum(next)) {
+                return Some(next);
+            }
+        }
+
+        let is_promotable = |member: &Member| !member.is_voter && self.is_caught_up(context, member);
+        if let Some(position) = membership.members.iter().position(is_promotable) {
+            return Some(membership.with_change(|next| next.members[position].is_voter = true));
+        }
+
+        let mut absent_nodes = membership.target.iter().copied().filter(|node| membership.find_member(*node).is_none());
+        let (node, incarnation) =
+            absent_nodes.find_map(|node| Some((node, context.peers.get_healthy_incarnation(node)?)))?;
+        Some(membership.with_change(|next| {
+            let id = ReplicaId { node, serial: next.version };
+            next.members.push(Member { id, incarnation, is_voter: false, generation: next.generation });
+        }))
+    }
+}

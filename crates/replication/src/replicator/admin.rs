@@ -1,0 +1,75 @@
+//! Operator requests and counters.
+
+use vatline_model::{
+    ErrorCode, Failure,
+    admin::replication::{ReplicaDescription, ReplicationReport, ReplicationRequest, TurnPage},
+};
+
+use super::Replicator;
+use crate::entry_log::format_digest;
+
+const MAX_PAGE_TURN_COUNT: u32 = 10_000;
+
+impl Replicator {
+    /// Answers an operator's request with JSON.
+    pub fn handle_request(&self, request: &ReplicationRequest) -> Result<serde_json::Value, Failure> {
+        let (ReplicationRequest::DescribeReplica { timeline } | ReplicationRequest::ReadTurns { timeline, .. }) =
+            *request;
+        let node = self.context.config.node;
+        let Some(replica) = self.replicas.get(&timeline) else {
+            return Err(Failure::new(
+                ErrorCode::InvalidRequest,
+                format!("node={node} has no replica of timeline={timeline}"),
+            ));
+        };
+        let (log, membership) = (replica.log(), replica.membership());
+        let answer = match *request {
+            ReplicationRequest::DescribeReplica { .. } => serde_json::to_value(ReplicaDescription {
+                timeline,
+                node,
+                leader: replica.get_leader_status(&self.context),
+                voters: membership.voters().collect(),
+                learners: membership.learners().collect(),
+                term: replica.raft.term,
+                last_index: log.last_index(),
+                applied_index: log.applied.index,
+                turn_count: log.applied.turn_count,
+                digest: format_digest(log.applied.digest),
+            }),
+            ReplicationRequest::ReadTurns { from_index, limit, .. } => {
+                let first_retained_index = log.get_first_retained_turn_index();
+                let from_index = from_index.map_or(first_retained_index, |index| index.max(1));
+                if from_index < first_retained_index {
+                    let message = format!(
+                        "from_index={from_index} of timeline={timeline} is no longer retained on node={node}: \
+                         first_retained_index={first_retained_index}"
+                    );
+                    return Err(Failure::new(ErrorCode::InvalidRequest, message));
+                }
+                let turns = log.turns(from_index).take(limit.min(MAX_PAGE_TURN_COUNT) as usize).collect();
+                serde_json::to_value(TurnPage { turns, first_retained_index, turn_count: log.applied.turn_count })
+            }
+        };
+        Ok(answer.expect("an answer is serializable"))
+    }
+
+    /// Returns the counters and gauges. It scans the replicas.
+    pub fn get_report(&self) -> ReplicationReport {
+        let context = &self.context;
+        let leaderless = self.replicas.values().filter(|replica| replica.get_live_leader(context).is_none());
+        ReplicationReport {
+            replica_count: self.replicas.len() as u64,
+            leader_count: context.queues.eviction_order.len() as u64,
+            leaderless_replica_count: leaderless.count() as u64,
+            peer_count: context.peers.iter().filter(|(_, peer)| peer.is_watched).count() as u64,
+            suspected_peer_count: self.suspected_peers().count() as u64,
+            cache_bytes: context.cache_account.byte_count as u64,
+            cache_hits_total: context.cache_account.hit_count,
+            cache_misses_total: context.cache_account.miss_count,
+            unsynced_bytes: context.outbox.get_unsynced_bytes() as u64,
+            uncheckpointed_bytes: context.outbox.bytes_since_checkpoint as u64,
+            retained_entry_bytes: self.checkpoints.get_retained_bytes() as u64,
+            ..context.counters.clone()
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! When checkpoints start, and how long checkpointed entries stay in memory.
+//!
+//! # Invariants
+//! - One job exists at a time, so jobs reach the state store in order.
+//! - A job is handed out only when every earlier log record is durable.
+//! - A job either captures every changed replica and advances the start of the log, or only writes snapshot rows.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use vatline_model::{Key, Now, Row, TimelineId};
+use vatline_storage::{Checkpoint, LogSequence};
+
+use super::Replicator;
+use crate::{
+    CheckpointJob,
+    record::{NODE_VALUE_TIMELINE, StoredNode, StoredReplica, encode_metadata},
+};
+
+/// Bounds the time that one flush, and one tick, spends on freeing entries.
+const MAX_COMPACTIONS_PER_FLUSH: usize = 32;
+const MAX_COMPACTIONS_PER_TICK: usize = 2048;
+
+#[derive(Clone, Copy)]
+struct RetainedRun {
+    timeline: TimelineId,
+    last_index: u64,
+    byte_count: usize,
+}
+
+/// Checkpointed runs, oldest first.
+#[derive(Default)]
+struct RunQueue {
+    runs: VecDeque<RetainedRun>,
+    byte_count: usize,
+}
+
+impl RunQueue {
+    fn push_run(&mut self, run: RetainedRun) {
+        self.byte_count += run.byte_count;
+        self.runs.push_back(run);
+    }
+
+    /// Removes the oldest run, if the queue has more than `max_bytes`.
+    fn pop_run_above(&mut self, max_bytes: usize) -> Option<RetainedRun> {
+        let run = self.runs.pop_front_if(|_| self.byte_count > max_bytes)?;
+        self.byte_count -= run.byte_count;
+        Some(run)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Checkpoints {
+    /// The `log_start` of the latest job.
+    pub log_start: LogSequence,
+    pub node_values: BTreeMap<Key, Row>,
+    /// A follower needs a snapshot at a later index.
+    pub is_requested: bool,
+    /// The time of the first change that the latest job does not cover.
+    dirty_since: Option<Duration>,
+    /// A job that is not yet handed out, and the record that it waits for.
+    waiting_job: Option<(LogSequence, CheckpointJob)>,
+    /// The runs of the job that is waiting or running, if there is one.
+    job_runs: Option<Vec<RetainedRun>>,
+    history: RunQueue,
+    /// Runs that have left `history`, and that a follower lacks.
+    catch_up: RunQueue,
+}
+
+impl Checkpoints {
+    pub fn new(log_start: LogSequence, node_values: BTreeMap<Key, Row>) -> Self {
+        Self { log_start, node_values, ..Self::default() }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.job_runs.is_some()
+    }
+
+    pub fn get_retained_bytes(&self) -> usize {
+        self.history.byte_count + self.catch_up.byte_count
+    }
+}
+
+impl Replicator {
+    /// Returns a job for the checkpoint thread. Every log record that it depends on is durable.
+    pub fn poll_checkpoint_job(&mut self) -> Option<CheckpointJob> {
+        let durable_sequence = self.context.outbox.durable_sequence;
+        self.checkpoints.waiting_job.take_if(|waiting| waiting.0 <= durable_sequence).map(|waiting| waiting.1)
+    }
+
+    /// Reports that [`CheckpointJob::execute`] has succeeded.
+    pub fn handle_checkpoint_done(&mut self, now: Now) {
+        self.begin_input(now);
+        for run in self.checkpoints.job_runs.take().expect("a checkpoint job is outstanding") {
+            self.with_replica(run.timeline, |replica, _| {
+                replica.raft.mut_store().mark_checkpointed();
+                if let Some(leader) = &mut replica.leader {
+                    leader.rows.checkpointed_index = replica.raft.store().checkpointed_index;
+                }
+            });
+            self.checkpoints.history.push_run(run);
+        }
+        self.acknowledge_stored_chunks();
+    }
+
+    pub(super) fn flush_checkpoints(&mut self) {
+        self.compact_history(MAX_COMPACTIONS_PER_FLUSH);
+        let context = &self.context;
+        let checkpoints = &mut self.checkpoints;
+        if context.outbox.last_sequence() >= checkpoints.log_start || !context.queues.dirty_replicas.is_empty() {
+            checkpoints.dirty_since.get_or_insert(context.now);
+        }
+        let is_due = checkpoints.is_requested
+            || context.outbox.bytes_since_checkpoint >= context.config.checkpoint_bytes
+            || checkpoints.dirty_since.is_some_and(|time| context.now >= time + context.config.checkpoint_interval);
+        if checkpoints.is_busy() || !(is_due || self.snapshots.has_queued_chunks()) {
+            return;
+        }
+        let mut job = CheckpointJob {
+            checkpoint: Checkpoint::new(checkpoints.log_start),
+            runs: Vec::new(),
+            replicas: Vec::new(),
+            hash_seed: context.hash_seed,
+        };
+        if is_due {
+            self.capture_changes(&mut job);
+        }
+        self.snapshots.take_queued_chunks(&mut job.checkpoint);
+        let runs = job.runs.iter().map(|(timeline, run)| RetainedRun {
+            timeline: *timeline,
+            last_index: run.last_index(),
+            byte_count: run.get_memory_bytes(),
+        });
+        self.checkpoints.job_runs = Some(runs.collect());
+        self.checkpoints.waiting_job = Some((self.context.outbox.last_sequence(), job));
+    }
+
+    /// Adds everything that the log records so far have changed. It copies no applied entry.
+    fn capture_changes(&mut self, job: &mut CheckpointJob) {
+        let context = &mut self.context;
+        let mut timelines = mem::take(&mut context.queues.dirty_replicas);
+        timelines.sort_unstable();
+        timelines.dedup();
+        for timeline in timelines {
+            if let Some(replica) = self.replicas.get_mut(&timeline) {
+                replica.is_dirty = false;
+                if replica.has_rows {
+                    job.runs.extend(replica.raft.mut_store().seal_applied_entries().map(|run| (timeline, run)));
+                }
+                job.replicas.push((timeline, replica.to_stored()));
+            } else if let Some(&serial) = self.tombstones.get(&timeline) {
+                job.checkpoint.wipe_rows(timeline);
+                job.replicas.push((timeline, StoredReplica::Removed { serial }));
+            } else {
+                job.checkpoint.set_replica_metadata(timeline, None);
+            }
+        }
+        for (key, row) in mem::take(&mut self.checkpoints.node_values) {
+            job.checkpoint.write_row(NODE_VALUE_TIMELINE, key, row);
+        }
+        job.checkpoint.set_node_metadata(encode_metadata(&StoredNode {
+            history: self.boot_history.clone(),
+            record_count: context.outbox.record_count,
+            peers: context.peers.iter().map(|(node, peer)| (node, peer.stored.clone())).collect(),
+        }));
+        job.checkpoint.log_start = context.outbox.last_sequence().next();
+        context.outbox.bytes_since_checkpoint = 0;
+        context.counters.checkpoints_total += 1;
+        let checkpoints = &mut self.checkpoints;
+        (checkpoints.log_start, checkpoints.dirty_since, checkpoints.is_requested) =
+            (job.checkpoint.log_start, None, false);
+    }
+
+    pub(super) fn tick_checkpoints(&mut self) {
+        self.compact_history(MAX_COMPACTIONS_PER_TICK);
+        // Followers catch up in no particular order, so each tick re-examines a part of the queue.
+        for _ in 0..self.checkpoints.catch_up.runs.len().min(MAX_COMPACTIONS_PER_TICK) {
+            if let Some(run) = self.checkpoints.catch_up.pop_run_above(0) {
+                self.release_run(run);
+            }
+        }
+    }
+
+    fn compact_history(&mut self, max_run_count: usize) {
+        for _ in 0..max_run_count {
+            if let Some(run) = self.checkpoints.catch_up.pop_run_above(self.context.config.catch_up_bytes) {
+                self.with_replica(run.timeline, |replica, _| replica.raft.mut_store().compact_through(run.last_index));
+            } else if let Some(run) = self.checkpoints.history.pop_run_above(self.context.config.history_bytes) {
+                self.release_run(run);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Frees `run`, unless a follower lacks it.
+    fn release_run(&mut self, run: RetainedRun) {
+        match self.replicas.get_mut(&run.timeline).filter(|replica| replica.log().first_index() <= run.last_index) {
+            Some(replica) if replica.is_entry_needed(run.last_index) => self.checkpoints.catch_up.push_run(run),
+            Some(replica) => replica.raft.mut_store().compact_through(run.last_index),
+            None => {}
+        }
+    }
+}

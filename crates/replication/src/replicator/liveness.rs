@@ -1,0 +1,223 @@
+//! Heartbeats, the periodic tick, and what follows when the health of a node changes.
+//!
+//! A change of health is the only event that visits every replica.
+
+use std::{borrow::Cow, mem, time::Duration};
+
+use rustc_hash::FxHashSet;
+use vatline_model::{NodeId, Now, TimelineId};
+
+use super::Replicator;
+use crate::{
+    identity::BootHistory,
+    message::{Heartbeat, NodeMessage},
+    record::{FORMAT_VERSION, Record},
+    replica::Replica,
+};
+
+/// Each tick, this many replicas check their leader and their membership. That repairs the effect of a lost
+/// `Resigned` or `Removed`, and costs no frame, because it shares the heartbeat's.
+const INQUIRIES_PER_TICK: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Liveness {
+    pub next_tick_time: Duration,
+    heartbeat_count: u64,
+    /// The replicas that have not yet had their turn to inquire.
+    inquiry_backlog: Vec<TimelineId>,
+}
+
+impl Replicator {
+    /// Reports a new connection to `node`. Optional: it only shortens the handshake.
+    pub fn handle_connect(&mut self, now: Now, node: NodeId) {
+        self.begin_input(now);
+        if self.context.peers.get(node).is_some_and(|peer| peer.is_watched) {
+            self.send_heartbeat(node, None);
+        }
+    }
+
+    /// Reports that the connection to `node` was reset or refused. The node is suspected at once.
+    pub fn handle_disconnect(&mut self, now: Now, node: NodeId) {
+        self.begin_input(now);
+        if let Some(peer) = self.context.peers.get_mut(node).filter(|peer| peer.is_watched) {
+            peer.is_disconnected = true;
+            self.update_peer_health(node, false);
+        }
+    }
+
+    fn send_heartbeat(&mut self, node: NodeId, echo: Option<u64>) {
+        let context = &mut self.context;
+        context.peers.get_or_insert(node, &mut context.rng);
+        let peer = context.peers.get(node).expect("the peer was just inserted");
+        self.liveness.heartbeat_count += 1;
+        let heartbeat = Heartbeat {
+            boot: self.boot_history.get_current_boot(),
+            number: self.liveness.heartbeat_count,
+            challenge: peer.challenge,
+            echo: echo.unwrap_or(peer.echo),
+            record_count: context.outbox.durable_record_count,
+            witnesses: peer.stored.witnesses.clone(),
+            is_healthy: context.is_ready && !context.is_disk_stalled && context.peers.is_heard(peer),
+            is_stopping: context.is_stopping,
+            is_watching: peer.is_watched,
+        };
+        context.outbox.send_message_after(self.boot_sequence, node, NodeMessage::Heartbeat(Box::new(heartbeat)));
+    }
+
+    /// Returns the peers that exchange heartbeats with this node.
+    fn get_heartbeat_peers(&self) -> Vec<NodeId> {
+        let peers = self.context.peers.iter().filter(|(_, peer)| peer.is_watched || peer.watcher_tick_count > 0);
+        peers.map(|(node, _)| node).collect()
+    }
+
+    pub(super) fn broadcast_heartbeat(&mut self) {
+        for node in self.get_heartbeat_peers() {
+            self.send_heartbeat(node, None);
+        }
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, sender: NodeId, heartbeat: &Heartbeat) {
+        if let Some(witness) = heartbeat.witnesses.iter().find(|witness| self.boot_history.is_refuted_by(witness)) {
+            tracing::error!(peer = %sender, ?witness, "the disk has lost synced records; rejoining as a new incarnation");
+            self.replace_incarnation();
+        }
+        let context = &mut self.context;
+        let was_heard = context.peers.get(sender).is_none_or(|peer| context.peers.is_heard(peer));
+        let peer = context.peers.get_or_insert(sender, &mut context.rng);
+        let is_new_boot = peer.boot != Some(heartbeat.boot);
+        if is_new_boot && heartbeat.echo != peer.challenge {
+            return self.send_heartbeat(sender, Some(heartbeat.challenge));
+        }
+        let is_new_watcher = heartbeat.is_watching && !peer.is_watched && peer.watcher_tick_count == 0;
+        if heartbeat.is_watching {
+            peer.watcher_tick_count = context.config.suspicion_tick_count;
+        }
+        peer.accept_heartbeat(heartbeat, &mut context.rng);
+        context.peers.set_awaited(sender, false);
+        let is_heard_again = !was_heard && context.peers.get(sender).is_some_and(|peer| context.peers.is_heard(peer));
+        if is_new_boot || is_new_watcher || is_heard_again {
+            self.send_heartbeat(sender, None);
+        }
+        self.update_peer_health(sender, is_new_boot);
+    }
+
+    /// Discards every replica, because the disk is old. Leaders add the node again under new replica ids. The rows
+    /// stay in the state store until a snapshot replaces them.
+    fn replace_incarnation(&mut self) {
+        let timelines: Vec<_> = self.replicas.keys().chain(self.tombstones.keys()).copied().collect();
+        for timeline in timelines {
+            self.detach_replica(timeline);
+            self.context.queues.dirty_replicas.push(timeline);
+        }
+        self.tombstones.clear();
+        self.creations.restart_probes();
+        self.context.counters.old_disk_detections_total += 1;
+        self.boot_history = BootHistory::new(&mut self.context.rng, self.context.outbox.record_count);
+        for node in self.context.peers.iter().map(|(node, _)| node).collect::<Vec<_>>() {
+            self.context.peers.set_awaited(node, false);
+        }
+        self.log_boot();
+        self.broadcast_heartbeat();
+    }
+
+    pub(super) fn log_boot(&mut self) {
+        self.log_peers();
+        let record = Record::Boot { format_version: FORMAT_VERSION, history: Cow::Borrowed(&self.boot_history) };
+        self.boot_sequence = self.context.outbox.append_record(&record);
+        self.context.outbox.boot_id = self.boot_history.get_current_boot().id;
+    }
+
+    fn update_peer_health(&mut self, node: NodeId, has_restarted: bool) {
+        let has_changed = self.context.peers.update_suspicion(node);
+        if has_changed {
+            let is_suspected = self.context.peers.is_suspected(node);
+            self.context.counters.suspicions_total += u64::from(is_suspected);
+            tracing::debug!(peer = %node, is_suspected, "peer health changed");
+        }
+        if !self.context.is_ready {
+            self.update_own_health();
+        } else if has_changed || has_restarted {
+            self.notify_replicas(node, has_restarted);
+        }
+    }
+
+    pub(super) fn update_own_health(&mut self) {
+        let context = &mut self.context;
+        let is_ready = context.is_ready
+            || (self.boot_sequence <= context.outbox.durable_sequence
+                && context.peers.iter().all(|(_, peer)| !peer.is_watched || peer.boot.is_some() || peer.is_suspected));
+        let unsynced_since = context.outbox.get_oldest_unsynced_time();
+        let is_disk_stalled =
+            unsynced_since.is_some_and(|time| context.now >= time + context.config.disk_stall_timeout);
+        if (is_ready, is_disk_stalled) != (context.is_ready, context.is_disk_stalled) {
+            if is_disk_stalled != context.is_disk_stalled {
+                tracing::warn!(is_disk_stalled, timeout = ?context.config.disk_stall_timeout, "log sync progress changed");
+            }
+            (context.is_ready, context.is_disk_stalled) = (is_ready, is_disk_stalled);
+            self.broadcast_heartbeat();
+            self.notify_replicas(self.context.config.node, false);
+        }
+    }
+
+    fn notify_replicas(&mut self, node: NodeId, has_restarted: bool) {
+        self.creations.request_probes();
+        for replica in self.replicas.values_mut() {
+            replica.handle_health_change(&mut self.context, node, has_restarted);
+        }
+    }
+
+    pub(super) fn flush_liveness(&mut self) {
+        for node in mem::take(&mut self.context.peers.newly_watched) {
+            self.send_heartbeat(node, None);
+        }
+        if self.context.now >= self.liveness.next_tick_time {
+            self.liveness.next_tick_time = self.context.now + self.context.config.tick_interval;
+            self.handle_tick();
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        if mem::take(&mut self.context.peers.is_watch_set_stale) {
+            self.unwatch_unrelated_peers();
+        }
+        self.update_own_health();
+        for node in self.get_heartbeat_peers() {
+            let peer = self.context.peers.get_mut(node).expect("a heartbeat peer exists");
+            peer.silent_tick_count = peer.silent_tick_count.saturating_add(1);
+            peer.watcher_tick_count = peer.watcher_tick_count.saturating_sub(1);
+            // Heartbeats would pile up behind the record of the boot.
+            if self.boot_sequence <= self.context.outbox.durable_sequence {
+                self.send_heartbeat(node, None);
+            }
+            self.update_peer_health(node, false);
+        }
+        self.log_peers();
+        for timeline in mem::take(&mut self.context.queues.active_leaders) {
+            self.with_replica(timeline, Replica::handle_tick);
+        }
+        if self.context.is_ready {
+            self.send_inquiries();
+        }
+        self.creations.handle_tick();
+        self.tick_snapshots();
+        self.tick_checkpoints();
+    }
+
+    fn send_inquiries(&mut self) {
+        if self.liveness.inquiry_backlog.is_empty() {
+            self.liveness.inquiry_backlog.extend(self.replicas.keys());
+        }
+        for _ in 0..INQUIRIES_PER_TICK {
+            let Some(timeline) = self.liveness.inquiry_backlog.pop() else { return };
+            self.with_replica(timeline, |replica, context| replica.send_inquiry(context));
+        }
+    }
+
+    fn unwatch_unrelated_peers(&mut self) {
+        let hosted = self.replicas.values().flat_map(|replica| replica.membership().nodes());
+        let related: FxHashSet<_> = hosted.chain(self.creations.nodes()).collect();
+        for (_, peer) in self.context.peers.iter_mut().filter(|(node, _)| !related.contains(node)) {
+            (peer.is_watched, peer.is_suspected, peer.is_disconnected) = (false, false, false);
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! The inputs and outputs of replication. Each submodule adds one concern to [`Replicator`].
+
+mod admin;
+mod checkpoint;
+mod creation;
+mod liveness;
+mod recovery;
+mod rows;
+mod snapshot;
+
+use std::{borrow::Cow, cmp::Reverse, mem, time::Duration};
+
+use bytes::Bytes;
+pub use recovery::StartError;
+use rustc_hash::FxHashMap;
+use vatline_model::{Key, NodeId, Now, Row, TimelineEvent, TimelineId};
+use vatline_storage::{LogBatch, LogSequence};
+
+use crate::{
+    Message, ReplicaId, ReplicaStatus,
+    context::Context,
+    identity::BootHistory,
+    message::{NodeMessage, ReplicaMessage, Route},
+    record::{Record, StoredReplica},
+    replica::Replica,
+};
+
+/// All replicas of one node.
+///
+/// The driver passes in a round of inputs, calls [`Self::flush`], and drains the messages, the log batch and the
+/// checkpoint job. It drains the events after every input, including `flush`.
+pub struct Replicator {
+    context: Context,
+    replicas: FxHashMap<TimelineId, Box<Replica>>,
+    /// The serial of the last removed replica of each timeline that is not hosted.
+    tombstones: FxHashMap<TimelineId, u32>,
+    boot_history: BootHistory,
+    /// The record of the current boot, which heartbeats wait for.
+    boot_sequence: LogSequence,
+    liveness: liveness::Liveness,
+    creations: creation::Creations,
+    checkpoints: checkpoint::Checkpoints,
+    snapshots: snapshot::Snapshots,
+    eviction_cursor: usize,
+    recovered_node_values: Vec<(Key, Bytes)>,
+}
+
+impl Replicator {
+    fn begin_input(&mut self, now: Now) {
+        let context = &mut self.context;
+        context.now = now.monotonic;
+        if !context.deposed_leaders.is_empty() && context.events.is_empty() {
+            for leader in mem::take(&mut context.deposed_leaders).into_values() {
+                context.cache_account.byte_count -= leader.rows.byte_count();
+            }
+        }
+    }
+
+    fn with_replica(&mut self, timeline: TimelineId, action: impl FnOnce(&mut Replica, &mut Context)) {
+        if let Some(replica) = self.replicas.get_mut(&timeline) {
+            action(replica, &mut self.context);
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Now, sender: NodeId, message: Message) {
+        self.begin_input(now);
+        if let NodeMessage::Heartbeat(heartbeat) = &message.0 {
+            return self.handle_heartbeat(sender, heartbeat);
+        }
+        // A peer takes part only after it has had the chance to object to this node's disk.
+        let Some(peer) = self.context.peers.get_mut(sender).filter(|peer| peer.boot.is_some()) else { return };
+        if !peer.is_suspected {
+            peer.silent_tick_count = 0;
+        }
+        match message.0 {
+            NodeMessage::Durability { boot_id, record_count } => peer.witness_record_count(boot_id, record_count),
+            NodeMessage::Heartbeat(_) => {}
+            _ if !self.context.is_ready => {}
+            NodeMessage::Replica(route, message) => self.route_message(sender, route, message),
+            NodeMessage::CreationProbe { probe, timelines } => self.handle_creation_probe(sender, probe, timelines),
+            NodeMessage::CreationReply { probe, incarnation, absent, existing } => {
+                self.handle_creation_reply(sender, probe, incarnation, &absent, &existing);
+            }
+            NodeMessage::Genesis { timeline, membership } => self.create_initial_replica(timeline, membership),
+            NodeMessage::SnapshotChunk(route, chunk) => self.handle_snapshot_chunk(sender, route, *chunk),
+            NodeMessage::SnapshotReply { session_id, reply } => self.handle_snapshot_reply(session_id, reply),
+        }
+    }
+
+    fn route_message(&mut self, sender: NodeId, route: Route, message: ReplicaMessage) {
+        let replica = self.replicas.get_mut(&route.timeline);
+        match (replica.filter(|replica| replica.member.id.serial == route.recipient_serial), message) {
+            (Some(_), ReplicaMessage::Removed) => self.delete_replica(route.timeline),
+            (Some(replica), message) => {
+                replica.handle_message(
+                    &mut self.context,
+                    ReplicaId { node: sender, serial: route.sender_serial },
+                    message,
+                );
+            }
+            (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed) => {}
+            (None, _) => {
+                let reply = NodeMessage::Replica(route.reverse(), ReplicaMessage::Missing { is_hosted: false });
+                self.context.outbox.send_message(sender, reply);
+            }
+        }
+    }
+
+    /// Reports that all log records up to `durable` are on disk.
+    pub fn handle_log_sync(&mut self, now: Now, durable: LogSequence) {
+        self.begin_input(now);
+        self.context.outbox.handle_sync(durable);
+        while let Some((_, timeline, position)) =
+            self.context.queues.unsynced_proposals.pop_front_if(|item| item.0 <= durable)
+        {
+            self.with_replica(timeline, |replica, context| replica.handle_proposal_sync(context, position));
+        }
+        if !self.context.is_ready || self.context.is_disk_stalled {
+            self.update_own_health();
+        }
+    }
+
+    /// Handles timeouts and proposes the open batches. It is an input: it can raise events.
+    pub fn flush(&mut self, now: Now) {
+        self.begin_input(now);
+        self.flush_liveness();
+        self.flush_creations();
+        let now = now.monotonic;
+        while let Some(&Reverse((_, timeline))) = self.context.queues.timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.context.queues.timers.pop();
+            self.with_replica(timeline, Replica::handle_timer);
+        }
+        self.propose_batches();
+        while let Some(timeline) = self.context.queues.changing_leaders.pop() {
+            self.with_replica(timeline, Replica::take_change_step);
+        }
+        self.flush_snapshots();
+        self.flush_checkpoints();
+        self.evict_rows();
+    }
+
+    fn propose_batches(&mut self) {
+        let mut timelines = mem::take(&mut self.context.queues.immediate_batches);
+        // Deferred batches go out in groups, which saves wake-ups, frames and syncs.
+        let Context { now, queues, config, .. } = &mut self.context;
+        let mut horizon = *now;
+        while let Some(&(deadline, timeline, index)) = queues.deferred_batches.front() {
+            if horizon == *now && deadline > *now + config.deferred_batch_delay / 2 {
+                break;
+            }
+            let leader = self.replicas.get(&timeline).and_then(|replica| replica.leader.as_ref());
+            if leader.is_some_and(|leader| leader.next_index == index) {
+                if deadline > horizon {
+                    break;
+                }
+                horizon = *now + config.deferred_batch_delay / 2;
+                timelines.push(timeline);
+            }
+            queues.deferred_batches.pop_front();
+        }
+        for timeline in timelines.drain(..) {
+            self.with_replica(timeline, Replica::propose_batch);
+        }
+        self.context.queues.immediate_batches = timelines;
+    }
+
+    /// Returns the monotonic time at which [`Self::flush`] is next due. It can be in the past.
+    pub fn get_next_timeout(&self) -> Duration {
+        let Context { queues, peers, outbox, .. } = &self.context;
+        let has_work = !queues.immediate_batches.is_empty()
+            || !queues.changing_leaders.is_empty()
+            || !peers.newly_watched.is_empty()
+            || outbox.has_open_batch()
+            || self.creations.is_probe_due;
+        let deadlines = [
+            has_work.then_some(self.context.now),
+            queues.deferred_batches.front().map(|batch| batch.0),
+            queues.timers.peek().map(|timer| timer.0.0),
+            self.snapshots.get_next_timeout(),
+        ];
+        deadlines.into_iter().flatten().fold(self.liveness.next_tick_time, Duration::min)
+    }
+
+    pub fn poll_event(&mut self) -> Option<TimelineEvent> {
+        self.context.events.pop_front()
+    }
+
+    /// Returns the next message to send. The recipient is never this node.
+    pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {
+        self.context.outbox.poll_message()
+    }
+
+    /// Returns the records for the sync thread. Call it after `flush`. Several batches can be outstanding.
+    pub fn poll_log_batch(&mut self) -> Option<LogBatch> {
+        self.context.outbox.has_open_batch().then(|| {
+            self.log_peers();
+            self.context.outbox.take_batch(self.context.now)
+        })
+    }
+
+    /// Logs what has been witnessed of the peers.
+    fn log_peers(&mut self) {
+        for (node, peer) in self.context.peers.iter_mut() {
+            if mem::take(&mut peer.needs_record) {
+                self.context.outbox.append_record(&Record::Peer { node, stored: Cow::Borrowed(&peer.stored) });
+            }
+        }
+    }
+
+    /// On the leader, starts to move `timeline` to `nodes`, unless it has a `generation` at least as high. The first of
+    /// `nodes` is the preferred leader. Once the request is committed, any later leader completes it.
+    pub fn reconfigure(&mut self, timeline: TimelineId, generation: u64, nodes: &[NodeId]) {
+        assert_distinct(nodes);
+        self.with_replica(timeline, |replica, context| replica.request_target(context, generation, nodes));
+    }
+
+    /// Deletes the local replica, given that a membership of `generation` is settled without this node. It has no
+    /// effect on a leader, or on a replica that was added in that generation or a later one. Replicas usually learn of
+    /// their removal from their peers.
+    pub fn remove_replica(&mut self, timeline: TimelineId, generation: u64) {
+        self.creations.cancel(timeline);
+        let replica = self.replicas.get(&timeline);
+        if replica.is_some_and(|replica| replica.member.generation < generation && replica.leader.is_none()) {
+            self.delete_replica(timeline);
+        }
+    }
+
+    /// Takes the replica out of memory, without a record.
+    fn detach_replica(&mut self, timeline: TimelineId) -> Option<Box<Replica>> {
+        let mut replica = self.replicas.remove(&timeline)?;
+        replica.drop_leader(&mut self.context);
+        self.snapshots.cancel_incoming(timeline);
+        self.context.peers.is_watch_set_stale = true;
+        Some(replica)
+    }
+
+    fn delete_replica(&mut self, timeline: TimelineId) {
+        let Some(replica) = self.detach_replica(timeline) else { return };
+        let serial = replica.member.id.serial;
+        self.tombstones.insert(timeline, serial);
+        self.context.outbox.append_record(&Record::Replica { timeline, stored: StoredReplica::Removed { serial } });
+        self.context.queues.dirty_replicas.push(timeline);
+    }
+
+    /// Starts a transfer and returns true, if this node leads and `node` is a healthy voter that is caught up.
+    pub fn transfer_leadership(&mut self, timeline: TimelineId, node: NodeId) -> bool {
+        self.replicas.get_mut(&timeline).is_some_and(|replica| replica.request_transfer(&mut self.context, node))
+    }
+
+    /// Hands over all leaderships and takes no new ones.
+    pub fn begin_shutdown(&mut self) {
+        self.context.is_stopping = true;
+        self.broadcast_heartbeat();
+        self.replicas.values_mut().for_each(|replica| replica.request_change_step(&mut self.context));
+    }
+
+    /// Returns true if no leadership is left that another node could take. It scans the led timelines.
+    pub fn is_handover_complete(&self) -> bool {
+        let mut led = self.context.queues.eviction_order.iter().map(|timeline| &self.replicas[timeline]);
+        led.all(|replica| replica.successors(&self.context).next().is_none())
+    }
+
+    /// Returns true once the node has checked its disk with its peers. The copy flag can then be cleared.
+    pub fn is_ready(&self) -> bool {
+        self.context.is_ready
+    }
+
+    pub fn get_replica_status(&self, timeline: TimelineId) -> Option<ReplicaStatus<'_>> {
+        self.replicas.get(&timeline).map(|replica| replica.get_status())
+    }
+
+    /// Iterates over all hosted replicas.
+    pub fn replicas(&self) -> impl Iterator<Item = ReplicaStatus<'_>> {
+        self.replicas.values().map(|replica| replica.get_status())
+    }
+
+    pub fn suspected_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.context.peers.iter().filter(|(_, peer)| peer.is_suspected).map(|(node, _)| node)
+    }
+
+    /// Returns the led timelines that had writes since the last call, each with its number of writes.
+    pub fn take_write_counts(&mut self) -> Vec<(TimelineId, u64)> {
+        self.context.write_counts.drain().collect()
+    }
+
+    /// Stores a value of this node alone, or deletes it. It becomes durable in order with the other calls, and
+    /// atomically with the other values of the same flush.
+    pub fn put_node_value(&mut self, key: Key, value: Option<Bytes>) {
+        let row = value.map(|value| Row::from_value(&value)).unwrap_or_default();
+        self.context.outbox.append_record(&Record::NodeValue { key: key.clone(), row: row.clone() });
+        self.checkpoints.node_values.insert(key, row);
+    }
+
+    /// Returns the values that existed at startup, in ascending order of key. Later calls return nothing.
+    pub fn take_recovered_node_values(&mut self) -> Vec<(Key, Bytes)> {
+        mem::take(&mut self.recovered_node_values)
+    }
+}
+
+fn assert_distinct(nodes: &[NodeId]) {
+    let is_distinct = (0..nodes.len()).all(|index| !nodes[..index].contains(&nodes[index]));
+    assert!(!nodes.is_empty() && is_distinct, "nodes={nodes:?} must be distinct and not empty");
+}

@@ -1,0 +1,174 @@
+//! Startup: the last checkpoint, then the log records after it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    sync::Arc,
+};
+
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use vatline_model::{Key, NodeId, Now, Row, Scan, TimelineId};
+use vatline_storage::{LogHandle, LogSequence, StateStore, StorageError};
+
+use super::{Replicator, checkpoint::Checkpoints, snapshot::get_full_range};
+use crate::{
+    Config,
+    context::Context,
+    identity::BootHistory,
+    outbox::Outbox,
+    peers::Peers,
+    record::{FORMAT_VERSION, NODE_VALUE_TIMELINE, Record, ReplicaImage, StoredNode, StoredPeer, StoredReplica},
+    replica::Replica,
+};
+
+/// Nothing was changed.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("invalid replication setting: {reason}")]
+    InvalidConfig { reason: String },
+    /// Run a release that supports the format.
+    #[error(
+        "replicas are stored with format_version={found}, but this release supports format_version={FORMAT_VERSION}"
+    )]
+    UnsupportedFormat { found: u8 },
+    /// The data passed its checksum, so a different program wrote it.
+    #[error("cannot decode stored replication data: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("log record sequence={sequence} names timeline={timeline}, which is not hosted")]
+    UnknownReplica { sequence: LogSequence, timeline: TimelineId },
+}
+
+fn check_format_version(found: u8) -> Result<(), StartError> {
+    if found == FORMAT_VERSION { Ok(()) } else { Err(StartError::UnsupportedFormat { found }) }
+}
+
+fn decode_metadata<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, StartError> {
+    let (format_version, remaining) = postcard::take_from_bytes(encoded)?;
+    check_format_version(format_version)?;
+    Ok(postcard::from_bytes(remaining)?)
+}
+
+#[derive(Default)]
+struct Recovered {
+    history: Option<BootHistory>,
+    record_count: u64,
+    peers: BTreeMap<NodeId, StoredPeer>,
+    /// Each replica, and whether the log has changed it.
+    replicas: FxHashMap<TimelineId, (StoredReplica, bool)>,
+    /// The replicas of earlier incarnations, whose metadata must be deleted.
+    discarded: BTreeSet<TimelineId>,
+    node_values: BTreeMap<Key, Row>,
+    replayed_bytes: usize,
+}
+
+impl Recovered {
+    fn load(store: &dyn StateStore, log: &LogHandle) -> Result<Self, StartError> {
+        let mut recovered = Self::default();
+        if let Some(encoded) = store.get_node_metadata()? {
+            let StoredNode { history, record_count, peers } = decode_metadata(&encoded)?;
+            recovered = Self { history: Some(history), record_count, peers, ..recovered };
+        }
+        for (timeline, encoded) in store.list_replica_metadata()? {
+            recovered.replicas.insert(timeline, (decode_metadata(&encoded)?, false));
+        }
+        let mut result = Ok(());
+        log.read_records(store.get_log_start()?, |sequence, encoded| {
+            result = recovered.replay_record(sequence, encoded);
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result.map(|()| recovered)
+    }
+
+    fn replay_record(&mut self, sequence: LogSequence, encoded: &[u8]) -> Result<(), StartError> {
+        let record: Record = postcard::from_bytes(encoded)?;
+        self.record_count += u64::from(record.is_counted());
+        self.replayed_bytes += encoded.len();
+        match record {
+            Record::Boot { format_version, history } => {
+                check_format_version(format_version)?;
+                let incarnation = history.get_current_boot().incarnation;
+                let previous = self.history.replace(history.into_owned());
+                if previous.is_some_and(|previous| previous.get_current_boot().incarnation != incarnation) {
+                    self.discarded.extend(self.replicas.drain().map(|(timeline, _)| timeline));
+                }
+            }
+            Record::Entry { timeline, index, term, commit_index, data } => {
+                let image = self.modify_image(sequence, timeline)?;
+                image.run.put_entry(index, term, data);
+                image.hard_state.commit_index = image.hard_state.commit_index.max(commit_index);
+            }
+            Record::HardState { timeline, state } => self.modify_image(sequence, timeline)?.hard_state = state,
+            Record::Replica { timeline, stored } => drop(self.replicas.insert(timeline, (stored, true))),
+            Record::Peer { node, stored } => drop(self.peers.insert(node, stored.into_owned())),
+            Record::NodeValue { key, row } => drop(self.node_values.insert(key, row)),
+        }
+        Ok(())
+    }
+
+    fn modify_image(&mut self, sequence: LogSequence, timeline: TimelineId) -> Result<&mut ReplicaImage, StartError> {
+        let Some((StoredReplica::Hosted(image), is_changed)) = self.replicas.get_mut(&timeline) else {
+            return Err(StartError::UnknownReplica { sequence, timeline });
+        };
+        *is_changed = true;
+        Ok(image)
+    }
+}
+
+impl Replicator {
+    /// Recovers from the last checkpoint in `store` and the tail of `log`, which is not used afterwards.
+    pub fn open(now: Now, config: Config, store: Arc<dyn StateStore>, log: &LogHandle) -> Result<Self, StartError> {
+        if let Some(reason) = config.find_invalid_setting() {
+            return Err(StartError::InvalidConfig { reason });
+        }
+        let Recovered { history, record_count, peers, replicas, discarded, node_values, replayed_bytes } =
+            Recovered::load(&*store, log)?;
+        let stored_values = store.scan_rows(NODE_VALUE_TIMELINE, &Scan::forward(get_full_range(), u32::MAX))?;
+        let all_values: BTreeMap<_, _> = stored_values.into_iter().chain(node_values.clone()).collect();
+        let checkpoints = Checkpoints::new(store.get_log_start()?, node_values);
+
+        let outbox = Outbox::new(log.get_durable_sequence(), record_count, replayed_bytes);
+        let peers = Peers::new(config.node, config.suspicion_tick_count, peers);
+        let mut context = Context::new(now.monotonic, config, store, outbox, peers);
+        context.queues.dirty_replicas.extend(discarded);
+        let mut replicator = Self {
+            boot_history: match history {
+                Some(history) => history.with_next_boot(&mut context.rng, record_count),
+                None => BootHistory::new(&mut context.rng, record_count),
+            },
+            context,
+            replicas: FxHashMap::default(),
+            tombstones: FxHashMap::default(),
+            boot_sequence: LogSequence::default(),
+            liveness: Default::default(),
+            creations: Default::default(),
+            checkpoints,
+            snapshots: Default::default(),
+            eviction_cursor: 0,
+            recovered_node_values: all_values
+                .into_iter()
+                .filter_map(|(key, row)| Some((key, row.share_column(&[])?)))
+                .collect(),
+        };
+        let context = &mut replicator.context;
+        for (timeline, (stored, is_changed)) in replicas {
+            context.queues.dirty_replicas.extend(is_changed.then_some(timeline));
+            match stored {
+                StoredReplica::Removed { serial } => drop(replicator.tombstones.insert(timeline, serial)),
+                StoredReplica::Hosted(image) => {
+                    drop(replicator.replicas.insert(timeline, Replica::new(context, timeline, *image)))
+                }
+            }
+        }
+        if context.config.is_disk_copied {
+            for node in context.peers.newly_watched.clone() {
+                context.peers.set_awaited(node, true);
+            }
+        }
+        replicator.liveness.next_tick_time = now.monotonic + context.config.tick_interval;
+        replicator.log_boot();
+        Ok(replicator)
+    }
+}

@@ -1,0 +1,97 @@
+//! The [`Timelines`] interface of a leader.
+
+use vatline_model::{
+    BatchNumber, Key, LeaderStatus, NodeId, Row, Scan, TimelineId, Timelines, Timestamp, TurnRecord, Urgency,
+};
+
+use super::Replicator;
+use crate::{context::Context, replica::Leader};
+
+/// What one flush sweeps while the caches exceed their size, so that idle timelines give up rows too.
+const SWEPT_TIMELINES_PER_FLUSH: usize = 4;
+const SWEPT_SLOTS_PER_TIMELINE: usize = 32;
+
+impl Replicator {
+    #[inline]
+    fn with_leader<T>(&mut self, timeline: TimelineId, action: impl FnOnce(&mut Leader, &mut Context) -> T) -> T {
+        let context = &mut self.context;
+        let leader = self.replicas.get_mut(&timeline).and_then(|replica| replica.leader.as_deref_mut());
+        if let Some(leader) = leader.filter(|leader| leader.is_serving) {
+            return action(leader, context);
+        }
+        let Some(mut leader) = context.deposed_leaders.remove(&timeline) else {
+            panic!("node={} does not lead timeline={timeline}", context.config.node);
+        };
+        let result = action(&mut leader, context);
+        context.deposed_leaders.insert(timeline, leader);
+        result
+    }
+
+    fn put_row(&mut self, timeline: TimelineId, key: Key, row: Row, is_known_absent: bool) {
+        self.with_leader(timeline, |leader, context| {
+            leader.open_batch(&mut context.spare_batches);
+            let batch = (leader.next_index, leader.batch.as_mut().expect("the batch was just opened"));
+            leader.rows.write_row(&mut context.cache_account, batch, key, row, is_known_absent);
+        });
+    }
+
+    pub(super) fn evict_rows(&mut self) {
+        let Context { cache_account: account, queues, .. } = &mut self.context;
+        for _ in 0..SWEPT_TIMELINES_PER_FLUSH.min(queues.eviction_order.len()) {
+            if account.byte_count <= account.max_bytes {
+                return;
+            }
+            self.eviction_cursor = (self.eviction_cursor + 1) % queues.eviction_order.len();
+            let replica = self.replicas.get_mut(&queues.eviction_order[self.eviction_cursor]);
+            if let Some(leader) = replica.and_then(|replica| replica.leader.as_mut()) {
+                leader.rows.sweep_slots(account, SWEPT_SLOTS_PER_TIMELINE);
+            }
+        }
+    }
+}
+
+impl Timelines for Replicator {
+    fn read_row(&mut self, timeline: TimelineId, key: &Key) -> Row {
+        self.with_leader(timeline, |leader, context| {
+            leader.rows.read_row(&*context.store, &mut context.cache_account, key)
+        })
+    }
+
+    fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Vec<(Key, Row)> {
+        self.with_leader(timeline, |leader, context| leader.rows.scan_rows(&*context.store, scan))
+    }
+
+    fn write_row(&mut self, timeline: TimelineId, key: Key, row: Row) {
+        self.put_row(timeline, key, row, false);
+    }
+
+    fn insert_row(&mut self, timeline: TimelineId, key: Key, row: Row) {
+        self.put_row(timeline, key, row, true);
+    }
+
+    fn record_turn(&mut self, timeline: TimelineId, record: TurnRecord) {
+        self.with_leader(timeline, |leader, context| leader.open_batch(&mut context.spare_batches).push_turn(&record));
+    }
+
+    fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> BatchNumber {
+        self.with_leader(timeline, |leader, context| leader.request_commit(context, timeline, clock, urgency))
+    }
+
+    fn get_leader_status(&self, timeline: TimelineId) -> LeaderStatus {
+        match self.replicas.get(&timeline) {
+            Some(replica) => replica.get_leader_status(&self.context),
+            None => LeaderStatus::NotHosted,
+        }
+    }
+
+    fn is_backlogged(&self, timeline: TimelineId) -> bool {
+        let max_bytes = self.context.config.max_uncommitted_bytes;
+        self.context.is_disk_backlogged(1)
+            || self.replicas.get(&timeline).is_some_and(|replica| replica.log().get_unapplied_bytes() > max_bytes)
+    }
+
+    /// A node suspects itself while its disk is stalled.
+    fn is_suspected(&self, node: NodeId) -> bool {
+        self.context.peers.is_suspected(node) || (self.context.is_disk_stalled && node == self.context.config.node)
+    }
+}

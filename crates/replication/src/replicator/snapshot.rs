@@ -1,0 +1,327 @@
+//! Snapshot transfer. A snapshot is a view of the sender's state store, streamed with one chunk in flight per session.
+//!
+//! The recipient first logs the snapshot's index with `has_rows` unset, then replaces its rows chunk by chunk through
+//! checkpoint jobs, and then logs `has_rows`. After a crash in between it still has its term, its vote and a log
+//! position, so it can vote, and it asks for another snapshot. Discarding its log is safe, because it does so only if
+//! the log lacks the snapshot's committed entry; such a replica cannot be elected anyway.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use raft::ProgressState;
+use rand::Rng;
+use vatline_model::{Key, KeyRange, MAX_KEY_BYTES, NodeId, Row, Scan, TimelineId};
+use vatline_storage::{Checkpoint, StateReader};
+
+use super::Replicator;
+use crate::{
+    ReplicaId,
+    context::Context,
+    entry_log::EntryRun,
+    message::{NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotReply},
+    record::{HardState, ReplicaImage},
+    row_cache::expect_readable,
+};
+
+const MAX_OUTGOING_SESSION_COUNT: usize = 64;
+const MAX_INCOMING_SESSION_COUNT: usize = 256;
+const RETRANSMISSION_TICK_COUNT: u32 = 4;
+const INCOMING_TIMEOUT_TICK_COUNT: u32 = 40;
+/// A page of a scan starts small and doubles, because the size of rows is unknown.
+const FIRST_PAGE_ROW_COUNT: u32 = 4;
+const MAX_PAGE_ROW_COUNT: u32 = 256;
+
+/// Returns the range of all keys.
+pub(super) fn get_full_range() -> KeyRange {
+    KeyRange { start: Key::default(), end: Key::from(&[0xff; MAX_KEY_BYTES + 1][..]) }
+}
+
+struct Outgoing {
+    route: Route,
+    recipient: ReplicaId,
+    term: u64,
+    view: Box<dyn StateReader>,
+    /// The rows that have not been read.
+    scan: Scan,
+    /// The latest chunk. It has no rows yet if `is_chunk_due`.
+    chunk: SnapshotChunk,
+    is_chunk_due: bool,
+    silent_tick_count: u32,
+}
+
+impl Outgoing {
+    /// Fills the chunk with about `max_bytes` of rows, and returns their size.
+    fn read_chunk(&mut self, max_bytes: usize) -> usize {
+        let mut byte_count = 0;
+        while !self.chunk.is_last && byte_count < max_bytes.max(1) {
+            let page = expect_readable(self.view.scan_rows(self.route.timeline, &self.scan));
+            self.chunk.is_last = page.len() < self.scan.limit as usize;
+            let Some((last_key, _)) = page.last() else { break };
+            let page_bytes: usize = page.iter().map(|(key, row)| key.len() + row.as_bytes().len()).sum();
+            let fitting_row_count = (max_bytes * page.len() / page_bytes / 2).clamp(1, MAX_PAGE_ROW_COUNT as usize);
+            self.scan.range.start = last_key.get_successor();
+            self.scan.limit = (self.scan.limit * 2).min(fitting_row_count as u32);
+            self.chunk.rows.extend(page);
+            byte_count += page_bytes;
+        }
+        byte_count
+    }
+
+    fn send_chunk(&mut self, context: &mut Context) {
+        (self.is_chunk_due, self.silent_tick_count) = (false, 0);
+        context
+            .outbox
+            .send_message(self.recipient.node, NodeMessage::SnapshotChunk(self.route, Box::new(self.chunk.clone())));
+    }
+}
+
+enum ChunkState {
+    Queued(Vec<(Key, Row)>),
+    Writing,
+    Stored,
+}
+
+struct Incoming {
+    sender: NodeId,
+    session_id: u64,
+    /// The number of the latest chunk.
+    number: u64,
+    is_last: bool,
+    state: ChunkState,
+    silent_tick_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Snapshots {
+    /// By session id.
+    outgoing: BTreeMap<u64, Outgoing>,
+    incoming: BTreeMap<TimelineId, Incoming>,
+    /// The throttle allows no chunk before this time.
+    next_send_time: Duration,
+}
+
+impl Snapshots {
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.outgoing.values().any(|session| session.is_chunk_due).then_some(self.next_send_time)
+    }
+
+    pub fn cancel_incoming(&mut self, timeline: TimelineId) {
+        self.incoming.remove(&timeline);
+    }
+
+    pub fn has_queued_chunks(&self) -> bool {
+        self.incoming.values().any(|session| matches!(session.state, ChunkState::Queued(_)))
+    }
+
+    pub fn take_queued_chunks(&mut self, checkpoint: &mut Checkpoint) {
+        for (&timeline, session) in &mut self.incoming {
+            let ChunkState::Queued(rows) = &mut session.state else { continue };
+            if session.number == 0 {
+                checkpoint.wipe_rows(timeline);
+            }
+            mem::take(rows).into_iter().for_each(|(key, row)| checkpoint.write_row(timeline, key, row));
+            session.state = ChunkState::Writing;
+        }
+    }
+}
+
+/// The sender's side.
+impl Replicator {
+    pub(super) fn flush_snapshots(&mut self) {
+        // A view matches the replicas' sealed entries only between checkpoint jobs.
+        while !self.checkpoints.is_busy() && self.snapshots.outgoing.len() < MAX_OUTGOING_SESSION_COUNT {
+            let Some((timeline, recipient)) = self.context.queues.snapshot_requests.pop() else { break };
+            self.start_outgoing_session(timeline, recipient);
+        }
+        let (context, snapshots) = (&mut self.context, &mut self.snapshots);
+        while snapshots.next_send_time <= context.now {
+            // The session with the fewest chunks goes first, so that a large timeline does not delay small ones.
+            let due = snapshots.outgoing.values_mut().filter(|session| session.is_chunk_due);
+            let Some(session) = due.min_by_key(|session| session.chunk.number) else { break };
+            let byte_count = session.read_chunk(context.config.snapshot_chunk_bytes);
+            session.send_chunk(context);
+            let duration = Duration::from_secs_f64(byte_count as f64 / context.config.snapshot_bytes_per_second as f64);
+            let earliest_time = context.now.saturating_sub(Duration::from_millis(10));
+            snapshots.next_send_time = snapshots.next_send_time.max(earliest_time) + duration;
+        }
+    }
+
+    fn start_outgoing_session(&mut self, timeline: TimelineId, recipient: ReplicaId) {
+        let context = &mut self.context;
+        let Some(replica) = self.replicas.get_mut(&timeline).filter(|replica| replica.leader.is_some()) else { return };
+        let member = replica.membership().find_member(recipient.node).copied();
+        let Some(member) = member.filter(|member| member.id == recipient && context.is_available(member)) else {
+            return;
+        };
+        let (term, state) = (replica.raft.term, replica.log().open_run().base.clone());
+        let progress = replica.raft.mut_prs().get_mut(recipient.to_raft_id()).expect("a member has a progress");
+        if progress.state == ProgressState::Snapshot {
+            return;
+        }
+        progress.become_snapshot(state.index);
+        let session_id = context.rng.random();
+        let header = Some(SnapshotHeader { leader_term: term, recipient: member, state });
+        let session = Outgoing {
+            route: replica.get_route(recipient),
+            recipient,
+            term,
+            view: context.store.open_view(),
+            scan: Scan::forward(get_full_range(), FIRST_PAGE_ROW_COUNT),
+            chunk: SnapshotChunk { session_id, number: 0, header, rows: Vec::new(), is_last: false },
+            is_chunk_due: true,
+            silent_tick_count: 0,
+        };
+        self.snapshots.outgoing.insert(session_id, session);
+    }
+
+    pub(super) fn handle_snapshot_reply(&mut self, session_id: u64, reply: SnapshotReply) {
+        let Some(session) = self.snapshots.outgoing.get_mut(&session_id) else { return };
+        match reply {
+            SnapshotReply::Stored { number } => {
+                if number == session.chunk.number && !session.is_chunk_due {
+                    session.chunk = SnapshotChunk {
+                        session_id,
+                        number: number + 1,
+                        header: None,
+                        rows: Vec::new(),
+                        is_last: false,
+                    };
+                    session.is_chunk_due = true;
+                }
+            }
+            SnapshotReply::Complete => self.end_outgoing_session(session_id, true),
+            SnapshotReply::Outdated | SnapshotReply::Refused => {
+                self.checkpoints.is_requested |= reply == SnapshotReply::Outdated;
+                self.end_outgoing_session(session_id, false);
+            }
+        }
+    }
+
+    /// Resumes replication after the snapshot's index. After a failure the next tick probes, which paces retries.
+    fn end_outgoing_session(&mut self, session_id: u64, is_complete: bool) {
+        let Some(Outgoing { route, recipient, term, .. }) = self.snapshots.outgoing.remove(&session_id) else { return };
+        self.context.counters.snapshots_sent_total += u64::from(is_complete);
+        self.with_replica(route.timeline, |replica, context| {
+            let is_current = replica.leader.is_some() && replica.raft.term == term;
+            let progress = replica.raft.mut_prs().get_mut(recipient.to_raft_id());
+            if let Some(progress) = progress.filter(|progress| is_current && progress.state == ProgressState::Snapshot)
+            {
+                progress.become_probe();
+                replica.activate_leader(context);
+                if is_complete {
+                    replica.probe_follower(context, recipient);
+                }
+            }
+        });
+    }
+
+    pub(super) fn tick_snapshots(&mut self) {
+        self.snapshots.incoming.retain(|_, session| {
+            session.silent_tick_count += u32::from(matches!(session.state, ChunkState::Stored));
+            session.silent_tick_count < INCOMING_TIMEOUT_TICK_COUNT
+        });
+        let mut obsolete = Vec::new();
+        for (&session_id, session) in &mut self.snapshots.outgoing {
+            let is_needed = self.replicas.get(&session.route.timeline).is_some_and(|replica| {
+                let progress = replica.raft.prs().get(session.recipient.to_raft_id());
+                replica.leader.is_some()
+                    && replica.raft.term == session.term
+                    && progress.is_some_and(|progress| progress.state == ProgressState::Snapshot)
+            });
+            session.silent_tick_count += u32::from(!session.is_chunk_due);
+            if !is_needed || self.context.peers.is_suspected(session.recipient.node) {
+                obsolete.push(session_id);
+            } else if session.silent_tick_count >= RETRANSMISSION_TICK_COUNT {
+                session.send_chunk(&mut self.context);
+            }
+        }
+        obsolete.into_iter().for_each(|session_id| self.end_outgoing_session(session_id, false));
+    }
+}
+
+/// The recipient's side.
+impl Replicator {
+    pub(super) fn handle_snapshot_chunk(&mut self, sender: NodeId, route: Route, chunk: SnapshotChunk) {
+        let SnapshotChunk { session_id, number, header, rows, is_last } = chunk;
+        let timeline = route.timeline;
+        let session = self.snapshots.incoming.get(&timeline).filter(|session| session.session_id == session_id);
+        let verdict = match (session, header) {
+            (Some(Incoming { state: ChunkState::Stored, number: stored, .. }), _) if number == stored + 1 => Ok(()),
+            (Some(Incoming { state: ChunkState::Stored, number, .. }), _) => {
+                Err(SnapshotReply::Stored { number: *number })
+            }
+            (Some(_), _) => return,
+            // The sender retransmits.
+            (None, Some(_)) if self.snapshots.incoming.len() >= MAX_INCOMING_SESSION_COUNT => return,
+            (None, Some(header)) => {
+                self.begin_installation(timeline, ReplicaId { node: sender, serial: route.sender_serial }, header)
+            }
+            (None, None) => Err(SnapshotReply::Refused),
+        };
+        match verdict {
+            Ok(()) => {
+                let state = ChunkState::Queued(rows);
+                let session = Incoming { sender, session_id, number, is_last, state, silent_tick_count: 0 };
+                self.snapshots.incoming.insert(timeline, session);
+            }
+            Err(reply) => self.context.outbox.send_message(sender, NodeMessage::SnapshotReply { session_id, reply }),
+        }
+    }
+
+    fn begin_installation(
+        &mut self,
+        timeline: TimelineId,
+        sender: ReplicaId,
+        header: SnapshotHeader,
+    ) -> Result<(), SnapshotReply> {
+        let SnapshotHeader { leader_term, recipient: member, state } = header;
+        if !self.can_host(timeline, &member, &state.membership) {
+            return Err(SnapshotReply::Refused);
+        }
+        let mut hard_state = HardState { term: leader_term, vote: raft::INVALID_ID, commit_index: state.index };
+        let run = match self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
+            None => EntryRun::new(state),
+            Some(replica) => {
+                let old = replica.get_hard_state();
+                let has_entry =
+                    state.index <= old.commit_index || replica.log().get_term(state.index) == Some(state.term);
+                if replica.has_rows && has_entry {
+                    return Err(SnapshotReply::Complete);
+                } else if leader_term < old.term {
+                    return Err(SnapshotReply::Refused);
+                } else if state.index < old.commit_index {
+                    return Err(SnapshotReply::Outdated);
+                } else if leader_term == old.term {
+                    hard_state.vote = old.vote;
+                }
+                replica.log().copy_entries_after(state)
+            }
+        };
+        self.install_replica(timeline, ReplicaImage { member, hard_state, has_rows: false, run });
+        self.with_replica(timeline, |replica, context| {
+            replica.drive_raft(context, |raft| raft.become_follower(leader_term, sender.to_raft_id()));
+        });
+        Ok(())
+    }
+
+    /// Follows a checkpoint job, which has stored every chunk that was being written.
+    pub(super) fn acknowledge_stored_chunks(&mut self) {
+        let context = &mut self.context;
+        self.snapshots.incoming.retain(|timeline, session| {
+            if !matches!(session.state, ChunkState::Writing) {
+                return true;
+            }
+            session.state = ChunkState::Stored;
+            let replica = self.replicas.get_mut(timeline).expect("a session ends with its replica");
+            let mut reply = SnapshotReply::Stored { number: session.number };
+            if session.is_last {
+                replica.has_rows = true;
+                replica.log_image(context);
+                context.counters.snapshots_installed_total += 1;
+                reply = SnapshotReply::Complete;
+            }
+            let message = NodeMessage::SnapshotReply { session_id: session.session_id, reply };
+            context.outbox.send_message_after(replica.last_sequence, session.sender, message);
+            !session.is_last
+        });
+    }
+}

@@ -1,0 +1,255 @@
+//! A leader's view of the rows of one timeline: the state store, overlaid with a cache.
+//!
+//! # Invariants
+//! - A cached row is the latest, whether or not its entry is committed. The cache is dropped with the leadership.
+//! - A row whose last write is after `checkpointed_index` stays cached. Every other row equals the stored one.
+//!
+//! Eviction is the CLOCK algorithm. Each insertion advances the hand, so there is never a long sweep.
+
+use std::{collections::BTreeSet, mem};
+
+use foldhash::fast::FixedState;
+use indexmap::{IndexMap, map::Entry};
+use smallvec::SmallVec;
+use vatline_model::{Key, Row, Scan, TimelineId};
+use vatline_storage::{StateStore, StorageError};
+
+use crate::entry::{Batch, WriteKind, apply_patch, decode_row, decode_writes};
+
+/// The memory that a cached row takes beside its key and its columns.
+const SLOT_OVERHEAD_BYTES: usize = 160;
+/// The hand passes a slot twice before it evicts it, so it must advance more than twice per insertion.
+const SWEPT_SLOTS_PER_INSERTION: usize = 3;
+
+/// What the caches of all timelines share.
+pub(crate) struct CacheAccount {
+    pub byte_count: usize,
+    pub max_bytes: usize,
+    pub hit_count: u64,
+    pub miss_count: u64,
+}
+
+struct Slot {
+    row: Row,
+    /// The entry that last wrote the row, or 0 if it was read from the store.
+    written_index: u64,
+    /// The position of the write in the open batch, if `written_index` is that of the open batch.
+    write_position: u32,
+    is_referenced: bool,
+}
+
+pub(crate) struct RowCache {
+    pub checkpointed_index: u64,
+    timeline: TimelineId,
+    slots: IndexMap<Key, Slot, FixedState>,
+    clock_hand: usize,
+    byte_count: usize,
+    /// The first bytes of the keys that scans have covered. Other key spaces do not pay for an ordered index.
+    scanned_spaces: SmallVec<[u8; 16]>,
+    /// The written keys of `scanned_spaces`.
+    ordered_keys: BTreeSet<Key>,
+}
+
+/// A replica cannot answer without its rows, and the failure must not become the result of a turn.
+pub(crate) fn expect_readable<T>(result: Result<T, StorageError>) -> T {
+    result.unwrap_or_else(|error| panic!("cannot read the state store: {error}"))
+}
+
+impl RowCache {
+    pub fn new(timeline: TimelineId, checkpointed_index: u64, hash_seed: u64) -> Self {
+        Self {
+            checkpointed_index,
+            timeline,
+            slots: IndexMap::with_hasher(FixedState::with_seed(hash_seed)),
+            clock_hand: 0,
+            byte_count: 0,
+            scanned_spaces: SmallVec::new(),
+            ordered_keys: BTreeSet::new(),
+        }
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn read_row(&mut self, store: &dyn StateStore, account: &mut CacheAccount, key: &Key) -> Row {
+        if let Some(slot) = self.slots.get_mut(key) {
+            account.hit_count += 1;
+            slot.is_referenced = true;
+            return slot.row.clone();
+        }
+        account.miss_count += 1;
+        let row = expect_readable(store.get_row(self.timeline, key));
+        self.sweep_slots(account, SWEPT_SLOTS_PER_INSERTION);
+        self.adjust_byte_count(account, 0, get_slot_bytes(key, &row));
+        self.slots
+            .insert(key.clone(), Slot { row: row.clone(), written_index: 0, write_position: 0, is_referenced: true });
+        row
+    }
+
+    /// Writes `row` here and to `batch`, which will be the entry at `index`. A repeated key replaces its earlier write.
+    pub fn write_row(
+        &mut self,
+        account: &mut CacheAccount,
+        (index, batch): (u64, &mut Batch),
+        key: Key,
+        row: Row,
+        is_known_absent: bool,
+    ) {
+        let batch_row = row.clone();
+        self.put_slot(account, index, &key, row, |old_slot| match old_slot {
+            Some(slot) if slot.written_index == index => {
+                batch.replace_write(slot.write_position as usize, batch_row);
+                slot.write_position
+            }
+            _ => {
+                let old_row = old_slot.map(|slot| mem::take(&mut slot.row)).or(is_known_absent.then(Row::default));
+                batch.push_write(key.clone(), batch_row, old_row) as u32
+            }
+        });
+    }
+
+    /// Overlays the writes of the entry at `index`, for a new leader.
+    pub fn replay_entry(&mut self, store: &dyn StateStore, account: &mut CacheAccount, index: u64, data: &[u8]) {
+        for (kind, key, value) in decode_writes(data) {
+            let key = Key::from(key);
+            let row = match kind {
+                WriteKind::Patch => apply_patch(&self.read_row(store, account, &key), value),
+                WriteKind::Put | WriteKind::Insert => decode_row(value),
+            };
+            self.put_slot(account, index, &key, row, |_| 0);
+        }
+    }
+
+    fn put_slot(
+        &mut self,
+        account: &mut CacheAccount,
+        written_index: u64,
+        key: &Key,
+        row: Row,
+        get_write_position: impl FnOnce(Option<&mut Slot>) -> u32,
+    ) {
+        let new_bytes = get_slot_bytes(key, &row);
+        let mut slot = Slot { is_referenced: !row.is_empty(), row, written_index, write_position: 0 };
+        let (old_bytes, was_written) = match self.slots.entry(key.clone()) {
+            Entry::Occupied(entry) => {
+                let old_slot = entry.into_mut();
+                let old = (get_slot_bytes(key, &old_slot.row), old_slot.written_index > 0);
+                slot.write_position = get_write_position(Some(old_slot));
+                *old_slot = slot;
+                old
+            }
+            Entry::Vacant(entry) => {
+                slot.write_position = get_write_position(None);
+                entry.insert(slot);
+                self.sweep_slots(account, SWEPT_SLOTS_PER_INSERTION);
+                (0, false)
+            }
+        };
+        self.adjust_byte_count(account, old_bytes, new_bytes);
+        if !was_written && self.scanned_spaces.contains(&get_space(key)) {
+            self.ordered_keys.insert(key.clone());
+        }
+    }
+
+    fn adjust_byte_count(&mut self, account: &mut CacheAccount, old_bytes: usize, new_bytes: usize) {
+        self.byte_count = self.byte_count + new_bytes - old_bytes;
+        account.byte_count = account.byte_count + new_bytes - old_bytes;
+    }
+
+    /// Advances the hand. It evicts absent rows always, and other rows while the node's caches exceed their size.
+    pub fn sweep_slots(&mut self, account: &mut CacheAccount, slot_count: usize) {
+        for _ in 0..slot_count.min(self.slots.len()) {
+            if self.clock_hand >= self.slots.len() {
+                self.clock_hand = 0;
+            }
+            let slot = &mut self.slots[self.clock_hand];
+            let is_evictable = slot.written_index <= self.checkpointed_index
+                && (slot.row.is_empty() || account.byte_count > account.max_bytes);
+            if is_evictable && !mem::take(&mut slot.is_referenced) {
+                let (key, slot) = self.slots.swap_remove_index(self.clock_hand).expect("the hand is at a slot");
+                self.adjust_byte_count(account, get_slot_bytes(&key, &slot.row), 0);
+                if self.scanned_spaces.contains(&get_space(&key)) {
+                    self.ordered_keys.remove(&key);
+                }
+            }
+            self.clock_hand += 1;
+        }
+    }
+
+    pub fn scan_rows(&mut self, store: &dyn StateStore, scan: &Scan) -> Vec<(Key, Row)> {
+        if scan.range.is_empty() || scan.limit == 0 {
+            return Vec::new();
+        }
+        self.index_spaces(scan);
+        let keys = self.ordered_keys.range::<Key, _>(&scan.range.start..&scan.range.end);
+        let get_cached = |key: &Key| (key.clone(), self.slots[key].row.clone());
+        if scan.is_reverse {
+            merge_rows(keys.rev().map(get_cached), self.scan_store(store, scan), scan)
+        } else {
+            merge_rows(keys.map(get_cached), self.scan_store(store, scan), scan)
+        }
+    }
+
+    fn index_spaces(&mut self, scan: &Scan) {
+        let last_space = get_space(&scan.range.end) - u8::from(scan.range.end.len() == 1 && scan.range.end[0] > 0);
+        let indexed_count = self.scanned_spaces.len();
+        for space in get_space(&scan.range.start)..=last_space {
+            if !self.scanned_spaces.contains(&space) {
+                self.scanned_spaces.push(space);
+            }
+        }
+        let new_spaces = &self.scanned_spaces[indexed_count..];
+        if !new_spaces.is_empty() {
+            let written = self.slots.iter().filter(|(_, slot)| slot.written_index > 0).map(|(key, _)| key);
+            self.ordered_keys.extend(written.filter(|key| new_spaces.contains(&get_space(key))).cloned());
+        }
+    }
+
+    /// Iterates over all stored rows of the range, in pages that double from `scan.limit`. A checkpoint between two
+    /// pages changes only rows that are cached.
+    fn scan_store(&self, store: &dyn StateStore, scan: &Scan) -> impl Iterator<Item = (Key, Row)> {
+        let mut next_scan = Some(scan.clone());
+        std::iter::from_fn(move || {
+            let mut scan = next_scan.take()?;
+            let page = expect_readable(store.scan_rows(self.timeline, &scan));
+            if let Some((last_key, _)) = page.get(scan.limit as usize - 1) {
+                if scan.is_reverse {
+                    scan.range.end = last_key.clone();
+                } else {
+                    scan.range.start = last_key.get_successor();
+                }
+                scan.limit = scan.limit.saturating_mul(2);
+                next_scan = Some(scan).filter(|scan| !scan.range.is_empty());
+            }
+            Some(page)
+        })
+        .flatten()
+    }
+}
+
+/// Merges two sequences that are in the order of `scan`. A cached row hides the stored one.
+fn merge_rows(
+    cached: impl Iterator<Item = (Key, Row)>,
+    stored: impl Iterator<Item = (Key, Row)>,
+    scan: &Scan,
+) -> Vec<(Key, Row)> {
+    let (mut cached, mut stored) = (cached.peekable(), stored.peekable());
+    let merged = std::iter::from_fn(|| {
+        let Some((cached_key, _)) = cached.peek() else { return stored.next() };
+        stored.next_if(|(key, _)| key != cached_key && (key > cached_key) == scan.is_reverse).or_else(|| {
+            let (cached_key, row) = cached.next()?;
+            stored.next_if(|(key, _)| *key == cached_key);
+            Some((cached_key, row))
+        })
+    });
+    merged.filter(|(_, row)| !row.is_empty()).take(scan.limit as usize).collect()
+}
+
+fn get_space(key: &Key) -> u8 {
+    key.first().copied().unwrap_or(0)
+}
+
+fn get_slot_bytes(key: &Key, row: &Row) -> usize {
+    SLOT_OVERHEAD_BYTES + key.len() + row.as_bytes().len()
+}
