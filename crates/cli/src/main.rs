@@ -4,6 +4,7 @@ mod commands;
 mod local_cluster;
 mod options;
 mod output;
+mod progress;
 mod syntax;
 
 use std::process::ExitCode;

@@ -150,6 +150,16 @@ impl ClusterDirectory {
         self.write_nodes(std::slice::from_ref(node), client_config, manifest)
     }
 
+    /// Takes `node` out of `cluster.json` and `client.json`. Its own files stay.
+    pub fn unlist_node(&self, node: NodeId) -> anyhow::Result<()> {
+        let _lock = self.lock_manifest()?;
+        let (mut client_config, mut manifest) = (ClientConfig::load(&self.path)?, self.read_manifest()?);
+        client_config.seeds.retain(|seed| seed.id != node);
+        manifest.nodes.retain(|listed| listed.id != node);
+        replace_json_file(&self.path.join(CLIENT_CONFIG_FILE), &client_config)?;
+        self.write_manifest(&manifest)
+    }
+
     fn write_nodes(&self, nodes: &[NodePlan], mut client: ClientConfig, mut manifest: Manifest) -> anyhow::Result<()> {
         let template = self.read_template()?;
         for node in nodes {

@@ -8,6 +8,8 @@ pub mod inspect;
 pub mod locate;
 pub mod logs;
 pub mod node;
+pub mod node_membership;
 pub mod request;
 pub mod status;
 pub mod timeline;
+pub mod timeline_move;

@@ -12,8 +12,13 @@ use vatline_server::{
     config::{Config, LogFormat, LogLevel, LoggingConfig},
 };
 
+use super::node_membership;
+
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<node_membership::Command>,
     /// The node.toml that `cluster init` wrote, or its directory.
     #[arg(long = "config", env = "VATLINE_CONFIG", value_name = "FILE", default_value = "node.toml")]
     config_path: PathBuf,
@@ -25,7 +30,10 @@ pub struct Arguments {
     is_check: bool,
 }
 
-pub fn run(Arguments { config_path, data_directory, is_check }: Arguments) -> anyhow::Result<()> {
+pub fn run(Arguments { command, config_path, data_directory, is_check }: Arguments) -> anyhow::Result<()> {
+    if let Some(command) = command {
+        return crate::block_on(node_membership::run(command));
+    }
     let mut config = Config::load(&if config_path.is_dir() { config_path.join("node.toml") } else { config_path })?;
     config.data_directory = data_directory.unwrap_or(config.data_directory);
     if is_check {

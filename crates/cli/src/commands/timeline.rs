@@ -26,6 +26,8 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 pub enum Command {
     /// Print a timeline's turns, one JSON line each, with a chained digest.
     Turns(TurnsArguments),
+    /// Move a timeline's replicas to other nodes, and wait until they are there.
+    Move(super::timeline_move::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -48,6 +50,7 @@ pub struct TurnsArguments {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Turns(arguments) => print_turns(arguments).await,
+        Command::Move(arguments) => super::timeline_move::run(arguments).await,
     }
 }
 

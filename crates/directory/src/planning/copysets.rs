@@ -71,6 +71,9 @@ pub fn update_copysets(previous: &[Nodes], domains: &Domains) -> Vec<Nodes> {
         }
     }
     for &node in domains.nodes() {
+        if layout.get_degree(node) == 0 && layout.has_no_excess() {
+            layout.split_copysets(node);
+        }
         while layout.get_degree(node) < layout.target_degree && layout.replace_busiest_member(node) {}
     }
     layout.add_missing_copysets();
@@ -192,20 +195,55 @@ impl<'a> Layout<'a> {
         }
     }
 
-    /// Puts `node` in the position of a member that is in too many copysets, if no rule forbids it.
-    fn replace_busiest_member(&mut self, node: NodeId) -> bool {
-        let positions = self.copysets.iter().enumerate().filter(|(_, copyset)| !copyset.contains(&node));
-        let best = positions
-            .flat_map(|(index, copyset)| copyset.iter().map(move |&member| (index, member)))
-            .filter(|&(_, member)| self.get_degree(member) > self.target_degree)
-            .filter(|&(index, member)| {
-                let others: Nodes = self.copysets[index].iter().copied().filter(|&other| other != member).collect();
-                self.get_cost(&others, node) == Cost::default()
-            })
-            .max_by_key(|&(_, member)| self.get_degree(member));
-        let Some((index, member)) = best else { return false };
+    /// Returns true if too few nodes are in too many copysets for a new node to take their positions.
+    fn has_no_excess(&self) -> bool {
+        let excesses =
+            self.domains.nodes().iter().map(|&node| self.get_degree(node).saturating_sub(self.target_degree));
+        excesses.sum::<usize>() < self.target_degree
+    }
+
+    /// Turns copysets {x, a, b} and {y, c, d} into {node, a, b}, {node, c, d} and {node, x, y}, if no rule forbids it.
+    /// That leaves every other degree as it is.
+    fn split_copysets(&mut self, node: NodeId) {
+        let mut positions: Vec<_> = self.get_free_positions(node).collect();
+        positions.sort_by_key(|&(index, member)| {
+            mix_bits((index as u64) << 44 ^ u64::from(node.0) << 22 ^ u64::from(member.0))
+        });
+        let pairs = positions.iter().flat_map(|&first| positions.iter().map(move |&second| (first, second)));
+        let is_allowed = |&((first, x), (second, y)): &((usize, NodeId), (usize, NodeId))| {
+            self.copysets[first].iter().all(|member| !self.copysets[second].contains(member))
+                && self.get_cost(&[node], x) == Cost::default()
+                && self.get_cost(&[node, x], y) == Cost::default()
+        };
+        let Some(((first, x), (second, y))) = pairs.into_iter().find(is_allowed) else { return };
+        let mut replacements = [(first, x), (second, y)];
+        replacements.sort_unstable();
+        for (index, member) in replacements.into_iter().rev() {
+            self.replace_member(index, member, node);
+        }
+        self.insert_copyset(Nodes::from_slice(&[node, x, y]));
+    }
+
+    /// Returns each copyset's index with each member that `node` could replace without breaking a rule.
+    fn get_free_positions(&self, node: NodeId) -> impl Iterator<Item = (usize, NodeId)> {
+        let copysets = self.copysets.iter().enumerate().filter(move |(_, copyset)| !copyset.contains(&node));
+        let positions = copysets.flat_map(|(index, copyset)| copyset.iter().map(move |&member| (index, member)));
+        positions.filter(move |&(index, member)| {
+            let others: Nodes = self.copysets[index].iter().copied().filter(|&other| other != member).collect();
+            self.get_cost(&others, node) == Cost::default()
+        })
+    }
+
+    fn replace_member(&mut self, index: usize, member: NodeId, node: NodeId) {
         let copyset = self.remove_copyset(index);
         self.insert_copyset(copyset.iter().map(|&other| if other == member { node } else { other }).collect());
-        true
+    }
+
+    /// Puts `node` in the position of a member that is in too many copysets, if no rule forbids it.
+    fn replace_busiest_member(&mut self, node: NodeId) -> bool {
+        let positions =
+            self.get_free_positions(node).filter(|&(_, member)| self.get_degree(member) > self.target_degree);
+        let best = positions.max_by_key(|&(_, member)| self.get_degree(member));
+        best.inspect(|&(index, member)| self.replace_member(index, member, node)).is_some()
     }
 }

@@ -1,0 +1,170 @@
+//! `vatline node add` and `vatline node drain`.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use vatline_client::{Client, Destination};
+use vatline_model::{
+    NodeId,
+    admin::{
+        AdminRequest,
+        directory::{ClusterStatus, DirectoryRequest, Member, MemberState, Membership, Progress},
+    },
+};
+use vatline_server::{ClusterDirectory, NodePlan, check_listen_address};
+
+use crate::{
+    local_cluster::LocalCluster,
+    options::{ClusterOptions, ask_directory, list_node_ids},
+    output::{print_json, print_line},
+    progress::wait_for_moves,
+};
+
+/// Longer than a node waits for the directory, so that its refusal arrives first.
+const DRAIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a node to the cluster. On loopback, also start it and wait until it has its share of the replicas.
+    Add(AddArguments),
+    /// Move all replicas off a node, and remove it from the cluster.
+    Drain(DrainArguments),
+}
+
+#[derive(clap::Args)]
+pub struct AddArguments {
+    /// The name or address under which the other nodes and clients reach the node.
+    #[arg(long, default_value = "127.0.0.1")]
+    host: String,
+    /// The port for nodes and clients; HTTP takes the next [default: after the host's other nodes, or as on other hosts].
+    #[arg(long)]
+    port: Option<u16>,
+    /// [default: one more than the highest id ever used]
+    #[arg(long)]
+    id: Option<u32>,
+    /// Nodes with the same label can fail together [default: that of the host's other nodes, or a domain of its own].
+    #[arg(long, value_name = "LABEL")]
+    failure_domain: Option<String>,
+    /// Only write the node's files and announce it, even on loopback.
+    #[arg(long = "no-start")]
+    is_start_skipped: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+#[derive(clap::Args)]
+pub struct DrainArguments {
+    #[arg(value_name = "ID")]
+    node: u32,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Add(arguments) => add_node(arguments).await,
+        Command::Drain(arguments) => drain_node(arguments).await,
+    }
+}
+
+async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
+    let directory = ClusterDirectory::open(&arguments.cluster.directory)?;
+    let client = arguments.cluster.create_operator_client()?;
+    let members: Vec<Membership> = ask_directory(&client, DirectoryRequest::ListMembers).await?;
+    let plan = plan_node(&arguments, &members)?;
+    let node = plan.member.id;
+    let is_started = !arguments.is_start_skipped && plan.member.address.get_default_listen_address().ip().is_loopback();
+    if is_started {
+        for address in [&plan.member.address, &plan.http_address] {
+            check_listen_address(address.get_default_listen_address()).context("choose another --port")?;
+        }
+    }
+    let member = Member::from(&plan.member);
+    let existing = members.iter().find(|existing| existing.member.id == node);
+    ensure!(
+        existing.is_none_or(|existing| existing.state == MemberState::Joining && existing.member == member),
+        "node={node} is or was a member: choose an unused --id"
+    );
+    directory.add_node(&plan)?;
+    if let Err(error) = ask_directory::<Progress>(&client, DirectoryRequest::AddNode(member)).await {
+        directory.unlist_node(node)?;
+        return Err(error.context(format!("cannot add node={node} with address={}", plan.member.address)));
+    }
+    let node_directory = directory.get_node_directory(node);
+    if is_started {
+        LocalCluster::new(directory).start_nodes(Some(node)).await?;
+        wait_for_balance(&client, node).await?;
+    }
+
+    if arguments.cluster.is_json {
+        let (address, http_address) = (&plan.member.address, &plan.http_address);
+        print_json(&json!({"id": node, "address": address, "http_address": http_address, "directory": node_directory}))
+    } else if is_started {
+        print_line(format!("Node {node} is running, with HTTP on {}.", plan.http_address))
+    } else {
+        print_line(format!(
+            "Added node {node}. Copy {} to {}, and run `vatline node` in it. It receives replicas once it runs.",
+            node_directory.display(),
+            arguments.host
+        ))
+    }
+}
+
+fn plan_node(arguments: &AddArguments, members: &[Membership]) -> anyhow::Result<NodePlan> {
+    let parse_member = |membership: &Membership| {
+        let (host, port) = membership.member.peer_address.rsplit_once(':')?;
+        Some((host.trim_matches(['[', ']']) == arguments.host, port.parse::<u32>().ok()?))
+    };
+    let addresses = || members.iter().filter_map(|membership| Some((parse_member(membership)?, membership)));
+    let last_on_host = addresses().filter(|((is_on_host, _), _)| *is_on_host).max_by_key(|((_, port), _)| *port);
+    let default_port = last_on_host.map(|((_, port), _)| port + 2).or(addresses().map(|((_, port), _)| port).min());
+    let port = arguments.port.map(u32::from).or(default_port).context("--port is required")?;
+    let default_domain = last_on_host.map_or("", |(_, membership)| &membership.member.failure_domain);
+    let highest_id = members.iter().map(|membership| membership.member.id.0).max().unwrap_or(0);
+    let id = NodeId(arguments.id.unwrap_or(highest_id + 1));
+    NodePlan::new(id, &arguments.host, port, arguments.failure_domain.as_deref().unwrap_or(default_domain))
+}
+
+async fn wait_for_balance(client: &Client, node: NodeId) -> anyhow::Result<()> {
+    let request = AdminRequest::Directory(DirectoryRequest::GetStatus);
+    wait_for_moves(&format!("moving replicas to node {node}"), async || {
+        let status: ClusterStatus = client.send_admin_request(Destination::AnyNode, &request).await?;
+        let is_active = status.nodes.iter().any(|other| other.member.id == node && other.state == MemberState::Active);
+        Ok(status.moving_timeline_count.max((!is_active).into()))
+    })
+    .await
+}
+
+async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow::Result<()> {
+    let node = NodeId(node);
+    let client = cluster.create_operator_client()?;
+    // The drained node cannot report its own removal, because nobody talks to it any more.
+    let mut other_nodes = list_node_ids(&client).await?;
+    other_nodes.retain(|&other| other != node);
+    ensure!(!other_nodes.is_empty(), "node={node} is the only member: add a node first");
+    let client = client.with_timeout(DRAIN_REQUEST_TIMEOUT);
+    let request = AdminRequest::Directory(DirectoryRequest::DrainNode { node });
+    wait_for_moves(&format!("draining node {node}"), async || {
+        let reply = client.send_admin_request::<Progress>(Destination::Node(other_nodes[0]), &request).await;
+        Ok(reply.inspect_err(|_| other_nodes.rotate_left(1))?.remaining_timeline_count)
+    })
+    .await?;
+
+    let mut is_stopped = false;
+    if ClusterDirectory::exists(&cluster.directory) {
+        let directory = ClusterDirectory::open(&cluster.directory)?;
+        if directory.read_manifest()?.nodes.iter().any(|listed| listed.id == node && listed.pid.is_some()) {
+            LocalCluster::new(directory.clone()).stop_nodes(Some(node)).await?;
+            is_stopped = true;
+        }
+        directory.unlist_node(node)?;
+    }
+    if cluster.is_json {
+        print_json(&json!({"id": node, "state": MemberState::Removed, "is_stopped": is_stopped}))
+    } else if is_stopped {
+        print_line(format!("Node {node} is drained, removed and stopped. Its data directory can be deleted."))
+    } else {
+        print_line(format!("Node {node} is drained and removed. Stop it; its data directory can be deleted."))
+    }
+}

@@ -1,0 +1,44 @@
+//! `vatline timeline move`.
+
+use vatline_client::Destination;
+use vatline_model::{
+    NodeId, TimelineId,
+    admin::{
+        AdminRequest,
+        directory::{DirectoryRequest, Location, Progress},
+    },
+};
+
+use crate::{
+    options::{ClusterOptions, ask_directory},
+    output::{format_list, print_json, print_line},
+    progress::wait_for_moves,
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(value_name = "ID")]
+    timeline: u32,
+    /// The nodes that will have the replicas: 3 or 5, or as many as now. The first is the preferred leader.
+    #[arg(long = "to", value_name = "NODE,NODE,NODE", value_delimiter = ',', required = true)]
+    nodes: Vec<u32>,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn run(Arguments { timeline, nodes, cluster }: Arguments) -> anyhow::Result<()> {
+    let client = cluster.create_operator_client()?;
+    let timeline = TimelineId(timeline);
+    let replicas = nodes.iter().copied().map(NodeId).collect();
+    let request = AdminRequest::Directory(DirectoryRequest::MoveTimeline { timeline, replicas });
+    wait_for_moves(&format!("moving timeline {timeline}"), async || {
+        let progress: Progress = client.send_admin_request(Destination::AnyNode, &request).await?;
+        Ok(progress.remaining_timeline_count)
+    })
+    .await?;
+    if cluster.is_json {
+        print_json(&ask_directory::<Location>(&client, DirectoryRequest::Locate { timeline }).await?)
+    } else {
+        print_line(format!("Timeline {timeline} is on nodes {}.", format_list(&nodes, usize::MAX)))
+    }
+}

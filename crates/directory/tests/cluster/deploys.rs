@@ -1,0 +1,126 @@
+//! Deploys, and life without the directory.
+
+use bytes::Bytes;
+use vatline_model::{admin::directory::*, *};
+
+use crate::harness::{Cluster, SECOND};
+
+/// The first of `class_names` is the root class.
+fn build_request(bundle: &'static str, class_names: &[&str]) -> DirectoryRequest {
+    let classes = class_names.iter().map(|&name| Class { name: name.into(), id: ClassId(name.len() as u32) }).collect();
+    DirectoryRequest::Deploy(Application { bundle: bundle.into(), classes, root_class: class_names[0].into() })
+}
+
+fn deploy(cluster: &mut Cluster, bundle: &'static str, class_names: &[&str]) -> Result<DeployReply, Failure> {
+    cluster.ask(build_request(bundle, class_names))
+}
+
+fn assert_installed(cluster: &mut Cluster, number: u32, bundle: &'static str) {
+    for node in cluster.get_running_nodes() {
+        assert_eq!(cluster.get_process(node).bundle, Some((DeployNumber(number), Bytes::from(bundle))), "node={node}");
+    }
+}
+
+fn set_class_count(cluster: &mut Cluster, vat: TimelineId, class: &str, count: i64) {
+    let row = Row::default().with_changes([(class.as_bytes(), Some(&encode_counter(count)[..]))]);
+    assert!(cluster.write_row(vat, Key::new(KeySpace::ClassCount), row));
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn a_deploy_returns_when_every_reachable_node_has_it() {
+    let mut cluster = Cluster::start(30, 1);
+    let first = deploy(&mut cluster, "one", &["Root"]).unwrap();
+    assert_eq!((first.version, first.root.reference.class), (DeployNumber(1), ClassId(4)));
+    assert_installed(&mut cluster, 1, "one");
+
+    cluster.fault_ratio = 0.05;
+    cluster.crash_node(NodeId(7));
+    let second = deploy(&mut cluster, "two", &["Root", "Account"]).unwrap();
+    assert_eq!((second.version, second.root, second.unreachable_nodes), (DeployNumber(2), first.root, vec![NodeId(7)]));
+    assert_installed(&mut cluster, 2, "two");
+    cluster.start_node(NodeId(7));
+    cluster.wait_until(2 * SECOND, |cluster| cluster.get_process(NodeId(7)).directory.is_ready());
+    assert_installed(&mut cluster, 2, "two");
+}
+
+#[test]
+fn concurrent_deploys_get_distinct_versions_and_one_root() {
+    let mut cluster = Cluster::start(5, 2);
+    cluster.fault_ratio = 0.1;
+    let requests: Vec<_> =
+        (1..=5).map(|id| cluster.send_request(NodeId(id), build_request("code", &["Root"]))).collect();
+    let mut replies: Vec<DeployReply> = requests.into_iter().map(|id| cluster.wait_for_reply(id).unwrap()).collect();
+    replies.sort_by_key(|reply| reply.version);
+    assert!(replies.iter().all(|reply| reply.root == replies[0].root));
+    assert!(replies.windows(2).all(|pair| pair[0].version < pair[1].version));
+    cluster.run_for(10 * SECOND);
+    assert_installed(&mut cluster, replies[4].version.0, "code");
+}
+
+#[test]
+fn a_deploy_that_would_orphan_objects_is_refused() {
+    let mut cluster = Cluster::start(9, 3);
+    deploy(&mut cluster, "one", &["Root", "Account", "Unused"]).unwrap();
+    let vat = cluster.create_vats(NodeId(1), 40, None)[33];
+    set_class_count(&mut cluster, vat, "Account", 2);
+    let failure = deploy(&mut cluster, "two", &["Root"]).unwrap_err();
+    assert!(failure.message.starts_with("the deploy drops class Account, which"), "{failure}");
+    let failure = deploy(&mut cluster, "two", &["Account", "Root", "Unused"]).unwrap_err();
+    assert!(failure.message.contains("class Root") && failure.message.contains("class Account"), "{failure}");
+
+    let hosts = cluster.get_replicas(vat);
+    hosts[..2].iter().for_each(|&node| cluster.crash_node(node));
+    assert_eq!(deploy(&mut cluster, "two", &["Root"]).unwrap_err().code, ErrorCode::TimelineUnavailable);
+    hosts[..2].iter().for_each(|&node| cluster.start_node(node));
+    cluster.wait_until_healthy(10 * SECOND);
+    assert_installed(&mut cluster, 1, "one");
+
+    set_class_count(&mut cluster, vat, "Account", 0);
+    assert_eq!(deploy(&mut cluster, "two", &["Root"]).unwrap().orphaned_classes, [""; 0]);
+    assert_installed(&mut cluster, 2, "two");
+}
+
+#[test]
+fn a_failed_installation_is_reported() {
+    let failure = deploy(&mut Cluster::start(3, 4), "invalid", &["Root"]).unwrap_err();
+    assert_eq!(failure.message, "node=1 cannot install deploy=1: no syntax");
+}
+
+#[test]
+fn nodes_restart_with_placement_and_code_while_the_directory_is_down() {
+    let mut cluster = Cluster::start(9, 5);
+    deploy(&mut cluster, "one", &["Root"]).unwrap();
+    let mut vats = cluster.create_vats(NodeId(1), 300, None);
+    let lost_nodes = cluster.get_replicas(TimelineId::DIRECTORY)[..3].to_vec();
+    (1..=9).for_each(|id| cluster.crash_node(NodeId(id)));
+    (1..=9).map(NodeId).filter(|node| !lost_nodes.contains(node)).for_each(|node| cluster.start_node(node));
+    cluster.run_for(SECOND / 1000);
+    assert_installed(&mut cluster, 1, "one");
+
+    vats.retain(|&vat| cluster.get_replicas(vat).iter().filter(|node| lost_nodes.contains(node)).count() <= 1);
+    assert!(vats.len() > 100);
+    for vat in vats {
+        assert!(!cluster.read_row(vat, &Key::new(KeySpace::VatClaim)).is_empty());
+    }
+    assert_eq!(deploy(&mut cluster, "two", &["Root"]).unwrap_err().code, ErrorCode::TimelineUnavailable);
+
+    let (node, now) = (cluster.get_gateway(), cluster.now());
+    cluster.get_process(node).directory.check_for_deploy(now);
+    cluster.run_for(SECOND * 11 / 10);
+    assert_eq!(cluster.get_process(node).checked_deploys, [DeployNumber(1)]);
+}
+
+#[test]
+fn a_node_that_missed_a_deploy_finds_it_on_request() {
+    let mut cluster = Cluster::start(9, 6);
+    let node = NodeId(9);
+    cluster.partition(&[node]);
+    deploy(&mut cluster, "one", &["Root"]).unwrap();
+    cluster.partition(&[]);
+    let now = cluster.now();
+    cluster.get_process(node).directory.check_for_deploy(now);
+    cluster.wait_until(SECOND, |cluster| !cluster.get_process(node).checked_deploys.is_empty());
+    assert_eq!(cluster.get_process(node).checked_deploys, [DeployNumber(1)]);
+    assert_installed(&mut cluster, 1, "one");
+}

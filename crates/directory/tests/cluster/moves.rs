@@ -1,0 +1,193 @@
+//! Moves, changes of the members, and leader balance.
+
+use rand::{Rng, seq::IndexedRandom};
+use vatline_directory::Settings;
+use vatline_model::{admin::directory::*, *};
+
+use crate::harness::{Cluster, SECOND, build_member};
+
+fn wait_for_completion(cluster: &mut Cluster, request: DirectoryRequest) {
+    cluster.wait_until(60 * SECOND, |cluster| match cluster.ask::<Progress>(request.clone()) {
+        Ok(progress) => progress.is_complete,
+        Err(Failure { code: ErrorCode::TimelineUnavailable, .. }) => false,
+        Err(failure) => panic!("{failure}"),
+    });
+}
+
+fn choose_other_nodes(cluster: &mut Cluster, timeline: TimelineId) -> Vec<NodeId> {
+    let hosts = cluster.get_replicas(timeline);
+    cluster.get_running_nodes().into_iter().rev().filter(|node| !hosts.contains(node)).take(3).collect()
+}
+
+fn add_node(cluster: &mut Cluster, id: u32) {
+    wait_for_completion(cluster, DirectoryRequest::AddNode(build_member(id)));
+    cluster.start_node(NodeId(id));
+    cluster.wait_until(10 * SECOND, |cluster| cluster.get_status().nodes.last().unwrap().state == MemberState::Active);
+    cluster.wait_until_healthy(60 * SECOND);
+}
+
+#[test]
+fn a_vat_and_the_directory_move_to_other_nodes() {
+    let mut cluster = Cluster::start(9, 1);
+    let vats = cluster.create_vats(NodeId(1), 1, None);
+    for timeline in [vats[0], TimelineId::DIRECTORY, vats[0]] {
+        let replicas = choose_other_nodes(&mut cluster, timeline);
+        wait_for_completion(&mut cluster, DirectoryRequest::MoveTimeline { timeline, replicas: replicas.clone() });
+        for node in cluster.get_running_nodes() {
+            let request_id = cluster.send_request(node, DirectoryRequest::Locate { timeline });
+            assert_eq!(cluster.wait_for_reply::<Location>(request_id).unwrap().replicas, replicas);
+        }
+        cluster.wait_until(5 * SECOND, |cluster| cluster.locate(timeline).leader == Some(replicas[0]));
+    }
+    cluster.check_vats(&vats);
+}
+
+#[test]
+fn invalid_requests_are_refused_with_their_cause() {
+    let mut cluster = Cluster::start(3, 2);
+    let move_root = |nodes: &[u32]| DirectoryRequest::MoveTimeline {
+        timeline: TimelineId(1),
+        replicas: nodes.iter().copied().map(NodeId).collect(),
+    };
+    for (request, expected) in [
+        (move_root(&[1, 2]), "timeline=1 has replica_count=3 and cannot move to node_count=2"),
+        (move_root(&[]), "cannot move to node_count=0"),
+        (move_root(&[1, 2, 2]), "node=2 appears twice"),
+        (move_root(&[1, 2, 9]), "node=9 is not a member"),
+        (DirectoryRequest::MoveTimeline { timeline: TimelineId(99), replicas: vec![] }, "timeline=99 does not exist"),
+        (DirectoryRequest::DrainNode { node: NodeId(9) }, "node=9 is not a member"),
+        (DirectoryRequest::DrainNode { node: NodeId(3) }, "would leave active_node_count=2"),
+        (DirectoryRequest::AddNode(build_member(0)), "must be between 1 and"),
+        (DirectoryRequest::AddNode(Member { id: NodeId(4), ..build_member(1) }), "belongs to node=1"),
+        (DirectoryRequest::AddNode(Member { id: NodeId(1), ..build_member(4) }), "node=1 is or was a member"),
+    ] {
+        let failure = cluster.ask::<Progress>(request).unwrap_err();
+        assert!(failure.message.contains(expected), "{failure}");
+    }
+    cluster.wait_until_healthy(std::time::Duration::ZERO);
+}
+
+#[test]
+fn a_move_survives_a_crash_of_any_party_at_any_step() {
+    for seed in 0..120 {
+        let mut cluster = Cluster::start(7, seed);
+        let vats = cluster.create_vats(NodeId(1), 1, None);
+        let (timeline, replicas) = (vats[0], choose_other_nodes(&mut cluster, vats[0]));
+        let parties = [cluster.find_leader(timeline), Some(replicas[0]), cluster.find_leader(TimelineId::DIRECTORY)];
+        let victim = parties[seed as usize % 3].unwrap();
+        let request = DirectoryRequest::MoveTimeline { timeline, replicas: replicas.clone() };
+        cluster.send_request(NodeId(1), request.clone());
+        cluster.run_for(SECOND / 1000 * (seed as u32 / 3) * 3);
+        cluster.crash_node(victim);
+        cluster.run_for(2 * SECOND);
+        cluster.start_node(victim);
+        wait_for_completion(&mut cluster, request);
+        assert_eq!(cluster.locate(timeline).replicas, replicas, "seed={seed}");
+        cluster.check_vats(&vats);
+    }
+}
+
+#[test]
+fn a_move_to_a_node_that_stays_dead_is_undone() {
+    let mut cluster = Cluster::start(9, 3);
+    let vats = cluster.create_vats(NodeId(1), 1, None);
+    let (timeline, origin) = (vats[0], cluster.get_replicas(vats[0]));
+    let replicas = choose_other_nodes(&mut cluster, timeline);
+    cluster.crash_node(replicas[0]);
+    let request = DirectoryRequest::MoveTimeline { timeline, replicas };
+    assert!(!cluster.ask::<Progress>(request.clone()).unwrap().is_complete);
+    cluster.wait_until_healthy(120 * SECOND);
+    assert_eq!(cluster.locate(timeline).replicas, origin);
+    assert!(cluster.ask::<Progress>(request).unwrap_err().message.ends_with("is dead"));
+    cluster.check_vats(&vats);
+}
+
+#[test]
+fn a_cluster_grows_from_one_node_and_outlives_its_founder() {
+    let mut cluster = Cluster::start(1, 4);
+    let mut vats = cluster.create_vats(NodeId(1), 200, None);
+    (2..=6).for_each(|id| add_node(&mut cluster, id));
+    let status = cluster.get_status();
+    let mean_count = 3 * status.timeline_count / 6;
+    assert!(status.nodes.iter().all(|node| node.replica_count.abs_diff(mean_count) < mean_count / 5), "{status:?}");
+    assert_eq!(cluster.get_replicas(TimelineId::DIRECTORY).len(), 5);
+
+    cluster.crash_node(NodeId(1));
+    wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node: NodeId(1) });
+    wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node: NodeId(6) });
+    add_node(&mut cluster, 7);
+    vats.extend(cluster.create_vats(NodeId(7), 20, None));
+    assert_eq!(cluster.get_status().nodes.iter().map(|node| node.member.id.0).collect::<Vec<_>>(), [2, 3, 4, 5, 7]);
+    cluster.check_vats(&vats);
+}
+
+#[test]
+fn random_moves_under_faults_lose_no_vat() {
+    for seed in 0..12 {
+        let settings = Settings { repair_delay: 3 * SECOND, spare_lifetime: 2 * SECOND, ..Settings::default() };
+        let mut cluster = Cluster::start_with(7, seed, settings);
+        let vats = cluster.create_vats(NodeId(1), 12, None);
+        let nodes = cluster.get_running_nodes();
+        cluster.fault_ratio = 0.1;
+        for _ in 0..25 {
+            let timeline = TimelineId(cluster.rng.random_range(0..6));
+            let replicas = nodes.choose_multiple(&mut cluster.rng, 3).copied().collect();
+            cluster.send_request(cluster.get_gateway(), DirectoryRequest::MoveTimeline { timeline, replicas });
+            let delay = SECOND / 1000 * cluster.rng.random_range(0..60);
+            cluster.run_for(delay);
+            let victim = *nodes.choose(&mut cluster.rng).unwrap();
+            let outage = SECOND / 100 * cluster.rng.random_range(0..800);
+            if cluster.rng.random() {
+                cluster.crash_node(victim);
+                cluster.run_for(outage);
+                cluster.start_node(victim);
+            } else {
+                cluster.partition(&[victim]);
+                cluster.run_for(outage);
+                cluster.partition(&[]);
+            }
+        }
+        cluster.fault_ratio = 0.0;
+        cluster.run_for(10 * SECOND);
+        cluster.wait_until_healthy(60 * SECOND);
+        cluster.check_vats(&vats);
+    }
+}
+
+fn run_load(cluster: &mut Cluster, second_count: u32, writes_per_round: &[(TimelineId, u32)]) {
+    for _ in 0..20 * second_count {
+        for &(timeline, count) in writes_per_round {
+            for index in 0..count {
+                cluster.write_row(timeline, Key::from_object(ObjectId([index as u8; 12])), Row::from_value(b"value"));
+            }
+        }
+        cluster.run_for(SECOND / 20);
+    }
+}
+
+#[test]
+fn a_hot_leader_gets_its_node_to_itself() {
+    let mut cluster = Cluster::start(9, 5);
+    let vats = cluster.create_vats(NodeId(1), 90, None);
+    let hot_leader = cluster.find_leader(vats[0]).unwrap();
+    run_load(&mut cluster, 15, &[(vats[0], 100)]);
+    assert_eq!(cluster.find_leader(vats[0]), Some(hot_leader));
+    assert_eq!(cluster.get_status().nodes[hot_leader.0 as usize - 1].leader_count, Some(1));
+}
+
+#[test]
+fn leaders_spread_by_load_and_then_stay() {
+    let settings = Settings { min_shedding_load: 100, ..Settings::default() };
+    let mut cluster = Cluster::start_with(3, 6, settings);
+    let mut vats = cluster.create_vats(NodeId(1), 90, None);
+    vats.retain(|&vat| cluster.find_leader(vat) == Some(NodeId(1)));
+    let load: Vec<_> = vats.iter().map(|&vat| (vat, 1)).collect();
+    run_load(&mut cluster, 40, &load);
+    let leaders: Vec<_> = vats.iter().map(|&vat| cluster.find_leader(vat).unwrap()).collect();
+    for node in cluster.get_running_nodes() {
+        let count = leaders.iter().filter(|&&leader| leader == node).count();
+        assert!((vats.len() / 4..vats.len() / 2).contains(&count), "node={node} leads {count} of {}", vats.len());
+    }
+    run_load(&mut cluster, 20, &load);
+    assert_eq!(vats.iter().map(|&vat| cluster.find_leader(vat).unwrap()).collect::<Vec<_>>(), leaders);
+}

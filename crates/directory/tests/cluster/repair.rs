@@ -1,0 +1,96 @@
+//! Repair after failures, and restraint when repair would be wrong.
+
+use vatline_model::{admin::directory::*, *};
+
+use crate::harness::{Cluster, SECOND};
+
+fn get_placement(cluster: &mut Cluster) -> Vec<Vec<NodeId>> {
+    cluster.get_process(cluster.get_gateway()).directory.get_topology(TimelineId(0), u32::MAX).replicas
+}
+
+fn wait_for_preferred_leaders(cluster: &mut Cluster) {
+    cluster.wait_until(15 * SECOND, |cluster| {
+        (0..).map(TimelineId).zip(get_placement(cluster)).all(|(id, hosts)| cluster.find_leader(id) == Some(hosts[0]))
+    });
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_within_two_minutes_and_refilled_when_it_returns() {
+    let mut cluster = Cluster::start(9, 1);
+    let vats = cluster.create_vats(NodeId(1), 600, None);
+    let victim = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
+    let get_victim = |cluster: &mut Cluster| cluster.get_status().nodes.swap_remove(victim.0 as usize - 1);
+    let replica_count = get_victim(&mut cluster).replica_count;
+    cluster.crash_node(victim);
+    // A second failover of the directory must not restart the delay.
+    cluster.run_for(50 * SECOND);
+    let next_leader = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
+    cluster.crash_node(next_leader);
+    cluster.run_for(3 * SECOND);
+    cluster.start_node(next_leader);
+    cluster.wait_until_healthy(30 * SECOND);
+    let status = get_victim(&mut cluster);
+    assert_eq!((status.state, status.replica_count), (MemberState::Dead, 0));
+    cluster.check_vats(&vats);
+
+    cluster.start_node(victim);
+    cluster.wait_until(10 * SECOND, |cluster| get_victim(cluster).state == MemberState::Active);
+    cluster.wait_until_healthy(30 * SECOND);
+    assert!(get_victim(&mut cluster).replica_count > replica_count * 4 / 5);
+    cluster.check_vats(&vats);
+    wait_for_preferred_leaders(&mut cluster);
+}
+
+#[test]
+fn leaders_return_after_a_restart_also_with_an_empty_disk() {
+    let mut cluster = Cluster::start(5, 2);
+    let vats = cluster.create_vats(NodeId(1), 300, None);
+    let placement = get_placement(&mut cluster);
+    for is_erased in [false, true] {
+        cluster.crash_node(NodeId(2));
+        if is_erased {
+            cluster.erase_disk(NodeId(2));
+        }
+        cluster.run_for(10 * SECOND);
+        cluster.start_node(NodeId(2));
+        wait_for_preferred_leaders(&mut cluster);
+        assert_eq!(get_placement(&mut cluster), placement);
+        cluster.check_vats(&vats);
+    }
+}
+
+#[test]
+fn a_slow_restart_of_all_nodes_moves_nothing() {
+    let mut cluster = Cluster::start(12, 3);
+    cluster.create_vats(NodeId(1), 100, None);
+    let placement = get_placement(&mut cluster);
+    let mut nodes = cluster.get_running_nodes();
+    nodes.iter().for_each(|&node| cluster.crash_node(node));
+    nodes.sort_by_key(|node| !placement[0].contains(node));
+    for node in nodes {
+        cluster.start_node(node);
+        cluster.run_for(20 * SECOND);
+    }
+    cluster.wait_until_healthy(SECOND);
+    assert_eq!(get_placement(&mut cluster), placement);
+}
+
+#[test]
+fn a_partition_moves_nothing_for_minutes_and_is_repaired_if_it_lasts() {
+    let mut cluster = Cluster::start(12, 4);
+    cluster.create_vats(NodeId(1), 100, None);
+    let placement = get_placement(&mut cluster);
+    let minority: Vec<_> =
+        cluster.get_running_nodes().into_iter().filter(|node| !placement[0].contains(node)).take(4).collect();
+    cluster.partition(&minority);
+    cluster.run_for(540 * SECOND);
+    assert_eq!(get_placement(&mut cluster), placement);
+
+    cluster.run_for(240 * SECOND);
+    let status = cluster.get_status();
+    assert_eq!(status.under_replicated_timelines, status.unavailable_timelines);
+    cluster.partition(&[]);
+    cluster.run_for(10 * SECOND);
+    cluster.wait_until_healthy(60 * SECOND);
+    assert!(cluster.get_status().nodes.iter().all(|node| node.state == MemberState::Active));
+}
