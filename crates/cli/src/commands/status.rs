@@ -70,6 +70,7 @@ fn build_node_row(node: &NodeStatus) -> Vec<String> {
         (MemberState::Draining, true) => "draining",
         (MemberState::Draining, false) => "draining, unreachable",
         (MemberState::Removed, _) => "removed",
+        (MemberState::Joining, _) => "joining",
     };
     let report = node.transactions.as_ref();
     vec![
