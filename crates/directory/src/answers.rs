@@ -12,7 +12,7 @@ use vatline_replication::Replicator;
 use crate::{
     context::Context,
     map::Version,
-    message::{Answer, Body, CheckPurpose, ExchangeId, Question, StatusAnswer},
+    message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Question, StatusAnswer},
 };
 
 /// Beyond this, questions are dropped, and their senders repeat them.
@@ -98,7 +98,7 @@ fn find_stored_classes(context: &Context, replicator: &mut Replicator, classes: 
     Answer::StoredClasses { led_timelines, classes: stored_classes.into_iter().cloned().collect() }
 }
 
-/// Answers [`Body::CheckClaims`] for those of `timelines` that this node leads.
+/// Answers [`Body::CheckClaims`].
 pub fn check_claims(
     context: &mut Context,
     replicator: &mut Replicator,
@@ -106,11 +106,16 @@ pub fn check_claims(
     purpose: CheckPurpose,
     timelines: Vec<TimelineId>,
 ) {
-    let (unclaimed, claimed): (Vec<_>, Vec<_>) = timelines
-        .into_iter()
-        .filter(|timeline| context.led_timelines.contains(timeline))
-        .partition(|&timeline| replicator.read_row(timeline, &Key::new(KeySpace::VatClaim)).is_empty());
-    if !claimed.is_empty() || !unclaimed.is_empty() {
-        context.send(sender, Body::Claims { purpose, claimed, unclaimed });
+    let mut claims = Claims::default();
+    for timeline in timelines {
+        if context.led_timelines.contains(&timeline) {
+            let is_claimed = !replicator.read_row(timeline, &Key::new(KeySpace::VatClaim)).is_empty();
+            if is_claimed { &mut claims.claimed } else { &mut claims.unclaimed }.push(timeline);
+        } else if purpose == CheckPurpose::Reclaim && replicator.get_replica_status(timeline).is_none() {
+            claims.absent.push(timeline);
+        }
+    }
+    if claims != Claims::default() {
+        context.send(sender, Body::Claims(purpose, claims));
     }
 }

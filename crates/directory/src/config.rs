@@ -12,6 +12,9 @@ pub struct Config {
     /// The founding members: the same list on every node, for the life of the cluster. A node that is not in it joins
     /// through these members, after an operator has added it.
     pub initial_members: Vec<Member>,
+    /// The members when this node last ran, if that is recorded outside its data directory; otherwise empty. With them
+    /// a node that has lost its disk finds the cluster even if all other founders have left it.
+    pub last_known_members: Vec<Member>,
     pub settings: Settings,
     /// Seeds choices that need not be secret. It must differ between starts of a node.
     pub seed: u64,

@@ -67,7 +67,7 @@ enum DeployCheck {
 
 pub struct Directory {
     context: Context,
-    /// The founding members, until a joining node has a map.
+    /// The nodes that a joining node knows, until it has a map.
     seed_members: Vec<Member>,
     gossip: Gossip,
     exchanges: Exchanges,
@@ -86,7 +86,8 @@ impl Directory {
     /// Loads the stored map, or derives the first one from `config`, and creates the node's replicas.
     pub fn new(now: Now, config: Config, replicator: &mut Replicator) -> Result<Self, StartError> {
         config.validate()?;
-        let Config { node_id, initial_members, settings, seed, root_object, sign_reference } = config;
+        let Config { node_id, initial_members, last_known_members, settings, seed, root_object, sign_reference } =
+            config;
         let mut context = Context {
             node_id,
             settings,
@@ -98,13 +99,17 @@ impl Directory {
             events: Default::default(),
             next_tick: Duration::ZERO,
         };
-        let seeds: Vec<NodeId> = initial_members.iter().map(|member| member.id).collect();
-        let is_founder = seeds.contains(&node_id);
+        // A node that has seen other members than the founders knows that the founding map is out of date.
+        let has_only_founders = last_known_members.iter().all(|member| initial_members.contains(member));
+        let is_founder = has_only_founders && initial_members.iter().any(|member| member.id == node_id);
+        let mut seed_members = if has_only_founders { initial_members } else { last_known_members };
+        seed_members.sort_by_key(|member| member.id);
+        let seeds = seed_members.iter().map(|member| member.id).collect();
         let mut directory = Self {
             gossip: Gossip::new(context.now, seeds),
             exchanges: Exchanges::new(&mut context),
             context,
-            seed_members: initial_members,
+            seed_members,
             answerer: Answerer::default(),
             operations: Operations::new(root_object, sign_reference),
             hosting: Hosting::default(),
@@ -113,7 +118,6 @@ impl Directory {
             deploy_check: DeployCheck::Idle,
             next_deploy_check: Duration::ZERO,
         };
-        directory.seed_members.sort_by_key(|member| member.id);
         let values = replicator.take_recovered_node_values().into_iter();
         let records = values.filter(|(key, _)| key.first() == Some(&RECORD_KEY_PREFIX)).map(|(_, record)| record);
         let describe_error = |error: RecordError| StartError::UnreadableMap(error.to_string());
@@ -125,6 +129,9 @@ impl Directory {
             directory.update_map(replicator, records).map_err(describe_error)?;
         } else {
             directory.context.events.push_back(Event::MembersChanged);
+        }
+        if directory.context.map.get_nodes() == [node_id] {
+            directory.hosting.handle_map_verified(&directory.context, replicator);
         }
         Ok(directory)
     }
@@ -142,10 +149,11 @@ impl Directory {
             }
             Body::Update { delta, subtree } => {
                 let is_suspected = |node| replicator.is_suspected(node);
-                if let Some(delta) = self.gossip.handle_update(context, sender, delta, &subtree, is_suspected)
-                    && let Err(error) = self.update_map(replicator, delta.records)
-                {
-                    tracing::error!(%sender, %error, "ignored an update of the cluster map");
+                if let Some(delta) = self.gossip.handle_update(context, sender, delta, &subtree, is_suspected) {
+                    match self.update_map(replicator, delta.records) {
+                        Ok(()) => self.hosting.handle_map_verified(&self.context, replicator),
+                        Err(error) => tracing::error!(%sender, %error, "ignored an update of the cluster map"),
+                    }
                 }
             }
             Body::Command { id, version, command } => {
@@ -171,11 +179,11 @@ impl Directory {
                 self.exchanges.handle_answer(sender, id, version, suspects, answer);
             }
             Body::Pong => self.leader.iter_mut().for_each(|leader| leader.handle_pong(sender)),
-            Body::Claims { purpose: CheckPurpose::Confirm, claimed, unclaimed } => {
-                self.pools.iter_mut().for_each(|pool| pool.handle_claims(context, &claimed, &unclaimed));
+            Body::Claims(CheckPurpose::Confirm, claims) => {
+                self.pools.iter_mut().for_each(|pool| pool.handle_claims(context, &claims));
             }
-            Body::Claims { purpose: CheckPurpose::Reclaim, claimed, unclaimed } => {
-                self.leader.iter_mut().for_each(|leader| leader.handle_claims(&claimed, &unclaimed));
+            Body::Claims(CheckPurpose::Reclaim, claims) => {
+                self.leader.iter_mut().for_each(|leader| leader.handle_claims(sender, &claims));
             }
         }
         self.context.wake_now();
@@ -242,7 +250,7 @@ impl Directory {
         self.operations.tick(context, exchanges, replicator);
         self.pools.iter_mut().for_each(|pool| pool.tick(context, exchanges));
         self.hosting.tick(context, exchanges, replicator);
-        self.gossip.tick(context, |node| replicator.is_suspected(node));
+        self.gossip.tick(context, self.hosting.is_map_verified(), |node| replicator.is_suspected(node));
         exchanges.send_requests(context, replicator);
     }
 
@@ -350,6 +358,7 @@ impl Directory {
         self.load_leader(replicator);
         if let Some(delta) = self.leader.as_ref().and_then(Leader::get_committed_delta) {
             self.update_map(replicator, delta.records.clone()).expect("this node encoded the records");
+            self.hosting.handle_map_verified(&self.context, replicator);
         }
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.context, replicator);

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rand::{Rng, seq::IndexedRandom};
-use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
+use vatline_model::{NodeId, admin::directory::MemberState};
 
 use crate::{
     context::Context,
@@ -23,7 +23,7 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const TREE_FANOUT: usize = 12;
 
 pub struct Gossip {
-    /// The founding members, for a node that has no map yet.
+    /// The nodes to ask while this node has no map.
     seeds: Vec<NodeId>,
     peers: Vec<NodeId>,
     next_gossip: Duration,
@@ -80,7 +80,7 @@ impl Gossip {
         self.observe_version(context, sender, version);
     }
 
-    /// Forwards `delta`, and returns it if it can be applied.
+    /// Forwards `delta`, and returns it if it applies to this node's map and is no older.
     pub fn handle_update(
         &mut self,
         context: &mut Context,
@@ -95,10 +95,10 @@ impl Gossip {
             return None;
         }
         self.startup_deadline = None;
-        (delta.version > context.map.version()).then_some(delta)
+        (delta.version >= context.map.version().max(Version(1))).then_some(delta)
     }
 
-    pub fn tick(&mut self, context: &mut Context, is_suspected: impl Fn(NodeId) -> bool) {
+    pub fn tick(&mut self, context: &mut Context, is_map_verified: bool, is_suspected: impl Fn(NodeId) -> bool) {
         self.startup_deadline.take_if(|deadline| context.now >= *deadline);
         let version = context.map.version();
         if self.is_fetch_requested || !self.has_started() {
@@ -114,7 +114,7 @@ impl Gossip {
         if context.poll_timer(&mut self.next_gossip, GOSSIP_INTERVAL)
             && let Some(partner) = self.choose_partner(context, &is_suspected)
         {
-            context.send(partner, Body::Gossip(version));
+            context.send(partner, if is_map_verified { Body::Gossip(version) } else { Body::Fetch(version) });
         }
     }
 
@@ -124,7 +124,7 @@ impl Gossip {
         if candidates.is_empty() || context.rng.random_ratio(1, 16) {
             candidates = context.map.get_nodes_in(&[MemberState::Active, MemberState::Draining]);
         }
-        if context.map.get_hosts(TimelineId::DIRECTORY).is_empty() {
+        if context.map.version() == Version(0) {
             candidates.clone_from(&self.seeds);
         }
         candidates.retain(|&node| node != context.node_id);

@@ -66,11 +66,15 @@ pub enum Body {
     Pong,
     /// To the hosts of spare vats. Each answers for those that it leads.
     CheckClaims(CheckPurpose, Vec<TimelineId>),
-    Claims {
-        purpose: CheckPurpose,
-        claimed: Vec<TimelineId>,
-        unclaimed: Vec<TimelineId>,
-    },
+    Claims(CheckPurpose, Claims),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Claims {
+    pub claimed: Vec<TimelineId>,
+    pub unclaimed: Vec<TimelineId>,
+    /// Timelines of which the sender has no replica. Only for [`CheckPurpose::Reclaim`].
+    pub absent: Vec<TimelineId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

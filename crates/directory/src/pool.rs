@@ -14,7 +14,7 @@ use vatline_model::{NodeId, TimelineId};
 use crate::{
     context::Context,
     exchanges::{CALL_TIMEOUT, Exchanges},
-    message::{Body, CheckPurpose, Command, ExchangeId, Reply},
+    message::{Body, CheckPurpose, Claims, Command, ExchangeId, Reply},
 };
 
 const MIN_GRANT_SIZE: usize = 4;
@@ -76,7 +76,7 @@ impl Pool {
         context.wake_after(MIN_CHECK_DELAY);
     }
 
-    pub fn handle_claims(&mut self, context: &Context, claimed: &[TimelineId], unclaimed: &[TimelineId]) {
+    pub fn handle_claims(&mut self, context: &Context, Claims { claimed, unclaimed, .. }: &Claims) {
         for timeline in claimed {
             self.unconfirmed.remove(timeline);
         }

@@ -19,6 +19,8 @@ pub struct Config {
     pub node_id: NodeId,
     /// The founding members: the same list on every node, for the life of the cluster.
     pub initial_members: Vec<Member>,
+    /// See [`vatline_directory::Config::last_known_members`].
+    pub last_known_members: Vec<Member>,
     pub cluster_key: ClusterKey,
     /// The source of all randomness. It must come from a cryptographic generator, and differ for each start.
     pub seed: [u8; 32],

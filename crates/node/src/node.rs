@@ -36,7 +36,7 @@ pub struct Node {
 impl Node {
     /// Recovers from `storage`. `engine` runs in [`vatline_model::Lane::Inline`].
     pub fn recover(now: Now, config: Config, storage: Storage, engine: Box<dyn Engine>) -> Result<Self, StartError> {
-        let Config { node_id, initial_members, cluster_key, seed, settings } = config;
+        let Config { node_id, initial_members, last_known_members, cluster_key, seed, settings } = config;
         let has_copy_flag = storage.condition == DiskCondition::Copied;
         let replication_config = vatline_replication::Config {
             node: node_id,
@@ -49,6 +49,7 @@ impl Node {
         let directory_config = vatline_directory::Config {
             node_id,
             initial_members,
+            last_known_members,
             settings: settings.directory,
             seed: u64::from_le_bytes(derive_seed(&seed, "directory")),
             root_object: ObjectId(derive_seed(&seed, "root object")),

@@ -283,7 +283,7 @@ fn write_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
     write_contents().with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn replace_json_file(path: &Path, document: &impl Serialize) -> anyhow::Result<()> {
+pub(crate) fn replace_json_file(path: &Path, document: &impl Serialize) -> anyhow::Result<()> {
     let temporary_path = path.with_extension("json.new");
     write_file(&temporary_path, &(serde_json::to_string_pretty(document)? + "\n"), PUBLIC_MODE)?;
     fs::rename(&temporary_path, path).with_context(|| format!("cannot replace {}", path.display()))?;

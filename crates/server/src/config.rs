@@ -26,6 +26,9 @@ pub struct Config {
     pub data_directory: PathBuf,
     /// The founding members: the same list on every node, for the life of the cluster.
     pub members: Vec<MemberConfig>,
+    /// Where the node records the members once nodes have been added. It must survive the loss of `data_directory`.
+    #[serde(default = "get_default_known_members_file")]
+    pub known_members_file: PathBuf,
     pub security: SecurityConfig,
     pub http: HttpConfig,
     #[serde(default)]
@@ -38,6 +41,10 @@ pub struct Config {
     pub placement: PlacementConfig,
     #[serde(default)]
     pub logging: LoggingConfig,
+}
+
+fn get_default_known_members_file() -> PathBuf {
+    crate::KNOWN_MEMBERS_FILE.into()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,9 +211,10 @@ impl Config {
 
     fn parse(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
         let mut config: Self = toml::from_str(text)?;
-        let Self { data_directory, security, http, .. } = &mut config;
+        let Self { data_directory, known_members_file, security, http, .. } = &mut config;
         let paths = [
             data_directory,
+            known_members_file,
             &mut security.authority_certificate_file,
             &mut security.certificate_file,
             &mut security.private_key_file,

@@ -22,6 +22,7 @@ use crate::{
     console_log::ConsoleLog,
     disk_threads::DiskThreads,
     inbox::{Inbox, Input},
+    known_members::KnownMembers,
     process,
     request_sampler::RequestSampler,
     sealed_id::IdKey,
@@ -87,6 +88,7 @@ pub struct Shutdown {
 pub struct ProtocolThread {
     pub dispatcher: Dispatcher,
     pub transport: Transport,
+    pub known_members: KnownMembers,
     pub inbox: Inbox,
     pub disk: DiskThreads,
     pub log: LogHandle,
@@ -146,6 +148,7 @@ impl ProtocolThread {
             Effect::InstallDeploy { deploy, bundle } => self.background.set_deploy(deploy, bundle),
             Effect::UpdateMembers { members, .. } => {
                 self.transport.set_peers(members.iter().map(|member| (member.id, member.peer_address.as_str())));
+                self.known_members.update(members);
             }
             Effect::ClearCopyFlag => self.disk.clear_copy_flag(),
         })?;

@@ -29,6 +29,7 @@ use crate::{
     disk_threads::DiskThreads,
     http::{Gateway, build_router, serve_http},
     inbox::{Inbox, Input},
+    known_members::KnownMembers,
     process,
     protocol::{Dispatcher, ProtocolThread, Shutdown},
     sealed_id::IdKey,
@@ -215,9 +216,11 @@ impl Startup {
             let console = engine_console.clone();
             (options.create_engine)(lane, Box::new(move |line| console.append_line(line)))
         });
+        let known_members = KnownMembers::load(&config)?;
         let node_config = vatline_node::Config {
             node_id: config.node_id,
             initial_members: config.members.iter().map(Into::into).collect(),
+            last_known_members: known_members.members().to_vec(),
             cluster_key: ClusterKey::new(cluster_key),
             seed: generate_random_bytes(),
             settings: config.apply_to_settings(options.settings),
@@ -234,6 +237,7 @@ impl Startup {
         Ok(ProtocolThread {
             dispatcher: Dispatcher::new(node, clock, IdKey::new(&cluster_key)),
             transport,
+            known_members,
             log: log.get_handle(),
             disk: DiskThreads::start(config.data_directory, log, store, &inbox)?,
             background: BackgroundPool::new(

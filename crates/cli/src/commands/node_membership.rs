@@ -12,7 +12,7 @@ use vatline_model::{
         directory::{ClusterStatus, DirectoryRequest, Member, MemberState, Membership, Progress},
     },
 };
-use vatline_server::{ClusterDirectory, NodePlan, check_listen_address};
+use vatline_server::{ClusterDirectory, KNOWN_MEMBERS_FILE, NodePlan, check_listen_address, write_known_members};
 
 use crate::{
     local_cluster::LocalCluster,
@@ -87,11 +87,14 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
         "node={node} is or was a member: choose an unused --id"
     );
     directory.add_node(&plan)?;
+    let node_directory = directory.get_node_directory(node);
+    let others = members.into_iter().filter(|other| other.state != MemberState::Removed && other.member.id != node);
+    let known_members: Vec<_> = others.map(|other| other.member).chain([member.clone()]).collect();
+    write_known_members(&node_directory.join(KNOWN_MEMBERS_FILE), &known_members)?;
     if let Err(error) = ask_directory::<Progress>(&client, DirectoryRequest::AddNode(member)).await {
         directory.unlist_node(node)?;
         return Err(error.context(format!("cannot add node={node} with address={}", plan.member.address)));
     }
-    let node_directory = directory.get_node_directory(node);
     if is_started {
         LocalCluster::new(directory).start_nodes(Some(node)).await?;
         wait_for_balance(&client, node).await?;

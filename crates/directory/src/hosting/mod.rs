@@ -16,8 +16,8 @@ use crate::{context::Context, exchanges::Exchanges};
 
 #[derive(Default)]
 pub struct Hosting {
-    /// Timelines that have a local replica although the map has settled them elsewhere.
-    departed_timelines: Vec<TimelineId>,
+    /// Whether the map is known not to be a relic of an empty or old disk.
+    is_map_verified: bool,
     mover: Mover,
     leadership_return: LeadershipReturn,
     shedder: Shedder,
@@ -26,15 +26,28 @@ pub struct Hosting {
 }
 
 impl Hosting {
-    /// Called at startup for every timeline, and later for those whose assignment has changed.
+    /// Starts to create and remove replicas. Before, the map could name timelines as new that have long moved away,
+    /// and this node would found them a second time if no founder remembered them.
+    pub fn handle_map_verified(&mut self, context: &Context, replicator: &mut Replicator) {
+        if !std::mem::replace(&mut self.is_map_verified, true) {
+            context.map.assignments().for_each(|(timeline, _)| self.handle_assignment(context, replicator, timeline));
+        }
+    }
+
+    pub fn is_map_verified(&self) -> bool {
+        self.is_map_verified
+    }
+
+    /// Called when the assignment of `timeline` has changed.
     pub fn handle_assignment(&mut self, context: &Context, replicator: &mut Replicator, timeline: TimelineId) {
-        let assignment = context.map.get_assignment(timeline).expect("the timeline is in the map");
+        self.handle_leadership(context, timeline);
+        let Some(assignment) = context.map.get_assignment(timeline).filter(|_| self.is_map_verified) else { return };
         if let Some(nodes) = assignment.founding_replicas().filter(|nodes| nodes.contains(&context.node_id)) {
             replicator.create_replica(timeline, nodes);
-        } else if !assignment.hosts().contains(&context.node_id) && replicator.get_replica_status(timeline).is_some() {
-            self.departed_timelines.push(timeline);
+        } else if !assignment.hosts().contains(&context.node_id) && assignment.generation().0 > 0 {
+            // If the map is stale and a later move has added this node again, the generation protects the replica.
+            replicator.remove_replica(timeline, assignment.generation().0);
         }
-        self.handle_leadership(context, timeline);
     }
 
     /// Called when this node has gained or lost the leadership of `timeline`.
@@ -51,15 +64,7 @@ impl Hosting {
         self.shedder.get_load()
     }
 
-    /// This can end leaderships, so no rows may be used between it and the delivery of replication's events.
     pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &mut Replicator) {
-        for timeline in self.departed_timelines.drain(..) {
-            // If the map is stale and a later move has added this node again, the generation protects the replica.
-            let assignment = context.map.get_assignment(timeline).expect("the timeline is in the map");
-            if !assignment.hosts().contains(&context.node_id) {
-                replicator.remove_replica(timeline, assignment.generation().0);
-            }
-        }
         self.suspect_reporter.tick(context, exchanges, replicator);
         if !self.is_stopping {
             self.mover.tick(context, exchanges, replicator);

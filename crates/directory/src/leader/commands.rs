@@ -47,7 +47,7 @@ impl Leader {
                 }
             }
             Command::AddNode(member) => return self.add_node(member),
-            Command::DrainNode(node) => return self.drain_node(node),
+            Command::DrainNode(node) => return self.drain_node(context, node),
             Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, &suspects),
             Command::Activate => {
                 if matches!(self.map.get_state(sender), Some(MemberState::Dead | MemberState::Joining)) {
@@ -181,13 +181,14 @@ impl Leader {
         Ok(report_progress(0))
     }
 
-    fn drain_node(&mut self, node: NodeId) -> Result<Reply, Failure> {
+    fn drain_node(&mut self, context: &Context, node: NodeId) -> Result<Reply, Failure> {
         match self.map.get_state(node) {
             None => return refuse_request(format!("node={node} is not a member")),
             Some(MemberState::Removed) => return Ok(report_progress(0)),
             Some(MemberState::Draining) => {}
             Some(_) => {
                 self.check_capacity_without(node)?;
+                self.spares.check_spares_on(context, &self.map, node);
                 self.map.set_state(node, MemberState::Draining);
                 plan_moves(&mut self.map, Balancing::Level);
             }
@@ -198,7 +199,7 @@ impl Leader {
     /// Only the directory may lose replicas through a drain, and it keeps three.
     fn check_capacity_without(&self, node: NodeId) -> Result<(), Failure> {
         let active_count = self.map.get_nodes_in(&[MemberState::Active]).iter().filter(|&&other| other != node).count();
-        for (timeline, assignment) in self.map.assignments() {
+        for (timeline, assignment) in self.map.live_assignments() {
             let replica_count = match timeline {
                 TimelineId::DIRECTORY => limit_replica_count(DEFAULT_REPLICA_COUNT, assignment.goal().len()),
                 _ => assignment.goal().len(),

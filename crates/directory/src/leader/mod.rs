@@ -25,7 +25,7 @@ use crate::{
     context::Context,
     gossip::{broadcast_delta, send_missing_records},
     map::{ClusterMap, Delta, RECORD_KEY_PREFIX, Version},
-    message::{Body, Command, ExchangeId, Reply},
+    message::{Body, Claims, Command, ExchangeId, Reply},
     planning::{Balancing, plan_moves},
 };
 
@@ -94,8 +94,8 @@ impl Leader {
         self.health.mark_reachable(sender);
     }
 
-    pub fn handle_claims(&mut self, claimed: &[TimelineId], unclaimed: &[TimelineId]) {
-        self.spares.handle_claims(&self.map, claimed, unclaimed);
+    pub fn handle_claims(&mut self, sender: NodeId, claims: &Claims) {
+        self.spares.handle_claims(&mut self.map, sender, claims);
     }
 
     pub fn handle_commit(&mut self, batch: BatchNumber) {
@@ -116,7 +116,10 @@ impl Leader {
         let dead_nodes = self.health.tick(context, &self.map);
         if !dead_nodes.is_empty() {
             tracing::warn!(nodes = ?dead_nodes, "rebuilding the replicas of unreachable nodes");
-            dead_nodes.into_iter().for_each(|node| self.map.set_state(node, MemberState::Dead));
+            for node in dead_nodes {
+                self.map.set_state(node, MemberState::Dead);
+                self.spares.check_spares_on(context, &self.map, node);
+            }
             plan_moves(&mut self.map, Balancing::RepairOnly);
         }
         self.spares.check_old_grants(context, &self.map);

@@ -3,20 +3,22 @@
 //! Each has a row that says whether it is free or granted. Nodes do not report what became of a grant: when it is
 //! older than any pool keeps it, the directory asks the timeline itself. A timeline that is granted twice is harmless,
 //! because only one transaction can write its claim row.
+//!
+//! A spare that cannot start, because a founding node is gone, is marked as abandoned until its leader answers a check.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use vatline_model::{Key, NodeId, Row, TimelineId, Timelines};
+use vatline_model::{Key, NodeId, Row, TimelineId, Timelines, admin::directory::MemberState};
 
 use super::scan_prefix;
 use crate::{
     context::Context,
-    map::ClusterMap,
-    message::{Body, CheckPurpose},
-    planning::ROOT_TIMELINE,
+    map::{Assignment, ClusterMap},
+    message::{Body, CheckPurpose, Claims},
+    planning::{Balancing, ROOT_TIMELINE, plan_moves},
 };
 
 /// A row's key is this byte and the big-endian timeline id.
@@ -32,6 +34,8 @@ pub struct Spares {
     free: BTreeMap<u8, BTreeSet<TimelineId>>,
     /// Each granted timeline with the time at which its claim is checked.
     granted: BTreeMap<TimelineId, Duration>,
+    /// For granted timelines, the founding nodes that had no replica in the latest check.
+    absent_founders: BTreeMap<TimelineId, BTreeSet<NodeId>>,
     /// Rows to write. `None` deletes.
     edits: BTreeMap<TimelineId, Option<&'static [u8]>>,
     next_check: Duration,
@@ -89,6 +93,7 @@ impl Spares {
         let due = self.granted.iter_mut().filter(|(_, check_time)| **check_time <= context.now);
         for (&timeline, check_time) in due.take(MAX_CHECKS_PER_INTERVAL) {
             *check_time = context.now + context.settings.spare_lifetime;
+            self.absent_founders.remove(&timeline);
             map.get_hosts(timeline).iter().for_each(|&host| timelines_by_host.entry(host).or_default().push(timeline));
         }
         for (host, timelines) in timelines_by_host {
@@ -96,15 +101,47 @@ impl Spares {
         }
     }
 
-    pub fn handle_claims(&mut self, map: &ClusterMap, claimed: &[TimelineId], unclaimed: &[TimelineId]) {
-        for &timeline in claimed {
-            if self.granted.remove(&timeline).is_some() {
-                self.edits.insert(timeline, None);
+    /// Has the spares of a node that is leaving checked soon, since they may be waiting for it to start.
+    pub fn check_spares_on(&mut self, context: &Context, map: &ClusterMap, node: NodeId) {
+        let is_on_node = |timeline: &TimelineId| map.get_hosts(*timeline).contains(&node);
+        for timeline in self.free.values_mut().flat_map(|free| free.extract_if(.., is_on_node)) {
+            self.granted.insert(timeline, context.now);
+            self.edits.insert(timeline, Some(GRANTED));
+        }
+        self.granted.iter_mut().filter(|(timeline, _)| is_on_node(timeline)).for_each(|(_, time)| *time = context.now);
+    }
+
+    pub fn handle_claims(&mut self, map: &mut ClusterMap, sender: NodeId, claims: &Claims) {
+        let mut is_plan_due = false;
+        for (timelines, is_claimed) in [(&claims.claimed, true), (&claims.unclaimed, false)] {
+            for &timeline in timelines {
+                if self.granted.remove(&timeline).is_none() {
+                    continue;
+                }
+                self.absent_founders.remove(&timeline);
+                is_plan_due |= set_abandoned(map, timeline, false);
+                if is_claimed {
+                    self.edits.insert(timeline, None);
+                } else {
+                    self.mark_free(map, timeline);
+                }
             }
         }
-        for &timeline in unclaimed {
-            if self.granted.remove(&timeline).is_some() {
-                self.mark_free(map, timeline);
+        if is_plan_due {
+            plan_moves(map, Balancing::RepairOnly);
+        }
+        for &timeline in claims.absent.iter().filter(|timeline| self.granted.contains_key(timeline)) {
+            let founders = map.get_assignment(timeline).and_then(Assignment::founding_replicas).unwrap_or_default();
+            if founders.contains(&sender) {
+                self.absent_founders.entry(timeline).or_default().insert(sender);
+            }
+            let is_active = |node: &&NodeId| map.get_state(**node) == Some(MemberState::Active);
+            let active_founders: BTreeSet<NodeId> = founders.iter().filter(is_active).copied().collect();
+            if let Some(absent) = self.absent_founders.get(&timeline)
+                && absent.is_superset(&active_founders)
+                && active_founders.len() < founders.len()
+            {
+                set_abandoned(map, timeline, true);
             }
         }
     }
@@ -119,4 +156,12 @@ impl Spares {
             timelines.write_row(TimelineId::DIRECTORY, key, value.map(Row::from_value).unwrap_or_default());
         }
     }
+}
+
+/// Returns true if that is a change.
+fn set_abandoned(map: &mut ClusterMap, timeline: TimelineId, is_abandoned: bool) -> bool {
+    let mut assignment = map.get_assignment(timeline).expect("a spare is in the map").clone();
+    let is_changed = std::mem::replace(&mut assignment.is_abandoned, is_abandoned) != is_abandoned;
+    map.set_assignment(timeline, assignment);
+    is_changed
 }

@@ -26,6 +26,8 @@ pub struct Assignment {
     pub requested_replica_count: u8,
     /// An operator chose the replicas, so balancing leaves them alone.
     pub is_pinned: bool,
+    /// A spare that has not started, because a founding node failed first. Nothing waits for it, and nothing is deleted.
+    pub is_abandoned: bool,
 }
 
 impl Assignment {
@@ -38,6 +40,7 @@ impl Assignment {
             has_finished_move: false,
             requested_replica_count,
             is_pinned: false,
+            is_abandoned: false,
         }
     }
 

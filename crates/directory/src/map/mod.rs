@@ -105,8 +105,13 @@ impl ClusterMap {
         (0..).map(TimelineId).zip(self.assignments.iter().map(Arc::as_ref))
     }
 
+    /// Leaves out abandoned spares.
+    pub fn live_assignments(&self) -> impl Iterator<Item = (TimelineId, &Assignment)> {
+        self.assignments().filter(|(_, assignment)| !assignment.is_abandoned)
+    }
+
     pub fn count_hosted_timelines(&self, node: NodeId) -> u32 {
-        self.assignments().filter(|(_, assignment)| assignment.hosts().contains(&node)).count() as u32
+        self.live_assignments().filter(|(_, assignment)| assignment.hosts().contains(&node)).count() as u32
     }
 
     pub fn moving_timelines(&self) -> &BTreeSet<TimelineId> {
@@ -221,7 +226,7 @@ impl ClusterMap {
     }
 
     fn replace_assignment(&mut self, timeline: TimelineId, assignment: Assignment) {
-        if assignment.destination().is_some() {
+        if assignment.destination().is_some() && !assignment.is_abandoned {
             self.moving_timelines.insert(timeline);
         } else {
             self.moving_timelines.remove(&timeline);

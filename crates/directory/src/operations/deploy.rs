@@ -190,7 +190,7 @@ impl Deployment {
         if self.dropped_classes.is_empty() {
             self.start_storing(context, exchanges);
         } else {
-            let unchecked = (1..context.map.timeline_count()).map(TimelineId).collect();
+            let unchecked = context.map.live_assignments().skip(1).map(|(timeline, _)| timeline).collect();
             let deadline = context.now + CLASS_CHECK_TIMEOUT;
             self.step = Step::CheckClasses { survey: None, unchecked, next_round: context.now, deadline };
             context.wake_now();

@@ -30,7 +30,7 @@ pub fn build_status(map: &ClusterMap, answers: Answers) -> ClusterStatus {
     let (mut unavailable_timelines, mut under_replicated_timelines) = (Vec::new(), Vec::new());
     let mut leaderless_timeline_count = 0;
     let mut replica_counts = BTreeMap::<NodeId, u32>::new();
-    for (timeline, assignment) in map.assignments() {
+    for (timeline, assignment) in map.live_assignments() {
         assignment.hosts().iter().for_each(|&node| *replica_counts.entry(node).or_default() += 1);
         // The map does not say how far a move has come, so either configuration can be the one in force.
         let configurations = std::iter::once(assignment.replicas()).chain(assignment.destination());

@@ -100,7 +100,7 @@ impl Planner {
     fn repair_timeline(&mut self, map: &ClusterMap, timeline: TimelineId) {
         let assignment = map.get_assignment(timeline).expect("the timeline exists");
         let goal = assignment.goal();
-        if !can_have_majority(map, assignment) {
+        if assignment.is_abandoned || !can_have_majority(map, assignment) {
             return;
         }
         let replica_count = limit_replica_count(assignment.requested_replica_count, self.member_count);

@@ -54,6 +54,8 @@ pub struct Cluster {
     pub received_counts: BTreeMap<NodeId, u64>,
     settings: Settings,
     founders: Vec<Member>,
+    /// Kept beside each node's configuration, so it survives the loss of the disk.
+    last_known_members: BTreeMap<NodeId, Vec<Member>>,
     machines: BTreeMap<NodeId, Machine>,
     /// By arrival time and a serial number: the sender, the recipient and the frame.
     network: BTreeMap<(Duration, u64), (NodeId, NodeId, Frame)>,
@@ -79,6 +81,7 @@ impl Cluster {
             received_counts: BTreeMap::new(),
             settings,
             founders: (1..=node_count).map(build_member).collect(),
+            last_known_members: BTreeMap::new(),
             machines: BTreeMap::new(),
             network: BTreeMap::new(),
             next_serial: 0,
@@ -108,6 +111,7 @@ impl Cluster {
         let config = Config {
             node_id: node,
             initial_members: self.founders.clone(),
+            last_known_members: self.last_known_members.get(&node).cloned().unwrap_or_default(),
             settings: self.settings.clone(),
             seed: self.rng.random(),
             root_object: ObjectId(self.rng.random()),
@@ -130,7 +134,9 @@ impl Cluster {
     /// Cuts the power, so that peers notice only by silence.
     pub fn crash_node(&mut self, node: NodeId) {
         let machine = self.machines.get_mut(&node).unwrap();
-        machine.process = None;
+        let process = machine.process.take().expect("the node is running");
+        self.last_known_members.insert(node, process.directory.get_members().cloned().collect());
+        drop(process);
         machine.disk.lose_power();
     }
 

@@ -112,6 +112,17 @@ fn a_cluster_grows_from_one_node_and_outlives_its_founder() {
     assert!(status.nodes.iter().all(|node| node.replica_count.abs_diff(mean_count) < mean_count / 5), "{status:?}");
     assert_eq!(cluster.get_replicas(TimelineId::DIRECTORY).len(), 5);
 
+    // The founder alone could found the cluster a second time.
+    cluster.crash_node(NodeId(1));
+    cluster.erase_disk(NodeId(1));
+    cluster.start_node(NodeId(1));
+    cluster.partition(&[NodeId(1)]);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_process(NodeId(1)).replicator.replicas().count(), 0);
+    cluster.partition(&[]);
+    cluster.wait_until_healthy(20 * SECOND);
+    cluster.check_vats(&vats);
+
     cluster.crash_node(NodeId(1));
     wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node: NodeId(1) });
     wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node: NodeId(6) });

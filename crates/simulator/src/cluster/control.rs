@@ -32,6 +32,7 @@ impl Cluster {
         let config = Config {
             node_id: node,
             initial_members: self.initial_members.clone(),
+            last_known_members: Vec::new(),
             cluster_key: self.key.clone(),
             seed: self.rng.random(),
             settings: self.options.settings.clone(),
