@@ -34,7 +34,7 @@ const STATE_NAME: &str = "state";
 /// What the local checks found at startup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskCondition {
-    /// There is no log record and no checkpoint: this is a new node, or one that lost its disk.
+    /// There is no log record and no metadata: this is a new node, or one that lost its disk.
     Fresh,
     /// The files are those that the previous run left. Peers may still know that they are old.
     Intact,
@@ -76,7 +76,7 @@ impl DataDirectory {
             Err(error @ StorageError::Damaged { .. }) => {
                 let mut candidates = (1..).map(|number| path.join(format!("damaged-{number}")));
                 let damaged_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
-                tracing::error!(%error, ?damaged_path, "moving damaged data aside; the node rejoins with an empty disk");
+                tracing::error!(%error, ?damaged_path, "moving damaged data aside to rejoin with an empty disk");
                 files::rename_durably(&path.join(ACTIVE_NAME), &damaged_path)?;
                 Ok(Self { condition: DiskCondition::Damaged, ..Self::open_active(path, options, &lock)? })
             }
