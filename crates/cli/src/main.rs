@@ -51,6 +51,9 @@ enum Command {
     /// List, retry or discard the messages whose handlers failed.
     #[command(subcommand)]
     DeadLetters(commands::dead_letters::Command),
+    /// Measure a cluster under load, and verify every answer.
+    #[command(subcommand)]
+    Bench(commands::bench::Command),
     /// Print a completion script for a shell.
     Completions(commands::completions::Arguments),
 }
@@ -69,6 +72,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Logs(arguments) => block_on(commands::logs::run(arguments)),
         Command::Timeline(command) => block_on(commands::timeline::run(command)),
         Command::DeadLetters(command) => block_on(commands::dead_letters::run(command)),
+        Command::Bench(command) => commands::bench::run(command),
         Command::Completions(arguments) => commands::completions::run(arguments),
     }
 }

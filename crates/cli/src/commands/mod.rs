@@ -1,5 +1,6 @@
 //! One module per subcommand, each with a clap `Arguments` type and a `run` function.
 
+pub mod bench;
 pub mod cluster;
 pub mod completions;
 pub mod dead_letters;

@@ -1,0 +1,28 @@
+//! Load generation and verification, through the public client only.
+//!
+//! [`furlong`] is the main job. It is a [`driver::Workload`]: it generates requests, and records their answers in a
+//! ledger that is compared with the cluster's state after the run. [`hot_object`] is another workload, and [`width`]
+//! times single operations at small and large sizes.
+//!
+//! # Invariants
+//! - Load is open loop. Latency runs from a request's scheduled time, and is infinite without a final answer.
+//! - Every call that may have committed has a known outcome before verification starts.
+
+mod audit;
+mod cluster;
+mod driver;
+pub mod furlong;
+pub mod hot_object;
+mod metrics;
+mod options;
+mod plot;
+mod probes;
+mod progress;
+mod report;
+mod search;
+mod statistics;
+mod violations;
+pub mod width;
+
+pub use options::LoadOptions;
+pub use report::Report;

@@ -1,0 +1,164 @@
+//! What the nodes spend on a run, from their reports at its start and its end.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::Ordering,
+    time::{Duration, Instant, SystemTime},
+};
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use serde_json::Value as Json;
+use tokio::time::{sleep, sleep_until};
+use vatline_client::{Client, Destination, NodeId};
+use vatline_model::admin::AdminRequest;
+
+use crate::{
+    driver::Observation,
+    progress::{finish_phase, start_phase},
+};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+const UPTIME: &str = "/server/uptime_seconds";
+
+type NodeReports = BTreeMap<NodeId, Json>;
+
+/// The reports of the nodes that answered.
+pub struct Samples {
+    pub start_unix_ms: u64,
+    node_count: usize,
+    first: NodeReports,
+    last: NodeReports,
+}
+
+/// Each figure is summed over all replicas, and is `None` if no node reported it.
+#[derive(Clone, Debug, Serialize)]
+pub struct ServerFigures {
+    pub node_count: usize,
+    /// The nodes that answered at the end. The others are missing from every figure.
+    pub reporting_node_count: usize,
+    pub cpu_cores: Option<f64>,
+    /// The share of a core that the busiest protocol thread used.
+    pub max_protocol_thread_cpu_cores: Option<f64>,
+    pub cpu_us_per_transaction: Option<f64>,
+    pub protocol_thread_cpu_us_per_transaction: Option<f64>,
+    pub syncs_per_transaction: Option<f64>,
+    pub log_bytes_per_transaction: Option<f64>,
+    /// Frames between nodes.
+    pub frames_per_transaction: Option<f64>,
+    /// Writes to peers and to clients.
+    pub socket_writes_per_transaction: Option<f64>,
+    pub executions_per_transaction: Option<f64>,
+    /// Paxos Commit attempts per cross-timeline commit.
+    pub attempts_per_commit: Option<f64>,
+    pub members_per_batch: Option<f64>,
+    pub election_count: Option<f64>,
+    pub memory_bytes: Option<f64>,
+    pub max_node_memory_bytes: Option<f64>,
+    /// Frames that the leader of the hot timeline sent and received, for any purpose, per commit of the hot object.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hot_leader_frames_per_hot_commit: Option<f64>,
+}
+
+/// Shows the progress of a run, and samples the nodes at both ends of its measurement.
+pub async fn observe_run(client: &Client, name: &str, observation: &Observation) -> Samples {
+    let client = &client.with_timeout(REPORT_TIMEOUT);
+    let Observation { measurement_start, measurement_end, commit_count } = observation;
+    let duration = *measurement_end - *measurement_start;
+    let start_time = SystemTime::now() + measurement_start.saturating_duration_since(Instant::now());
+    let sample_nodes = async {
+        let nodes: Vec<_> = client.list_nodes().await.unwrap_or_default().iter().map(|node| node.id).collect();
+        sleep_until((*measurement_start).into()).await;
+        let first = fetch_reports(client, &nodes).await;
+        sleep_until((*measurement_end).into()).await;
+        let start_unix_ms = start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        Samples { start_unix_ms, node_count: nodes.len(), first, last: fetch_reports(client, &nodes).await }
+    };
+    let show_progress = async {
+        sleep_until((*measurement_start).into()).await;
+        eprintln!("{name}: measuring for {:.1} s", duration.as_secs_f64());
+        let bar = start_phase(name, duration.as_secs() as usize);
+        for _ in 0..duration.as_secs() {
+            let previous_count = commit_count.load(Ordering::Relaxed);
+            sleep(Duration::from_secs(1).min(measurement_end.saturating_duration_since(Instant::now()))).await;
+            bar.set_message(format!("{} answers/s", commit_count.load(Ordering::Relaxed) - previous_count));
+            bar.inc(1);
+        }
+        finish_phase(&bar);
+    };
+    tokio::join!(sample_nodes, show_progress).0
+}
+
+async fn fetch_reports(client: &Client, nodes: &[NodeId]) -> NodeReports {
+    let fetch_report = async |&node: &NodeId| {
+        Some((node, client.send_admin_request(Destination::Node(node), &AdminRequest::GetNodeReport).await.ok()?))
+    };
+    join_all(nodes.iter().map(fetch_report)).await.into_iter().flatten().collect()
+}
+
+impl Samples {
+    pub fn compute_figures(&self, committed_per_second: f64) -> ServerFigures {
+        let divide = |dividend: Option<f64>, divisor: Option<f64>| Some(dividend? / divisor.filter(|&x| x > 0.0)?);
+        let per_transaction = |pointer| divide(self.sum_rates(pointer), Some(committed_per_second));
+        let compute_ratio = |dividend, divisor| divide(self.sum_rates(dividend), self.sum_rates(divisor));
+        let list_memory =
+            || self.last.values().filter_map(|report| get_number(report, "/server/resident_memory_bytes"));
+        let (cpu, protocol_cpu) = ("/server/cpu_seconds_total", "/server/protocol_thread_cpu_seconds_total");
+        let elections = self.last.keys().filter_map(|&node| self.get_increase(node, "/replication/elections_total"));
+        ServerFigures {
+            node_count: self.node_count,
+            reporting_node_count: self.last.len(),
+            cpu_cores: self.sum_rates(cpu),
+            max_protocol_thread_cpu_cores: self.list_rates(protocol_cpu).reduce(f64::max),
+            cpu_us_per_transaction: per_transaction(cpu).map(|seconds| seconds * 1e6),
+            protocol_thread_cpu_us_per_transaction: per_transaction(protocol_cpu).map(|seconds| seconds * 1e6),
+            syncs_per_transaction: per_transaction("/server/log_syncs_total"),
+            log_bytes_per_transaction: per_transaction("/server/log_written_bytes_total"),
+            frames_per_transaction: per_transaction("/server/peer_frames_sent_total"),
+            socket_writes_per_transaction: per_transaction("/server/socket_writes_total"),
+            executions_per_transaction: per_transaction("/transactions/executions_total"),
+            attempts_per_commit: compute_ratio(
+                "/transactions/attempts_total",
+                "/transactions/cross_timeline_commits_total",
+            ),
+            members_per_batch: compute_ratio("/transactions/batch_members_total", "/transactions/batches_total"),
+            election_count: elections.reduce(|sum, count| sum + count),
+            memory_bytes: list_memory().reduce(|sum, bytes| sum + bytes),
+            max_node_memory_bytes: list_memory().reduce(f64::max),
+            hot_leader_frames_per_hot_commit: None,
+        }
+    }
+
+    pub fn get_frames_per_second(&self, node: NodeId) -> Option<f64> {
+        let sent = self.get_rate(node, "/server/peer_frames_sent_total")?;
+        Some(sent + self.get_rate(node, "/server/peer_frames_received_total")?)
+    }
+
+    fn sum_rates(&self, pointer: &str) -> Option<f64> {
+        self.list_rates(pointer).reduce(|sum, rate| sum + rate)
+    }
+
+    fn list_rates(&self, pointer: &str) -> impl Iterator<Item = f64> {
+        self.last.keys().filter_map(move |&node| self.get_rate(node, pointer))
+    }
+
+    fn get_rate(&self, node: NodeId, pointer: &str) -> Option<f64> {
+        Some(self.get_increase(node, pointer)? / self.get_increase(node, UPTIME).filter(|&seconds| seconds > 0.0)?)
+    }
+
+    /// A node that restarted, or did not answer at the start, counts from the start of its process.
+    fn get_increase(&self, node: NodeId, pointer: &str) -> Option<f64> {
+        let last = self.last.get(&node)?;
+        let is_same_process = |first: &&Json| {
+            [UPTIME, "/server/loop_iterations_total", pointer]
+                .iter()
+                .all(|pointer| get_number(first, pointer) <= get_number(last, pointer))
+        };
+        let first = self.first.get(&node).filter(is_same_process).and_then(|first| get_number(first, pointer));
+        Some(get_number(last, pointer)? - first.unwrap_or(0.0))
+    }
+}
+
+fn get_number(report: &Json, pointer: &str) -> Option<f64> {
+    report.pointer(pointer)?.as_f64()
+}
