@@ -32,13 +32,14 @@ pub struct Config {
     pub cache_bytes: usize,
     /// Checkpointed entries kept for readers of turns and for future leaders. Default 32 MiB.
     pub history_bytes: usize,
-    /// Further entries kept for lagging followers, which otherwise need snapshots. Default 256 MiB.
+    /// Further entries kept for unavailable followers, which otherwise need snapshots. Default 256 MiB.
     pub catch_up_bytes: usize,
     /// A timeline is backlogged above this many bytes of uncommitted entries. Default 32 MiB.
     pub max_uncommitted_bytes: usize,
     /// All timelines are backlogged above this many bytes of unsynced log records. Default 64 MiB.
     pub max_unsynced_bytes: usize,
-    /// All timelines are backlogged above this many bytes of records without a checkpoint. Default 384 MiB.
+    /// All timelines are backlogged above this many bytes of records without a checkpoint. It also limits the entries
+    /// kept for followers that are receiving a snapshot or catching up. Default 384 MiB.
     pub max_uncheckpointed_bytes: usize,
     /// The approximate size of a snapshot message. Default 512 KiB.
     pub snapshot_chunk_bytes: usize,

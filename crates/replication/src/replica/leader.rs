@@ -14,7 +14,7 @@ use vatline_model::{BatchNumber, Epoch, NodeId, TimelineEvent, TimelineId, Times
 
 use super::{Replica, reconfiguration::Change, step_raft};
 use crate::{
-    ReplicaId,
+    Member, ReplicaId,
     context::Context,
     entry::Batch,
     message::{LogPosition, ReplicaMessage},
@@ -291,9 +291,12 @@ impl Replica {
         }
     }
 
-    /// Returns true if this replica leads, and a follower may still need the entry at `index`.
-    pub fn is_entry_needed(&self, index: u64) -> bool {
-        let is_behind = |progress: &raft::Progress| progress.matched.max(progress.pending_snapshot) < index;
-        self.leader.is_some() && self.raft.prs().iter().any(|(_, progress)| is_behind(progress))
+    /// If this replica leads, iterates over the followers that may still need the entry at `index`.
+    pub fn followers_lacking(&self, index: u64) -> impl Iterator<Item = &Member> {
+        let lacks_entry = move |member: &&Member| {
+            let progress = self.raft.prs().get(member.id.to_raft_id());
+            progress.is_some_and(|progress| progress.matched.max(progress.pending_snapshot) < index)
+        };
+        self.leader.iter().flat_map(move |_| self.other_members().filter(lacks_entry))
     }
 }

@@ -31,6 +31,13 @@ struct RetainedRun {
     byte_count: usize,
 }
 
+/// Who lacks a checkpointed run.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    UnavailableFollower,
+    AvailableFollower,
+}
+
 /// Checkpointed runs, oldest first.
 #[derive(Default)]
 struct RunQueue {
@@ -66,8 +73,11 @@ pub(super) struct Checkpoints {
     /// The runs of the job that is waiting or running, if there is one.
     job_runs: Option<Vec<RetainedRun>>,
     history: RunQueue,
-    /// Runs that have left `history`, and that a follower lacks.
+    /// Runs that have left `history`, and that only unavailable followers lack.
     catch_up: RunQueue,
+    /// Runs that an available follower lacks. They have a limit of their own, because dropping them while the follower
+    /// receives a snapshot makes it need another.
+    in_transfer: RunQueue,
 }
 
 impl Checkpoints {
@@ -80,7 +90,7 @@ impl Checkpoints {
     }
 
     pub fn get_retained_bytes(&self) -> usize {
-        self.history.byte_count + self.catch_up.byte_count
+        self.history.byte_count + self.catch_up.byte_count + self.in_transfer.byte_count
     }
 }
 
@@ -175,33 +185,42 @@ impl Replicator {
     }
 
     pub(super) fn tick_checkpoints(&mut self) {
-        self.compact_history(MAX_COMPACTIONS_PER_TICK);
-        // Followers catch up in no particular order, so each tick re-examines a part of the queue.
-        for _ in 0..self.checkpoints.catch_up.runs.len().min(MAX_COMPACTIONS_PER_TICK) {
-            if let Some(run) = self.checkpoints.catch_up.pop_run_above(0) {
-                self.release_run(run);
-            }
+        // Followers catch up in no particular order, so each tick re-examines a part of their queues.
+        let Checkpoints { catch_up, in_transfer, .. } = &mut self.checkpoints;
+        let mut runs = Vec::new();
+        for queue in [catch_up, in_transfer] {
+            runs.extend(std::iter::from_fn(|| queue.pop_run_above(0)).take(MAX_COMPACTIONS_PER_TICK));
         }
+        runs.into_iter().for_each(|run| self.release_run(run, Claim::UnavailableFollower));
+        self.compact_history(MAX_COMPACTIONS_PER_TICK);
     }
 
     fn compact_history(&mut self, max_run_count: usize) {
         for _ in 0..max_run_count {
-            if let Some(run) = self.checkpoints.catch_up.pop_run_above(self.context.config.catch_up_bytes) {
+            let (config, checkpoints) = (&self.context.config, &mut self.checkpoints);
+            if let Some(run) = checkpoints.in_transfer.pop_run_above(config.max_uncheckpointed_bytes) {
                 self.with_replica(run.timeline, |replica, _| replica.raft.mut_store().compact_through(run.last_index));
-            } else if let Some(run) = self.checkpoints.history.pop_run_above(self.context.config.history_bytes) {
-                self.release_run(run);
+            } else if let Some(run) = checkpoints.catch_up.pop_run_above(config.catch_up_bytes) {
+                self.release_run(run, Claim::AvailableFollower);
+            } else if let Some(run) = checkpoints.history.pop_run_above(config.history_bytes) {
+                self.release_run(run, Claim::UnavailableFollower);
             } else {
                 return;
             }
         }
     }
 
-    /// Frees `run`, unless a follower lacks it.
-    fn release_run(&mut self, run: RetainedRun) {
-        match self.replicas.get_mut(&run.timeline).filter(|replica| replica.log().first_index() <= run.last_index) {
-            Some(replica) if replica.is_entry_needed(run.last_index) => self.checkpoints.catch_up.push_run(run),
-            Some(replica) => replica.raft.mut_store().compact_through(run.last_index),
-            None => {}
+    /// Frees `run`, unless there is a claim on it of at least `min_claim`.
+    fn release_run(&mut self, run: RetainedRun, min_claim: Claim) {
+        let replica = self.replicas.get_mut(&run.timeline);
+        let Some(replica) = replica.filter(|replica| replica.log().first_index() <= run.last_index) else { return };
+        let get_claim = |member| {
+            if self.context.is_available(member) { Claim::AvailableFollower } else { Claim::UnavailableFollower }
+        };
+        match replica.followers_lacking(run.last_index).map(get_claim).max().filter(|claim| *claim >= min_claim) {
+            Some(Claim::AvailableFollower) => self.checkpoints.in_transfer.push_run(run),
+            Some(Claim::UnavailableFollower) => self.checkpoints.catch_up.push_run(run),
+            None => replica.raft.mut_store().compact_through(run.last_index),
         }
     }
 }

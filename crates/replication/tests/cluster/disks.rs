@@ -1,0 +1,90 @@
+use vatline_model::{LeaderStatus, Timelines};
+
+use crate::{harness::Disk, *};
+
+fn get_serial(cluster: &mut Cluster, node: NodeId) -> u32 {
+    let status = cluster.get_replicator(node).get_replica_status(TIMELINE).unwrap();
+    status.membership.find_member(node).unwrap().id.serial
+}
+
+/// Lets nodes 1 and 2 commit without node 3. Then node 2 returns with `disk`, and node 1 is unreachable, so a vote
+/// of node 2 would lose those commits.
+fn check_rejoin(mut cluster: Cluster, disk: Disk, is_disk_copied: bool) {
+    cluster.cut_node(NODE_3);
+    cluster.run_for(ms(1_500));
+    cluster.crash_node(NODE_2);
+    cluster.cut_links.clear();
+    cluster.cut_node(NODE_1);
+    (cluster.get_machine(NODE_2).disk, cluster.get_machine(NODE_2).is_disk_copied) = (disk, is_disk_copied);
+    for _ in 0..2 {
+        cluster.start_node(NODE_2);
+        cluster.run_for(ms(4_000));
+        assert_eq!(cluster.find_leader(TIMELINE), None);
+        cluster.crash_node(NODE_2);
+    }
+    cluster.heal_faults();
+    cluster.verify_replicas();
+    assert!(get_serial(&mut cluster, NODE_2) > 0);
+}
+
+#[test]
+fn empty_disk_does_not_vote_and_rejoins() {
+    check_rejoin(start_cluster(3, 3, |_| {}), Disk::new(9), false);
+}
+
+#[test]
+fn empty_disk_is_no_first_boot_to_a_node_without_the_replica() {
+    let mut cluster = Cluster::new(1, 3, use_small_limits);
+    cluster.create_timelines(1, &get_nodes(&[1, 2, 3]));
+    cluster.run_until(ms(100), |cluster| cluster.get_replicator(NODE_1).get_replica_status(TIMELINE).is_some());
+    cluster.cut_node(NODE_3);
+    cluster.wait_for_commits(ms(500));
+    assert_eq!(cluster.get_replicator(NODE_3).get_leader_status(TIMELINE), LeaderStatus::NotHosted);
+    check_rejoin(cluster, Disk::new(9), false);
+}
+
+#[test]
+fn old_disk_is_caught_by_any_witness() {
+    let mut cluster = start_cluster(3, 3, |_| {});
+    let old_disk = cluster.get_machine(NODE_2).disk.duplicate();
+    cluster.run_for(ms(600));
+    check_rejoin(cluster, old_disk, false);
+}
+
+#[test]
+fn copied_disk_waits_for_every_witness() {
+    let mut cluster = start_cluster(3, 3, |_| {});
+    cluster.cut_node(NODE_3);
+    let old_disk = cluster.get_machine(NODE_2).disk.duplicate();
+    check_rejoin(cluster, old_disk, true);
+}
+
+#[test]
+fn old_disk_does_not_pass_by_restarting_in_isolation() {
+    let mut cluster = start_cluster(3, 1, |_| {});
+    let old_disk = cluster.get_machine(NODE_2).disk.duplicate();
+    cluster.run_for(ms(100));
+    cluster.cut_node(NODE_2);
+    cluster.crash_node(NODE_2);
+    cluster.get_machine(NODE_2).disk = old_disk;
+    for _ in 0..30 {
+        cluster.start_node(NODE_2);
+        cluster.run_for(ms(20));
+        cluster.crash_node(NODE_2);
+    }
+    cluster.heal_faults();
+    cluster.verify_replicas();
+    assert_eq!(cluster.get_replicator(NODE_2).get_report().old_disk_detections_total, 1);
+}
+
+#[test]
+fn current_copies_of_all_disks_are_accepted() {
+    let mut cluster = start_cluster(3, 3, |_| {});
+    for node in [NODE_1, NODE_2, NODE_3] {
+        cluster.crash_node(node);
+        cluster.get_machine(node).is_disk_copied = true;
+    }
+    cluster.heal_faults();
+    cluster.verify_replicas();
+    assert_eq!(cluster.sum_counter(|report| report.membership_changes_total), 0);
+}

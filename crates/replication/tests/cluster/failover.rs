@@ -1,0 +1,134 @@
+use std::time::Duration;
+
+use vatline_model::{LeaderStatus, Timelines};
+
+use crate::*;
+
+/// Injects a fault at several phases of the tick, and checks the longest pause of commits on 20 timelines.
+#[track_caller]
+fn check_failover(max_pause: Duration, inject_fault: impl Fn(&mut Cluster)) {
+    for phase in [0, 90, 180, 249] {
+        let mut cluster = start_cluster(3, 20, |_| {});
+        cluster.run_for(ms(phase));
+        inject_fault(&mut cluster);
+        cluster.run_for(ms(2_500));
+        cluster.wait_for_commits(ms(400));
+        let pause = cluster.timelines.values().map(|history| history.longest_commit_gap).max().unwrap();
+        assert!(pause <= max_pause, "pause={pause:?}, phase={phase}");
+        cluster.heal_faults();
+        cluster.verify_replicas();
+        assert!(cluster.sum_counter(|report| report.elections_total) <= 40);
+        assert_eq!(cluster.sum_counter(|report| report.snapshots_sent_total), 0);
+    }
+}
+
+#[test]
+fn commits_resume_after_a_kill() {
+    check_failover(ms(500), |cluster| cluster.kill_node(NODE_1));
+}
+
+#[test]
+fn commits_resume_after_a_pause() {
+    check_failover(ms(1_500), |cluster| cluster.get_machine(NODE_1).is_paused = true);
+}
+
+#[test]
+fn commits_resume_after_a_disk_stall() {
+    check_failover(ms(500), |cluster| cluster.get_machine(NODE_1).is_disk_stalled = true);
+}
+
+#[test]
+fn commits_resume_when_the_leader_cannot_send() {
+    check_failover(ms(1_500), |cluster| cluster.cut_links.extend([(NODE_1, NODE_2), (NODE_1, NODE_3)]));
+}
+
+#[test]
+fn commits_resume_when_the_leader_cannot_receive() {
+    check_failover(ms(1_500), |cluster| cluster.cut_links.extend([(NODE_2, NODE_1), (NODE_3, NODE_1)]));
+}
+
+#[test]
+fn partial_partition_keeps_the_leader() {
+    let mut cluster = start_cluster(3, 5, |_| {});
+    cluster.cut_links.extend([(NODE_1, NODE_2), (NODE_2, NODE_1)]);
+    cluster.run_for(ms(8_000));
+    cluster.heal_faults();
+    cluster.verify_replicas();
+    assert_eq!(cluster.sum_counter(|report| report.elections_total), 5);
+}
+
+#[test]
+fn pause_of_all_nodes_causes_no_election() {
+    let mut cluster = start_cluster(3, 5, |_| {});
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(1_000));
+    cluster.now += ms(30_000);
+    cluster.run_for(ms(2_000));
+    assert_eq!(cluster.sum_counter(|report| report.elections_total), 5);
+}
+
+#[test]
+fn leader_without_a_majority_steps_down() {
+    let mut cluster = start_cluster(3, 1, |_| {});
+    cluster.cut_node(NODE_1);
+    cluster.run_until(ms(1_010), |cluster| {
+        cluster.get_replicator(NODE_1).get_leader_status(TIMELINE) == LeaderStatus::NoQuorum
+    });
+    assert!(!cluster.get_replicator(NODE_1).get_replica_status(TIMELINE).unwrap().is_leader);
+    assert_eq!(cluster.get_replicator(NODE_1).suspected_peers().count(), 2);
+}
+
+#[test]
+fn quick_restart_of_the_leader_is_noticed_without_a_reset() {
+    let mut cluster = start_cluster(3, 5, |_| {});
+    cluster.crash_node(NODE_1);
+    cluster.start_node(NODE_1);
+    cluster.wait_for_commits(ms(500));
+    cluster.verify_replicas();
+}
+
+#[test]
+fn majority_restarts_without_the_third_node() {
+    let mut cluster = start_cluster(3, 5, use_small_limits);
+    [NODE_1, NODE_2, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_for_commits(ms(1_500));
+    cluster.heal_faults();
+    cluster.verify_replicas();
+}
+
+#[test]
+fn lost_messages_of_an_idle_timeline_are_retransmitted() {
+    let mut cluster = start_cluster(3, 1, |_| {});
+    cluster.cut_node(NODE_1);
+    cluster.run_for(ms(200));
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(110));
+    cluster.heal_faults();
+    cluster.wait_for_commits(ms(520));
+    assert_eq!(cluster.sum_counter(|report| report.elections_total), 1);
+}
+
+#[test]
+fn graceful_stop_hands_over_all_leaderships() {
+    let mut cluster = start_cluster(3, 20, |_| {});
+    cluster.get_replicator(NODE_1).begin_shutdown();
+    assert!(!cluster.get_replicator(NODE_1).is_handover_complete());
+    cluster.run_until(ms(20), |cluster| cluster.get_replicator(NODE_1).is_handover_complete());
+    cluster.run_for(ms(2));
+    cluster.kill_node(NODE_1);
+    cluster.run_until(ms(30), |cluster| cluster.sum_counter(|report| report.leader_count) == 20);
+}
+
+#[test]
+fn transfer_to_an_unreachable_node_is_abandoned() {
+    let mut cluster = start_cluster(3, 1, |_| {});
+    cluster.cut_node(NODE_2);
+    cluster.run_for(ms(150));
+    assert!(cluster.get_replicator(NODE_1).transfer_leadership(TIMELINE, NODE_2));
+    cluster.wait_for_commits(ms(170));
+    cluster.run_for(ms(1_000));
+    assert!(!cluster.get_replicator(NODE_1).transfer_leadership(TIMELINE, NODE_2));
+    assert!(cluster.get_replicator(NODE_1).transfer_leadership(TIMELINE, NODE_3));
+    cluster.run_until(ms(30), |cluster| cluster.find_leader(TIMELINE) == Some(NODE_3));
+}

@@ -1,0 +1,397 @@
+//! Replicators on a simulated network, disk and clock. Every `LeadershipGained` is checked against the model and
+//! against the acknowledged steps.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use vatline_model::{admin::replication::*, *};
+use vatline_replication::{CheckpointJob, Config, Replicator};
+use vatline_storage::{LogBatch, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log};
+
+use crate::workload::Model;
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub fn get_nodes(ids: &[u32]) -> Vec<NodeId> {
+    ids.iter().copied().map(NodeId).collect()
+}
+
+pub struct Disk {
+    log: SimulatedDisk,
+    pub store: Arc<MemoryStore>,
+}
+
+impl Disk {
+    pub fn new(seed: u64) -> Self {
+        Self { log: SimulatedDisk::new(seed), store: Arc::new(MemoryStore::new()) }
+    }
+
+    pub fn duplicate(&self) -> Self {
+        Self { log: self.log.duplicate(), store: Arc::new(self.store.duplicate()) }
+    }
+}
+
+struct Leadership {
+    model: Model,
+    /// The step count of each batch that is not yet committed.
+    pending: BTreeMap<BatchNumber, u64>,
+}
+
+struct Process {
+    replicator: Replicator,
+    writer: LogWriter,
+    batches: Vec<LogBatch>,
+    job: Option<CheckpointJob>,
+    leaderships: BTreeMap<TimelineId, Leadership>,
+}
+
+pub struct Machine {
+    pub disk: Disk,
+    pub is_disk_copied: bool,
+    pub is_disk_stalled: bool,
+    pub is_paused: bool,
+    process: Option<Process>,
+}
+
+/// What has been observed of one timeline.
+#[derive(Default)]
+pub struct History {
+    pub acknowledged_step_count: u64,
+    pub last_commit_time: Duration,
+    pub longest_commit_gap: Duration,
+    initial_nodes: Vec<NodeId>,
+    epoch: Epoch,
+}
+
+pub struct Cluster {
+    pub now: Duration,
+    pub rng: SmallRng,
+    pub machines: BTreeMap<NodeId, Machine>,
+    pub timelines: BTreeMap<TimelineId, History>,
+    /// `(sender, recipient)`.
+    pub cut_links: BTreeSet<(NodeId, NodeId)>,
+    /// The probability of each of loss, duplication and a delay of seconds.
+    pub message_fault_probability: f64,
+    /// The probability that a leader takes a step in a millisecond.
+    pub step_probability: f64,
+    pub frame_count: u64,
+    pub sent_bytes: u64,
+    config: Config,
+    in_flight: BTreeMap<(Duration, u64), (NodeId, NodeId, Vec<u8>)>,
+    message_count: u64,
+}
+
+impl Cluster {
+    pub fn new(seed: u64, node_count: u32, configure: impl FnOnce(&mut Config)) -> Self {
+        let mut config = Config::new(NodeId(1), 0);
+        configure(&mut config);
+        let mut cluster = Self {
+            now: Duration::ZERO,
+            rng: SmallRng::seed_from_u64(seed),
+            machines: BTreeMap::new(),
+            timelines: BTreeMap::new(),
+            cut_links: BTreeSet::new(),
+            message_fault_probability: 0.0,
+            step_probability: 0.05,
+            frame_count: 0,
+            sent_bytes: 0,
+            config,
+            in_flight: BTreeMap::new(),
+            message_count: 0,
+        };
+        for node in (1..=node_count).map(NodeId) {
+            let disk = Disk::new(cluster.rng.random());
+            let machine =
+                Machine { disk, is_disk_copied: false, is_disk_stalled: false, is_paused: false, process: None };
+            cluster.machines.insert(node, machine);
+            cluster.start_node(node);
+        }
+        cluster
+    }
+
+    fn get_now(&self) -> Now {
+        Now { monotonic: self.now, wall: self.now }
+    }
+
+    pub fn get_machine(&mut self, node: NodeId) -> &mut Machine {
+        self.machines.get_mut(&node).unwrap()
+    }
+
+    pub fn get_replicator(&mut self, node: NodeId) -> &mut Replicator {
+        &mut self.get_machine(node).process.as_mut().unwrap().replicator
+    }
+
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.machines[&node].process.is_some()
+    }
+
+    pub fn replicators(&self) -> impl Iterator<Item = (NodeId, &Replicator)> {
+        self.machines.iter().filter_map(|(node, machine)| Some((*node, &machine.process.as_ref()?.replicator)))
+    }
+
+    /// Creates `count` timelines on `nodes`. Like the directory, each node repeats the calls at every start.
+    pub fn create_timelines(&mut self, count: u32, nodes: &[NodeId]) {
+        for _ in 0..count {
+            let timeline = TimelineId(self.timelines.len() as u32);
+            self.timelines.insert(timeline, History { initial_nodes: nodes.to_vec(), ..History::default() });
+            for process in self.machines.values_mut().filter_map(|machine| machine.process.as_mut()) {
+                process.replicator.create_replica(timeline, nodes);
+            }
+        }
+    }
+
+    pub fn start_node(&mut self, node: NodeId) {
+        let (now, seed) = (self.get_now(), self.rng.random());
+        let machine = self.machines.get_mut(&node).unwrap();
+        let log_start = machine.disk.store.get_log_start().unwrap();
+        let writer = open_log(machine.disk.log.share(), LogOptions::for_simulation(seed), log_start).unwrap();
+        let config =
+            Config { node, seed, is_disk_copied: std::mem::take(&mut machine.is_disk_copied), ..self.config.clone() };
+        let mut replicator = Replicator::open(now, config, machine.disk.store.clone(), &writer.get_handle()).unwrap();
+        for (timeline, history) in &self.timelines {
+            replicator.create_replica(*timeline, &history.initial_nodes);
+        }
+        machine.process =
+            Some(Process { replicator, writer, batches: Vec::new(), job: None, leaderships: BTreeMap::new() });
+    }
+
+    /// Cuts the power, possibly in the middle of a log write. The peers are not told.
+    pub fn crash_node(&mut self, node: NodeId) {
+        let machine = self.get_machine(node);
+        let Some(mut process) = machine.process.take() else { return };
+        if !process.batches.is_empty() {
+            process.writer.write_batches(&process.batches).unwrap();
+        }
+        drop(process);
+        machine.disk.log.lose_power();
+    }
+
+    /// Like [`Self::crash_node`], but the peers see their connections reset.
+    pub fn kill_node(&mut self, node: NodeId) {
+        self.crash_node(node);
+        self.in_flight.retain(|_, message| message.0 != node);
+        let now = self.get_now();
+        for peer in self.machines.keys().copied().collect::<Vec<_>>() {
+            self.give_input(peer, |process| process.replicator.handle_disconnect(now, node));
+        }
+    }
+
+    pub fn cut_node(&mut self, node: NodeId) {
+        self.cut_links.extend(self.machines.keys().flat_map(|&other| [(node, other), (other, node)]));
+    }
+
+    pub fn heal_faults(&mut self) {
+        self.cut_links.clear();
+        self.message_fault_probability = 0.0;
+        for node in self.machines.keys().copied().collect::<Vec<_>>() {
+            let machine = self.get_machine(node);
+            (machine.is_paused, machine.is_disk_stalled) = (false, false);
+            if machine.process.is_none() {
+                self.start_node(node);
+            }
+        }
+    }
+
+    fn give_input(&mut self, node: NodeId, input: impl FnOnce(&mut Process)) {
+        let Some(process) = &mut self.machines.get_mut(&node).unwrap().process else { return };
+        input(process);
+        while let Some(event) = process.replicator.poll_event() {
+            match event {
+                TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
+                    let model = Model::from_leader(&mut process.replicator, timeline);
+                    let history = self.timelines.get_mut(&timeline).unwrap();
+                    assert_eq!(clock, Timestamp(model.step_count));
+                    // A leader can learn of its first commit after a later leader has begun to serve.
+                    if epoch > history.epoch {
+                        history.epoch = epoch;
+                        assert!(model.step_count >= history.acknowledged_step_count, "lost steps: timeline={timeline}");
+                    }
+                    assert!(
+                        process.leaderships.insert(timeline, Leadership { model, pending: BTreeMap::new() }).is_none()
+                    );
+                }
+                TimelineEvent::LeadershipLost { timeline } => drop(process.leaderships.remove(&timeline).unwrap()),
+                TimelineEvent::Committed { timeline, batch } => {
+                    let pending = &mut process.leaderships.get_mut(&timeline).unwrap().pending;
+                    let history = self.timelines.get_mut(&timeline).unwrap();
+                    while let Some(entry) = pending.first_entry().filter(|entry| *entry.key() <= batch) {
+                        history.acknowledged_step_count = history.acknowledged_step_count.max(entry.remove());
+                        history.longest_commit_gap =
+                            history.longest_commit_gap.max(self.now - history.last_commit_time);
+                        history.last_commit_time = self.now;
+                    }
+                }
+            }
+        }
+    }
+
+    fn run_one_millisecond(&mut self) {
+        self.now += ms(1);
+        let now = self.get_now();
+        let later = self.in_flight.split_off(&(self.now + ms(1), 0));
+        for ((_, number), (sender, recipient, encoded)) in std::mem::replace(&mut self.in_flight, later) {
+            if self.machines[&recipient].is_paused {
+                self.in_flight.insert((self.now + ms(1), number), (sender, recipient, encoded));
+            } else if !self.cut_links.contains(&(sender, recipient)) {
+                let message = postcard::from_bytes(&encoded).unwrap();
+                self.give_input(recipient, |process| process.replicator.handle_message(now, sender, message));
+            }
+        }
+        let running = self.machines.iter().filter(|(_, machine)| machine.process.is_some() && !machine.is_paused);
+        for node in running.map(|(node, _)| *node).collect::<Vec<_>>() {
+            self.run_disk(node);
+            self.run_workload(node);
+            self.give_input(node, |process| process.replicator.flush(now));
+            self.drain_outputs(node);
+        }
+    }
+
+    fn run_disk(&mut self, node: NodeId) {
+        let (now, store) = (self.get_now(), self.machines[&node].disk.store.clone());
+        if self.machines[&node].is_disk_stalled {
+            return;
+        }
+        let (is_synced, is_checkpointed) = (self.rng.random_bool(0.7), self.rng.random_bool(0.1));
+        self.give_input(node, |Process { replicator, writer, batches, .. }| {
+            if is_synced && !batches.is_empty() {
+                replicator.handle_log_sync(now, writer.commit_batches(&std::mem::take(batches)).unwrap());
+            }
+        });
+        self.give_input(node, |Process { replicator, writer, job, .. }| {
+            if let Some(job) = job.take_if(|_| is_checkpointed) {
+                job.execute(&*store, &writer.get_handle()).unwrap();
+                replicator.handle_checkpoint_done(now);
+            }
+        });
+    }
+
+    fn run_workload(&mut self, node: NodeId) {
+        let process = self.machines.get_mut(&node).unwrap().process.as_mut().unwrap();
+        for (&timeline, Leadership { model, pending }) in &mut process.leaderships {
+            while self.rng.random_bool(self.step_probability) {
+                model.run_step(&mut process.replicator, timeline, &mut self.rng);
+                let urgency = if self.rng.random_bool(0.2) { Urgency::Deferred } else { Urgency::Immediate };
+                pending.insert(
+                    process.replicator.request_commit(timeline, Timestamp(model.step_count), urgency),
+                    model.step_count,
+                );
+            }
+        }
+    }
+
+    fn drain_outputs(&mut self, node: NodeId) {
+        let process = self.machines.get_mut(&node).unwrap().process.as_mut().unwrap();
+        process.batches.extend(process.replicator.poll_log_batch());
+        if let Some(job) = process.replicator.poll_checkpoint_job() {
+            assert!(process.job.replace(job).is_none(), "two checkpoint jobs are outstanding");
+        }
+        let mut recipients = BTreeSet::new();
+        while let Some((recipient, message)) = process.replicator.poll_message() {
+            assert_ne!(recipient, node);
+            recipients.insert(recipient);
+            let encoded = postcard::to_stdvec(&message).unwrap();
+            self.sent_bytes += encoded.len() as u64;
+            let [is_lost, is_duplicated, is_late] =
+                [(); 3].map(|()| self.rng.random_bool(self.message_fault_probability));
+            for copy_index in u32::from(is_lost)..=u32::from(is_duplicated) {
+                let delay = if is_late || copy_index == 1 { 1 << self.rng.random_range(0..14) } else { 1 };
+                self.message_count += 1;
+                self.in_flight.insert((self.now + ms(delay), self.message_count), (node, recipient, encoded.clone()));
+            }
+        }
+        self.frame_count += recipients.len() as u64;
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        (0..duration.as_millis()).for_each(|_| self.run_one_millisecond());
+    }
+
+    /// Panics unless `is_done` holds within `timeout` of simulated time.
+    #[track_caller]
+    pub fn run_until(&mut self, timeout: Duration, mut is_done: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.now + timeout;
+        while !is_done(self) {
+            assert!(self.now < deadline, "timeout={timeout:?} has passed: {}", self.describe_replicas());
+            self.run_one_millisecond();
+        }
+    }
+
+    fn describe_replicas(&self) -> String {
+        let replicas =
+            self.replicators().flat_map(|(node, replicator)| replicator.replicas().map(move |status| (node, status)));
+        replicas
+            .take(40)
+            .map(|(node, status)| format!("\n{:?} {status:?}", self.describe_replica(node, status.timeline)))
+            .collect()
+    }
+
+    pub fn describe_replica(&self, node: NodeId, timeline: TimelineId) -> ReplicaDescription {
+        let replicator = &self.machines[&node].process.as_ref().unwrap().replicator;
+        serde_json::from_value(replicator.handle_request(&ReplicationRequest::DescribeReplica { timeline }).unwrap())
+            .unwrap()
+    }
+
+    /// Waits until every timeline has committed a step that began after the call.
+    #[track_caller]
+    pub fn wait_for_commits(&mut self, timeout: Duration) {
+        let start = self.now + ms(10);
+        self.run_until(timeout, |cluster| cluster.timelines.values().all(|history| history.last_commit_time > start));
+    }
+
+    pub fn find_leader(&self, timeline: TimelineId) -> Option<NodeId> {
+        let leads =
+            |replicator: &Replicator| replicator.get_replica_status(timeline).is_some_and(|status| status.is_leader);
+        self.replicators().find(|(_, replicator)| leads(replicator)).map(|(node, _)| node)
+    }
+
+    /// Returns true if the timeline is hosted on its target nodes only, and all are settled voters.
+    pub fn is_settled(&self, timeline: TimelineId) -> bool {
+        let statuses: Vec<_> =
+            self.replicators().filter_map(|(_, replicator)| replicator.get_replica_status(timeline)).collect();
+        statuses.iter().any(|status| status.is_leader)
+            && statuses.iter().all(|status| {
+                status.is_voter
+                    && status.is_settled
+                    && status.membership.version == statuses[0].membership.version
+                    && status.membership.target.len() == statuses.len()
+            })
+    }
+
+    #[track_caller]
+    pub fn wait_until_settled(&mut self, timeout: Duration) {
+        self.run_until(timeout, |cluster| cluster.timelines.keys().all(|timeline| cluster.is_settled(*timeline)));
+    }
+
+    pub fn sum_counter(&self, get_counter: impl Fn(ReplicationReport) -> u64) -> u64 {
+        self.replicators().map(|(_, replicator)| get_counter(replicator.get_report())).sum()
+    }
+
+    /// Stops the workload, and checks that every replica has the same digest and stores the model's rows.
+    #[track_caller]
+    pub fn verify_replicas(&mut self) {
+        self.wait_until_settled(ms(20_000));
+        self.wait_for_commits(ms(3_000));
+        let step_probability = std::mem::take(&mut self.step_probability);
+        self.run_for(ms(2_000) + self.config.checkpoint_interval);
+        self.step_probability = step_probability;
+        for (&timeline, history) in &self.timelines {
+            let leader = self.find_leader(timeline).unwrap();
+            let model = &self.machines[&leader].process.as_ref().unwrap().leaderships[&timeline].model;
+            let expected = self.describe_replica(leader, timeline);
+            assert_eq!((expected.turn_count, history.acknowledged_step_count), (model.step_count, model.step_count));
+            for &node in &expected.voters {
+                assert_eq!(self.describe_replica(node, timeline), ReplicaDescription { node, ..expected.clone() });
+                let range = KeyRange { start: Key::default(), end: Key::from(&[0xf0][..]) };
+                let rows =
+                    self.machines[&node].disk.store.scan_rows(timeline, &Scan::forward(range, u32::MAX)).unwrap();
+                assert!(rows.into_iter().eq(model.rows.clone()), "wrong stored rows: node={node}, timeline={timeline}");
+            }
+        }
+    }
+}

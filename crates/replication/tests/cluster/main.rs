@@ -1,0 +1,39 @@
+//! Deterministic tests of several replicators. All durations are simulated time.
+
+mod disks;
+mod failover;
+mod harness;
+mod membership;
+mod random_faults;
+mod steady_state;
+mod workload;
+
+use harness::{Cluster, get_nodes, ms};
+use vatline_model::{NodeId, TimelineId};
+use vatline_replication::Config;
+
+const TIMELINE: TimelineId = TimelineId(0);
+const NODE_1: NodeId = NodeId(1);
+const NODE_2: NodeId = NodeId(2);
+const NODE_3: NodeId = NodeId(3);
+
+/// Frequent checkpoints, no retained entries, almost no cache, and a snapshot chunk of a few rows.
+fn use_small_limits(config: &mut Config) {
+    (config.checkpoint_bytes, config.checkpoint_interval) = (40_000, ms(300));
+    (config.history_bytes, config.catch_up_bytes, config.cache_bytes) = (0, 0, 2_000);
+    config.snapshot_chunk_bytes = 1_000;
+}
+
+/// Returns a cluster in which node 1 leads `timeline_count` timelines, with replicas on nodes 1 to 3.
+fn start_cluster(node_count: u32, timeline_count: u32, configure: impl FnOnce(&mut Config)) -> Cluster {
+    let mut cluster = Cluster::new(1, node_count, |config| {
+        config.checkpoint_interval = ms(1_000);
+        configure(config);
+    });
+    cluster.create_timelines(timeline_count, &get_nodes(&[1, 2, 3]));
+    cluster.wait_for_commits(ms(500));
+    cluster.run_for(ms(500));
+    assert!(cluster.timelines.keys().all(|timeline| cluster.find_leader(*timeline) == Some(NODE_1)));
+    cluster.timelines.values_mut().for_each(|history| history.longest_commit_gap = ms(0));
+    cluster
+}

@@ -1,0 +1,98 @@
+use vatline_model::{LeaderStatus, Timelines};
+
+use crate::*;
+
+fn start_move(cluster: &mut Cluster, generation: u64, ids: &[u32]) {
+    let leader = cluster.find_leader(TIMELINE).unwrap();
+    cluster.get_replicator(leader).reconfigure(TIMELINE, generation, &get_nodes(ids));
+    cluster.run_for(ms(10));
+}
+
+fn get_voters(cluster: &Cluster) -> Vec<NodeId> {
+    let mut voters = cluster.describe_replica(cluster.find_leader(TIMELINE).unwrap(), TIMELINE).voters;
+    voters.sort();
+    voters
+}
+
+#[test]
+fn timeline_moves_grows_and_shrinks_under_load() {
+    let mut cluster = start_cluster(6, 1, use_small_limits);
+    cluster.step_probability = 0.3;
+    for (generation, ids) in (1..).zip([&[4, 5, 6][..], &[1, 2, 3, 4, 5], &[2, 6], &[1], &[1, 2, 3]]) {
+        start_move(&mut cluster, generation, ids);
+        cluster.wait_until_settled(ms(3_000));
+        assert_eq!(get_voters(&cluster), get_nodes(ids));
+    }
+    let pause = cluster.timelines[&TIMELINE].longest_commit_gap;
+    assert!(pause < ms(200), "pause={pause:?}");
+    cluster.verify_replicas();
+    assert_eq!(cluster.get_replicator(NodeId(6)).get_report().peer_count, 0);
+}
+
+#[test]
+fn older_generation_is_ignored() {
+    let mut cluster = start_cluster(4, 1, |_| {});
+    start_move(&mut cluster, 2, &[1, 2, 4]);
+    start_move(&mut cluster, 1, &[1, 2, 3]);
+    cluster.wait_until_settled(ms(1_000));
+    assert_eq!(get_voters(&cluster), get_nodes(&[1, 2, 4]));
+    cluster.get_replicator(NodeId(4)).remove_replica(TIMELINE, 2);
+    assert!(cluster.is_settled(TIMELINE));
+}
+
+#[test]
+fn crash_at_any_step_of_a_move_is_survived() {
+    for crashed in [NODE_1, NodeId(4)] {
+        for delay in (0..200).step_by(7) {
+            let mut cluster = start_cluster(4, 1, use_small_limits);
+            start_move(&mut cluster, 1, &[2, 3, 4]);
+            cluster.run_for(ms(delay));
+            cluster.crash_node(crashed);
+            cluster.run_for(ms(delay * 7));
+            cluster.heal_faults();
+            cluster.verify_replicas();
+            assert_eq!(get_voters(&cluster), get_nodes(&[2, 3, 4]));
+        }
+    }
+}
+
+#[test]
+fn replica_that_was_removed_while_down_deletes_itself_for_good() {
+    let mut cluster = start_cluster(4, 1, use_small_limits);
+    cluster.kill_node(NODE_3);
+    start_move(&mut cluster, 1, &[1, 2, 4]);
+    cluster.wait_until_settled(ms(1_000));
+    for _ in 0..2 {
+        cluster.start_node(NODE_3);
+        cluster.run_for(ms(2_000));
+        assert_eq!(cluster.get_replicator(NODE_3).get_leader_status(TIMELINE), LeaderStatus::NotHosted);
+        cluster.crash_node(NODE_3);
+    }
+}
+
+#[test]
+fn lagging_voter_gets_a_snapshot_when_it_is_needed_for_the_majority() {
+    let mut cluster = start_cluster(3, 3, use_small_limits);
+    cluster.kill_node(NODE_3);
+    cluster.run_for(ms(2_000));
+    cluster.kill_node(NODE_2);
+    cluster.start_node(NODE_3);
+    cluster.wait_for_commits(ms(2_500));
+    assert_eq!(cluster.get_replicator(NODE_3).get_report().snapshots_installed_total, 3);
+    cluster.heal_faults();
+    cluster.verify_replicas();
+}
+
+#[test]
+fn snapshots_are_throttled() {
+    let mut cluster = start_cluster(4, 1, |config| {
+        use_small_limits(config);
+        config.snapshot_bytes_per_second = 1_000;
+    });
+    cluster.run_for(ms(5_000));
+    cluster.step_probability = 0.0;
+    start_move(&mut cluster, 1, &[1, 2, 4]);
+    cluster.run_for(ms(2_000));
+    assert!(!cluster.is_settled(TIMELINE));
+    cluster.wait_until_settled(ms(30_000));
+}

@@ -1,0 +1,82 @@
+//! Seeded schedules of all faults. `SEEDS=100..200` selects other seeds than the default.
+
+use rand::{Rng, seq::SliceRandom};
+
+use crate::{harness::Disk, *};
+
+const NODE_COUNT: u32 = 6;
+const TIMELINE_COUNT: u32 = 4;
+
+fn draw_nodes(cluster: &mut Cluster) -> Vec<NodeId> {
+    let mut nodes: Vec<_> = (1..=NODE_COUNT).map(NodeId).collect();
+    nodes.shuffle(&mut cluster.rng);
+    nodes.truncate([3, 3, 5][cluster.rng.random_range(0..3)]);
+    nodes
+}
+
+fn inject_fault(cluster: &mut Cluster, generation: u64) {
+    let [node, other] = [(); 2].map(|()| NodeId(cluster.rng.random_range(1..=NODE_COUNT)));
+    let timeline = TimelineId(cluster.rng.random_range(0..TIMELINE_COUNT));
+    let leader = cluster.find_leader(timeline);
+    match (cluster.rng.random_range(0..14), leader) {
+        (0, _) => cluster.crash_node(node),
+        (1, _) => cluster.kill_node(leader.unwrap_or(node)),
+        (2, _) => cluster.cut_node(node),
+        (3, _) => drop(cluster.cut_links.insert((node, other))),
+        (4, _) => cluster.get_machine(node).is_paused = true,
+        (5, _) => cluster.get_machine(node).is_disk_stalled = true,
+        (6, _) => cluster.message_fault_probability = 0.1,
+        (7 | 8, Some(leader)) => {
+            let nodes = draw_nodes(cluster);
+            cluster.get_replicator(leader).reconfigure(timeline, generation, &nodes);
+        }
+        (9, Some(leader)) => drop(cluster.get_replicator(leader).transfer_leadership(timeline, node)),
+        (10, _) if !cluster.is_running(node) => cluster.start_node(node),
+        _ => cluster.heal_faults(),
+    }
+}
+
+/// Returns the number of bytes that were sent, as a fingerprint of the run.
+fn run_seed(seed: u64) -> u64 {
+    let mut cluster = Cluster::new(seed, NODE_COUNT, |config| {
+        use_small_limits(config);
+        config.catch_up_bytes = [0, 20_000, 1 << 20][seed as usize % 3];
+    });
+    cluster.step_probability = 0.02;
+    for _ in 0..TIMELINE_COUNT {
+        let nodes = draw_nodes(&mut cluster);
+        cluster.create_timelines(1, &nodes);
+    }
+    // One disk is lost per run, because every timeline must be repaired before it can lose another.
+    let disk_loss_step = cluster.rng.random_range(0..60);
+    for step in 0..40 {
+        if step == disk_loss_step {
+            let node = NodeId(cluster.rng.random_range(1..=NODE_COUNT));
+            cluster.crash_node(node);
+            cluster.get_machine(node).disk = Disk::new(seed);
+        }
+        inject_fault(&mut cluster, step + 1);
+        let duration = ms(1 << cluster.rng.random_range(1..12));
+        cluster.run_for(duration);
+    }
+    cluster.heal_faults();
+    // The latest duplicates arrive.
+    cluster.run_for(ms(9_000));
+    cluster.verify_replicas();
+    assert_eq!(cluster.sum_counter(|report| report.old_disk_detections_total), 0);
+    cluster.sent_bytes
+}
+
+#[test]
+fn replicas_converge_after_random_faults() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
+    let (start, end) = seeds.split_once("..").expect("SEEDS has the form START..END");
+    let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
+    let failed_seeds: Vec<_> = seeds.filter(|&seed| std::panic::catch_unwind(|| run_seed(seed)).is_err()).collect();
+    assert!(failed_seeds.is_empty(), "failed_seeds={failed_seeds:?}");
+}
+
+#[test]
+fn one_seed_gives_one_run() {
+    assert_eq!(run_seed(7), run_seed(7));
+}
