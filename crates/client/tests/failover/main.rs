@@ -1,0 +1,190 @@
+//! Routing, failover and the classification of errors, against mock nodes.
+
+mod mock;
+
+use std::time::Duration;
+
+use mock::{
+    MockCluster,
+    Role::{self, Deposed, Follower, Isolated, Leader, Paused, Refusing},
+};
+use tokio::{task::JoinSet, time::sleep};
+use vatline_client::*;
+use vatline_model::{ClassId, ObjectId, Reference};
+
+const LED_BY_1: [Role; 3] = [Leader, Follower(Some(1)), Follower(Some(1))];
+const LEADERLESS: [Role; 3] = [Follower(None); 3];
+
+fn create_token(timeline: u32) -> Token {
+    let reference =
+        Reference { timeline: TimelineId(timeline), object: ObjectId([1; 12]), class: ClassId(1), facet: None };
+    Token { reference, mac: [0; 16] }
+}
+
+async fn send_call(client: &Client) -> Result<Value, Error> {
+    client.call(create_token(5), "echo", &[]).await
+}
+
+fn list_numbers(cluster: &MockCluster) -> Vec<u64> {
+    let get_number = |id: &TransactionId| match id {
+        TransactionId::Numbered { number, .. } => *number,
+        TransactionId::Keyed(key) => panic!("unexpected key={key}"),
+    };
+    cluster.state.lock().calls.iter().map(|(_, call)| get_number(&call.id)).collect()
+}
+
+/// Sends a call to node 1 in `role`, then lets `inject_fault` run and node 3 take over.
+async fn check_failover(role: Role, inject_fault: impl FnOnce(&MockCluster)) {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let client = cluster.create_client();
+    assert_eq!(client.warm_connections().await, Ok(vec![]));
+    cluster.set_roles([role, Follower(Some(1)), Follower(Some(1))]);
+    let elect_leader = async {
+        while cluster.list_receivers().is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        inject_fault(&cluster);
+        cluster.state.lock().roles[1..].copy_from_slice(&[Follower(Some(3)), Leader]);
+    };
+    assert_eq!(tokio::join!(send_call(&client), elect_leader).0, Ok(Value::Array(vec![])));
+    assert_eq!((cluster.list_receivers(), list_numbers(&cluster)), (vec![1, 3], vec![0, 0]));
+}
+
+#[tokio::test]
+async fn call_survives_a_killed_leader() {
+    check_failover(Paused, |cluster| cluster.kill_node(1)).await;
+}
+
+#[tokio::test]
+async fn call_survives_a_paused_leader() {
+    check_failover(Paused, |_| {}).await;
+}
+
+#[tokio::test]
+async fn call_survives_an_isolated_leader() {
+    check_failover(Isolated, |_| {}).await;
+}
+
+#[tokio::test]
+async fn call_survives_a_deposed_leader() {
+    check_failover(Deposed, |_| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pipelined_calls_get_their_own_results_and_gap_free_numbers() {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let client = cluster.create_client();
+    let mut calls = JoinSet::new();
+    for index in 0..2000 {
+        let client = client.clone();
+        calls.spawn(async move {
+            assert_eq!(client.call(create_token(5), "echo", &[index.into()]).await.unwrap()[0], index.into())
+        });
+    }
+    calls.join_all().await;
+    client.close().await;
+    for mut numbers in [list_numbers(&cluster), cluster.state.lock().acknowledged.clone()] {
+        numbers.sort_unstable();
+        assert_eq!(numbers, Vec::from_iter(0..2000));
+    }
+}
+
+#[tokio::test]
+async fn hint_is_followed_and_remembered() {
+    let cluster = MockCluster::start([Follower(Some(2)), Leader, Follower(Some(2))]).await;
+    let client = cluster.create_client();
+    client.warm_connections().await.unwrap();
+    send_call(&client).await.unwrap();
+    send_call(&client).await.unwrap();
+    assert_eq!(cluster.list_receivers(), [1, 2, 2]);
+    assert_eq!(cluster.state.lock().acknowledged, [0]);
+}
+
+#[tokio::test]
+async fn timeline_without_a_leader_is_refused_until_it_returns() {
+    let hint_cycle = [Follower(Some(2)), Follower(Some(1)), Follower(None)];
+    for roles in [LEADERLESS, hint_cycle] {
+        let cluster = MockCluster::start(roles).await;
+        // With this timeout, only the detection of the outage ends the call.
+        let client = cluster.create_client().with_timeout(Duration::MAX);
+        for _ in 0..2 {
+            let Err(Error::Refused(failure)) = send_call(&client).await else { panic!("expected a refusal") };
+            assert_eq!(failure.code, ErrorCode::TimelineUnavailable);
+            assert!(failure.message.contains("timeline=5"), "{failure}");
+        }
+        cluster.set_roles([Follower(None), Follower(None), Leader]);
+        while send_call(&client).await.is_err() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(list_numbers(&cluster).iter().all(|&number| number == 0), "a refused number is used again");
+    }
+}
+
+#[tokio::test]
+async fn call_that_may_have_been_proposed_is_never_refused() {
+    let cluster = MockCluster::start([Deposed, Follower(None), Follower(None)]).await;
+    let client = cluster.create_client();
+    client.warm_connections().await.unwrap();
+    let options = CallOptions { timeout: Some(Duration::from_secs(2)), ..CallOptions::default() };
+    let mut call = client.prepare_call(create_token(5), "echo", &[], options).unwrap();
+    let expected = Err(Error::Timeout { id: Some(call.id().clone()), timeout: Duration::from_secs(2) });
+    assert_eq!(call.send().await, expected);
+    cluster.set_roles(LED_BY_1);
+    while send_call(&client).await.is_err() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    for code in [ErrorCode::Overloaded, ErrorCode::TimelineUnavailable] {
+        cluster.set_roles([Refusing(code); 3]);
+        assert_eq!(call.send().await, expected);
+        assert!(matches!(send_call(&client).await, Err(Error::Refused(failure)) if failure.code == code));
+    }
+    cluster.set_roles(LED_BY_1);
+    assert_eq!(call.send().await, Ok(Some(Value::Array(vec![]))));
+}
+
+#[tokio::test]
+async fn refusal_by_a_minority_is_not_reported() {
+    let cluster = MockCluster::start([Refusing(ErrorCode::TimelineUnavailable), Leader, Follower(Some(2))]).await;
+    let client = cluster.create_client();
+    client.warm_connections().await.unwrap();
+    assert!(send_call(&client).await.is_ok());
+}
+
+#[tokio::test]
+async fn number_of_a_revealed_id_is_not_used_again() {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let client = cluster.create_client();
+    client.prepare_call(create_token(5), "echo", &[], CallOptions::default()).unwrap().id();
+    send_call(&client).await.unwrap();
+    assert_eq!(list_numbers(&cluster), [1]);
+}
+
+#[tokio::test]
+async fn token_of_an_unknown_timeline_is_judged_by_a_node() {
+    let cluster = MockCluster::start([Refusing(ErrorCode::InvalidReference); 3]).await;
+    let error = cluster.create_client().call(create_token(u32::MAX), "echo", &[]).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::InvalidReference);
+}
+
+#[tokio::test]
+async fn connection_errors_name_their_cause() {
+    let (cluster, other_cluster) = (MockCluster::start(LED_BY_1).await, MockCluster::start(LED_BY_1).await);
+    let wrong_credential = ClientConfig { operator_credential: Some("wrong".into()), ..cluster.config.clone() };
+    let wrong_authority = ClientConfig { seeds: cluster.config.seeds.clone(), ..other_cluster.config.clone() };
+    for (config, cause) in [(wrong_credential, "wrong credential"), (wrong_authority, "certificate")] {
+        let error = send_call(&Client::new(config).unwrap()).await.unwrap_err();
+        assert!(matches!(error, Error::Refused(_)) && error.to_string().contains(cause), "{error}");
+    }
+    assert!(cluster.list_receivers().is_empty());
+}
+
+#[tokio::test]
+async fn configuration_loads_with_a_byte_order_mark_and_crlf() {
+    let config = MockCluster::start(LED_BY_1).await.config;
+    let directory = tempfile::tempdir().unwrap();
+    let json = serde_json::to_string_pretty(&config).unwrap().replace('\n', "\r\n");
+    std::fs::write(directory.path().join(CLIENT_CONFIG_FILE), format!("\u{feff}{json}")).unwrap();
+    std::fs::write(directory.path().join(OPERATOR_CREDENTIAL_FILE), format!("{}\r\n", mock::CREDENTIAL)).unwrap();
+    let expected = ClientConfig { operator_credential: Some(mock::CREDENTIAL.into()), ..config };
+    assert_eq!(ClientConfig::load(directory.path()).unwrap(), expected);
+}

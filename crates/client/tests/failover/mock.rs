@@ -1,0 +1,160 @@
+//! Three nodes that speak the client protocol over TLS, and whose behavior a test sets.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    task::{AbortHandle, JoinSet},
+};
+use tokio_rustls::TlsAcceptor;
+use vatline_client::{Client, ClientConfig, ErrorCode, Failure, NodeId, Seed};
+use vatline_model::client::{Call, Hello, Request, RequestBody, Response, ResponseBody, Topology, Welcome};
+
+pub const CREDENTIAL: &str = "credential";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    /// Commits a call, and returns its arguments.
+    Leader,
+    Follower(Option<u32>),
+    /// Answers nothing.
+    Paused,
+    /// A leader that is cut off from its followers: it answers everything but calls.
+    Isolated,
+    /// Answers a call with `Interrupted`, and becomes a follower without a leader.
+    Deposed,
+    Refusing(ErrorCode),
+}
+
+#[derive(Default)]
+pub struct State {
+    pub roles: Vec<Role>,
+    /// Each copy that arrived, with its node.
+    pub calls: Vec<(u32, Call)>,
+    pub acknowledged: Vec<u64>,
+    seeds: Vec<Seed>,
+}
+
+pub struct MockCluster {
+    pub state: Arc<Mutex<State>>,
+    pub config: ClientConfig,
+    tasks: Vec<AbortHandle>,
+}
+
+impl MockCluster {
+    /// Node 1 is the preferred leader of timelines 0 to 7.
+    #[allow(deprecated, reason = "nodes use the ring provider")]
+    pub async fn start(roles: [Role; 3]) -> Self {
+        let names: Vec<_> = (1..=3).map(|node| format!("node-{node}.vatline")).collect();
+        let identity = rcgen::generate_simple_self_signed(names).unwrap();
+        let key = PrivatePkcs8KeyDer::from(identity.signing_key.serialize_der());
+        let tls = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![identity.cert.der().clone()], key.into())
+            .unwrap();
+        let acceptor = TlsAcceptor::from(Arc::new(tls));
+        let state = Arc::new(Mutex::new(State { roles: roles.into(), ..State::default() }));
+        let mut tasks = Vec::new();
+        for node in 1..=3 {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            state.lock().seeds.push(Seed { id: NodeId(node), address: listener.local_addr().unwrap().to_string() });
+            let (acceptor, state) = (acceptor.clone(), state.clone());
+            let accept_connections = async move {
+                let mut connections = JoinSet::new();
+                while let Ok((socket, _)) = listener.accept().await {
+                    connections.spawn(serve_connection(node, socket, acceptor.clone(), state.clone()));
+                }
+            };
+            tasks.push(tokio::spawn(accept_connections).abort_handle());
+        }
+        let seeds = state.lock().seeds[1..].to_vec();
+        Self {
+            state,
+            config: ClientConfig { seeds, ca_certificate: identity.cert.pem(), operator_credential: None },
+            tasks,
+        }
+    }
+
+    pub fn create_client(&self) -> Client {
+        Client::new(self.config.clone()).unwrap()
+    }
+
+    pub fn set_roles(&self, roles: [Role; 3]) {
+        self.state.lock().roles = roles.into();
+    }
+
+    pub fn kill_node(&self, node: usize) {
+        self.tasks[node - 1].abort();
+    }
+
+    pub fn list_receivers(&self) -> Vec<u32> {
+        self.state.lock().calls.iter().map(|(node, _)| *node).collect()
+    }
+}
+
+async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, state: Arc<Mutex<State>>) -> Option<()> {
+    socket.set_nodelay(true).ok()?;
+    let mut stream = acceptor.accept(socket).await.ok()?;
+    let hello: Hello = read_frame(&mut stream).await?;
+    let welcome: Welcome = match hello.operator_credential.as_deref() {
+        None | Some(CREDENTIAL) => Ok(NodeId(node)),
+        Some(_) => Err(Failure::new(ErrorCode::PermissionDenied, "wrong credential")),
+    };
+    write_frame(&mut stream, &welcome).await?;
+    loop {
+        let Request { request_id, body } = read_frame(&mut stream).await?;
+        let answer = answer_request(node, body, &mut state.lock());
+        if let Some(body) = answer {
+            write_frame(&mut stream, &Response { request_id, body }).await?;
+        }
+    }
+}
+
+fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<ResponseBody> {
+    if let RequestBody::Call(call) = &request {
+        state.calls.push((node, call.clone()));
+    }
+    let role = &mut state.roles[node as usize - 1];
+    Some(match (*role, request) {
+        (Role::Paused, _) | (Role::Isolated, RequestBody::Call(_)) => return None,
+        (_, RequestBody::Ping) => ResponseBody::Done,
+        (_, RequestBody::Topology { first_timeline, .. }) => ResponseBody::Topology(Topology {
+            nodes: state.seeds.iter().map(|seed| (seed.id, seed.address.clone())).collect(),
+            first_timeline,
+            replicas: vec![(1..=3).map(NodeId).collect(); if first_timeline.0 == 0 { 8 } else { 0 }],
+        }),
+        (Role::Follower(leader), _) => ResponseBody::NotLeader { leader: leader.map(NodeId) },
+        (Role::Refusing(code), _) => ResponseBody::Refused(Failure::new(code, "refused by the mock")),
+        (Role::Deposed, RequestBody::Call(_)) => {
+            *role = Role::Follower(None);
+            ResponseBody::Interrupted { leader: None }
+        }
+        (_, RequestBody::Call(call)) => {
+            state.acknowledged.extend(call.acknowledged);
+            ResponseBody::Committed { result: Some(call.arguments), is_retained: true }
+        }
+        (_, RequestBody::Acknowledge { numbers, .. }) => {
+            state.acknowledged.extend(numbers);
+            ResponseBody::Done
+        }
+        (_, request) => panic!("the mock does not support {request:?}"),
+    })
+}
+
+async fn read_frame<Body: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Option<Body> {
+    let mut frame = vec![0; stream.read_u32_le().await.ok()? as usize];
+    stream.read_exact(&mut frame).await.ok()?;
+    Some(postcard::from_bytes(&frame).unwrap())
+}
+
+async fn write_frame(stream: &mut (impl AsyncWrite + Unpin), body: &impl Serialize) -> Option<()> {
+    let body = postcard::to_stdvec(body).unwrap();
+    stream.write_all(&[&(body.len() as u32).to_le_bytes(), &body[..]].concat()).await.ok()?;
+    stream.flush().await.ok()
+}
