@@ -99,7 +99,10 @@ pub struct Settings {
     /// The number of conflicts on a row, each within 100 ms of the last, that turns group commit on for it.
     pub hot_conflict_count: u32,
     pub max_batch_members: usize,
+    /// The length of a hot row's queue at which roots begin to refuse transactions for it.
     pub max_queued_members: usize,
+    /// The number of nodes from which a batch's messages go through relays.
+    pub min_relay_destinations: usize,
     /// The number of fetch rounds after which a transaction moves to the background lane.
     pub max_inline_rounds: u32,
     /// The number of undelivered messages to one timeline at which senders are refused.
@@ -126,6 +129,7 @@ impl Default for Settings {
             hot_conflict_count: 4,
             max_batch_members: 512,
             max_queued_members: 2048,
+            min_relay_destinations: 12,
             max_inline_rounds: 8,
             max_outbox_messages: 10_000_000,
             max_delivery_messages: 2048,

@@ -1,87 +1,203 @@
 //! Transactions over replicated timelines, without I/O.
-#![allow(unused)]
+//!
+//! [`Transactions`] is one node's part of the layer. It has two sides, which talk only by messages even on one node:
+//!
+//! - `leader`: one for each timeline that the node serves. It holds the locks, serves fetches, takes part in Paxos
+//!   Commit and ships messages.
+//! - `executor`: runs the transactions whose root is served here, and the batches of hot rows that are served here.
+//!
+//! The one exception is the common case. A transaction that stays within its root is executed on the leader's rows and
+//! applied to them in one step.
 
+mod admin;
 mod api;
+mod cells;
+mod claim;
+mod clock;
+mod codec;
+mod executor;
+mod expiry;
+mod leader;
+mod outcomes;
+mod relay;
+mod router;
+mod shared;
+mod timers;
+mod wire;
 
 use std::time::Duration;
 
 pub use api::*;
-use vatline_model::{admin::transaction::TransactionReport, *};
+pub use cells::{Fetched, Needs};
+pub use executor::{BackgroundJob, JobId, JobResult};
+use rustc_hash::FxHashMap;
+use vatline_model::{NodeId, TimelineEvent, TimelineId};
+pub use wire::PeerMessage;
 
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct PeerMessage;
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct JobId(u64);
-#[derive(Debug)]
-pub struct Fetched;
-#[derive(Debug)]
-pub struct Needs;
-#[derive(Debug)]
-pub struct JobResult;
-#[derive(Debug)]
-pub struct BackgroundJob;
+use crate::{
+    executor::Executor,
+    expiry::Expiry,
+    leader::Leader,
+    shared::Shared,
+    timers::Timer,
+    wire::{Body, Reply, Request, Routed},
+};
 
-impl JobResult {
-    /// The result of a job whose thread the watchdog gave up on.
-    pub fn from_failure(job: JobId, failure: Failure) -> Self {
-        todo!()
-    }
+/// The execution time after which [`Transactions::run`] returns, so that the node reads and writes its sockets.
+const MAX_RUN_TIME: Duration = Duration::from_millis(2);
+const MAX_RUN_TRANSACTIONS: usize = 1024;
+
+pub struct Transactions {
+    shared: Shared,
+    leaders: FxHashMap<TimelineId, Box<Leader>>,
+    executor: Executor,
+    /// `None` until the first call of `run`.
+    expiry: Option<Expiry>,
 }
-
-impl BackgroundJob {
-    pub fn id(&self) -> JobId {
-        todo!()
-    }
-    /// Runs the job on an engine of the background lane. `fetch` passes its argument to
-    /// [`Transactions::handle_job_fetch`] and blocks until the matching [`Output::ResumeJob`]. A driver that cannot
-    /// block may instead return `None` at once; the job then ends, and is started again when the rows are there.
-    pub fn run(self, engine: &mut dyn Engine, fetch: &mut dyn FnMut(Needs) -> Option<Fetched>) -> JobResult {
-        todo!()
-    }
-}
-
-pub struct Transactions;
 
 impl Transactions {
     /// `seed` must be secret and differ for each process.
     pub fn new(node: NodeId, settings: Settings, seed: [u8; 32]) -> Self {
-        todo!()
+        let mut random_bytes = blake3::Hasher::new_keyed(&seed).finalize_xof();
+        let mut draw_integer = || {
+            let mut bytes = [0; 8];
+            random_bytes.fill(&mut bytes);
+            u64::from_le_bytes(bytes)
+        };
+        let (shared, first_task) = (Shared::new(node, settings, draw_integer()), draw_integer());
+        Self { shared, leaders: FxHashMap::default(), executor: Executor::new(first_task, random_bytes), expiry: None }
     }
-    pub fn handle_request(&mut self, host: &mut Host, requester: Requester, request: ClientRequest) {
-        todo!()
-    }
+
     pub fn handle_message(&mut self, host: &mut Host, sender: NodeId, message: PeerMessage) {
-        todo!()
+        self.shared.router.set_silent(sender, false);
+        self.shared.clock.observe(host.now, message.clock);
+        self.dispatch(host, message.body);
     }
+
     /// Never touches a timeline other than the event's, so several pending events can be delivered in order.
     pub fn handle_timeline_event(&mut self, host: &mut Host, event: TimelineEvent) {
-        todo!()
+        match event {
+            TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
+                let leader = Box::new(Leader::start(&mut self.shared, host, timeline, epoch, clock));
+                assert!(self.leaders.insert(timeline, leader).is_none(), "timeline={timeline} was gained twice");
+                self.shared.confirm_own_leadership(host, timeline);
+            }
+            TimelineEvent::LeadershipLost { timeline } => {
+                let successor = self.find_other_leader(host, timeline);
+                if let Some(leader) = self.leaders.remove(&timeline) {
+                    leader.stop(&mut self.shared, successor);
+                }
+            }
+            TimelineEvent::Committed { timeline, batch } => {
+                if let Some(leader) = self.leaders.get_mut(&timeline) {
+                    leader.handle_commit(&mut self.shared, host, batch);
+                }
+            }
+        }
     }
-    pub fn handle_peer_disconnect(&mut self, host: &mut Host, node: NodeId) {
-        todo!()
+
+    pub fn handle_peer_disconnect(&mut self, _host: &mut Host, node: NodeId) {
+        self.shared.router.set_silent(node, true);
     }
-    pub fn handle_job_fetch(&mut self, host: &mut Host, job: JobId, needs: Needs) {
-        todo!()
-    }
-    pub fn handle_job_result(&mut self, host: &mut Host, result: JobResult) {
-        todo!()
-    }
-    pub fn handle_deploy_check(&mut self, ticket: u64) {
-        todo!()
-    }
+
     /// Fires timeouts and executes queued turns, for a bounded time. Call it before each flush of replication, and
     /// again after events were delivered.
     pub fn run(&mut self, host: &mut Host) {
-        todo!()
+        if self.expiry.is_none() {
+            self.expire_results(host);
+        }
+        self.dispatch_loopback(host);
+        while let Some(timers) = self.shared.timers.pop_due(host.now.monotonic) {
+            timers.into_iter().for_each(|timer| self.handle_timer(host, timer));
+        }
+        let time_limit = host.engine.get_busy_time() + MAX_RUN_TIME;
+        for _ in 0..MAX_RUN_TRANSACTIONS {
+            self.dispatch_loopback(host);
+            if !(self.run_queue(host) || self.run_transaction(host)) || host.engine.get_busy_time() > time_limit {
+                break;
+            }
+        }
+        self.dispatch_loopback(host);
+        if std::mem::take(&mut self.shared.is_relaying) {
+            self.shared.relay_outputs();
+        }
     }
+
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.
     pub fn get_deadline(&self) -> Duration {
-        todo!()
+        let has_work = self.executor.has_ready_work() || !self.shared.loopback.is_empty();
+        self.shared.timers.get_deadline().filter(|_| !has_work).unwrap_or_default()
     }
+
     pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, Output> {
-        todo!()
+        self.shared.outputs.drain(..)
     }
-    pub fn get_report(&self, now: Now) -> TransactionReport {
-        todo!()
+
+    fn dispatch_loopback(&mut self, host: &mut Host) {
+        while let Some(body) = self.shared.loopback.pop_front() {
+            self.dispatch(host, body);
+        }
+    }
+
+    fn dispatch(&mut self, host: &mut Host, body: Body) {
+        match body {
+            Body::Request(routed) => self.serve_request(host, routed),
+            Body::Reply(Reply::Fetched { task, round, timeline, result }) => {
+                self.handle_fetched(host, task, round, timeline, result)
+            }
+            Body::Reply(Reply::Report { attempt, report }) => self.handle_report(host, attempt, report),
+            Body::Reply(Reply::Refusal { attempt, timeline, refusal }) => {
+                self.handle_refusal(attempt, timeline, refusal)
+            }
+            Body::Reply(Reply::Dequeued { task, round, result, hot_row }) => {
+                self.handle_dequeued(host, task, round, result, hot_row)
+            }
+            Body::Reply(Reply::QueueFull { task, duration_ms }) => self.handle_queue_full(host, task, duration_ms),
+            Body::Bounce(routed) => self.shared.park_request(host, routed),
+            Body::Probe { timeline, origin } => {
+                self.shared.report_leader(host, timeline, origin, self.leaders.contains_key(&timeline))
+            }
+            Body::LeaderReport { timeline, reporter, status, is_serving } => {
+                self.shared.handle_leader_report(host, timeline, reporter, status, is_serving);
+            }
+            Body::Relay(messages) => {
+                messages.into_iter().for_each(|(node, message)| self.shared.send(node, message.into(), false))
+            }
+        }
+    }
+
+    fn serve_request(&mut self, host: &mut Host, routed: Routed) {
+        let shared = &mut self.shared;
+        let Some(leader) = self.leaders.get_mut(&routed.timeline) else { return shared.redirect_request(host, routed) };
+        match routed.request {
+            Request::Fetch(fetch) => leader.handle_fetch(shared, host, routed.origin, fetch),
+            Request::Prepare(prepare) => leader.handle_prepare(shared, host, prepare),
+            Request::Commit(message) => leader.handle_commit_message(shared, host, message),
+            Request::Release(priority) => leader.release_reservation(shared, host, priority),
+            Request::Enqueue(member) => self.enqueue_member(host, routed.timeline, member),
+            Request::Deliver { source, messages } => {
+                if let Some(delivery) = leader.handle_deliver(shared, host, source, messages) {
+                    let epoch = leader.epoch;
+                    self.start_delivery(host, epoch, delivery);
+                }
+            }
+            Request::Delivered { destination, position } => {
+                leader.handle_delivered(shared, host, destination, position)
+            }
+        }
+    }
+
+    fn handle_timer(&mut self, host: &mut Host, timer: Timer) {
+        match timer {
+            Timer::Task(id) => self.handle_task_timer(host, id),
+            Timer::Attempt(id) => self.handle_attempt_timer(host, id),
+            Timer::Probe { timeline, started_at } => self.shared.handle_probe_timer(host, timeline, started_at),
+            Timer::Leader { timeline, epoch, timer } => {
+                if let Some(leader) = self.leaders.get_mut(&timeline).filter(|leader| leader.epoch == epoch) {
+                    leader.handle_timer(&mut self.shared, host, timer);
+                }
+            }
+            Timer::ExpireResults => self.expire_results(host),
+        }
     }
 }

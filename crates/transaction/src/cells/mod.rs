@@ -1,0 +1,11 @@
+//! What a transaction reads and writes, apart from where it runs and how it commits.
+
+mod fetched;
+mod scan;
+mod work;
+mod workspace;
+
+pub use fetched::{Fetched, Needs};
+pub(crate) use scan::overlay_scan;
+pub(crate) use work::*;
+pub(crate) use workspace::{RowSource, Workspace, WorkspaceTurn};

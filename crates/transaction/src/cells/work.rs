@@ -1,0 +1,270 @@
+//! The reads and writes of a transaction in one timeline. The same value defines its locks.
+//!
+//! Reads are validated by content. If the cells that a transaction read hold the same values while it has their locks,
+//! then executing it at that moment would give the same result, whatever happened to them in between.
+
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use vatline_model::{Bounds, Key, KeyRange, Message, Row, TimelineId, TurnRecord, decode_counter, encode_counter};
+
+use crate::outcomes::OutcomeWrite;
+
+pub(crate) type Works = BTreeMap<TimelineId, Arc<Work>>;
+
+/// A collision-resistant hash of a sequence of byte strings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Digest(pub [u8; 16]);
+
+impl Digest {
+    pub fn compute<'a>(parts: impl IntoIterator<Item = Option<&'a [u8]>>) -> Self {
+        let mut input = SmallVec::<[u8; 256]>::new();
+        for part in parts {
+            input.extend_from_slice(&part.map_or(u32::MAX, |bytes| bytes.len() as u32).to_le_bytes());
+            input.extend_from_slice(part.unwrap_or_default());
+        }
+        Self(*blake3::hash(&input).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    pub fn from_rows<'a>(rows: impl IntoIterator<Item = &'a (Key, Row)>) -> Self {
+        Self::compute(rows.into_iter().flat_map(|(key, row)| [Some(&**key), Some(row.as_bytes())]))
+    }
+}
+
+/// A sequence of additions to a counter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Addition {
+    pub delta: i64,
+    /// The extremes of the running sum, which starts at 0.
+    pub lowest: i64,
+    pub highest: i64,
+    pub bounds: Option<Bounds>,
+}
+
+impl Addition {
+    pub fn new(delta: i64, bounds: Option<Bounds>) -> Self {
+        Self { delta, lowest: delta.min(0), highest: delta.max(0), bounds }
+    }
+
+    pub fn followed_by(self, next: Self) -> Self {
+        let intersect = |a: Bounds, b: Bounds| Bounds { min: a.min.max(b.min), max: a.max.min(b.max) };
+        Self {
+            delta: self.delta.wrapping_add(next.delta),
+            lowest: self.lowest.min(self.delta.saturating_add(next.lowest)),
+            highest: self.highest.max(self.delta.saturating_add(next.highest)),
+            bounds: self.bounds.into_iter().chain(next.bounds).reduce(intersect),
+        }
+    }
+
+    /// Returns true if no running sum leaves the bounds, for any start between `lowest_value` and `highest_value`. A
+    /// sum that only moves towards the bounds is allowed.
+    pub fn fits(&self, lowest_value: i64, highest_value: i64) -> bool {
+        self.bounds.is_none_or(|bounds| {
+            (self.lowest == 0 || lowest_value.saturating_add(self.lowest) >= bounds.min)
+                && (self.highest == 0 || highest_value.saturating_add(self.highest) <= bounds.max)
+        })
+    }
+
+    pub fn apply(&self, cell: Option<&[u8]>) -> Bytes {
+        Bytes::copy_from_slice(&encode_counter(decode_counter(cell).wrapping_add(self.delta)))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Write {
+    #[default]
+    None,
+    /// Takes the exclusive lock and changes nothing.
+    Lock,
+    Put(Option<Bytes>),
+    Add(Addition),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CellWork {
+    pub column: Key,
+    pub is_read: bool,
+    pub write: Write,
+}
+
+impl CellWork {
+    fn is_written(&self) -> bool {
+        self.write != Write::None
+    }
+
+    fn is_exclusive(&self) -> bool {
+        matches!(self.write, Write::Lock | Write::Put(_))
+    }
+
+    fn conflicts_with(&self, other: &Self) -> bool {
+        let blocks = |a: &Self, b: &Self| a.is_exclusive() || (a.is_written() && b.is_read);
+        blocks(self, other) || blocks(other, self)
+    }
+
+    /// Returns true if another transaction that does the same conflicts with this one.
+    pub fn is_self_conflicting(&self) -> bool {
+        self.conflicts_with(self)
+    }
+}
+
+/// What the writes of a row's cells apply to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RowBase {
+    #[default]
+    Existing,
+    Cleared,
+    /// The key has never been used.
+    New,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RowWork {
+    /// Sorted by column.
+    pub cells: Vec<CellWork>,
+    pub base: RowBase,
+    pub is_read_whole: bool,
+    /// The digest of what was read. `None` if there is nothing to validate.
+    pub version: Option<Digest>,
+}
+
+impl RowWork {
+    pub fn get_cell(&self, column: &[u8]) -> Option<&CellWork> {
+        self.search_cell(column).ok().map(|index| &self.cells[index])
+    }
+
+    pub fn get_or_insert_cell(&mut self, column: &[u8]) -> &mut CellWork {
+        let index = self.search_cell(column).unwrap_or_else(|index| {
+            self.cells.insert(index, CellWork { column: column.into(), is_read: false, write: Write::None });
+            index
+        });
+        &mut self.cells[index]
+    }
+
+    fn search_cell(&self, column: &[u8]) -> Result<usize, usize> {
+        self.cells.binary_search_by(|cell| (*cell.column).cmp(column))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty() && self.base == RowBase::Existing && !self.is_read_whole
+    }
+
+    /// Returns true if the row is locked against readers, even if its content does not change.
+    pub fn is_written(&self) -> bool {
+        self.base != RowBase::Existing || self.cells.iter().any(CellWork::is_written)
+    }
+
+    pub fn is_changed(&self) -> bool {
+        let changes = |cell: &CellWork| matches!(cell.write, Write::Put(_) | Write::Add(_));
+        self.base == RowBase::Cleared || self.cells.iter().any(changes)
+    }
+
+    pub fn iter_additions(&self) -> impl Iterator<Item = (&Key, &Addition)> {
+        self.cells.iter().filter_map(|cell| match &cell.write {
+            Write::Add(addition) => Some((&cell.column, addition)),
+            _ => None,
+        })
+    }
+
+    pub fn compute_version(&self, row: &Row) -> Option<Digest> {
+        if self.is_read_whole {
+            return Some(Digest::compute([Some(row.as_bytes())]));
+        }
+        let mut read_cells = self.cells.iter().filter(|cell| cell.is_read).peekable();
+        read_cells.peek()?;
+        Some(Digest::compute(read_cells.map(|cell| row.get_column(&cell.column))))
+    }
+
+    pub fn apply(&self, row: &Row) -> Row {
+        let empty_row = Row::default();
+        let row = if self.base == RowBase::Existing { row } else { &empty_row };
+        let compute_change = |cell: &CellWork| match &cell.write {
+            Write::None | Write::Lock => None,
+            Write::Put(value) => Some(value.clone()),
+            Write::Add(addition) => Some(Some(addition.apply(row.get_column(&cell.column)))),
+        };
+        let changes: SmallVec<[_; 4]> =
+            self.cells.iter().filter_map(|cell| Some((&*cell.column, compute_change(cell)?))).collect();
+        if changes.is_empty() {
+            return row.clone();
+        }
+        row.with_changes(changes.iter().map(|(column, value)| (*column, value.as_deref())))
+    }
+
+    /// Returns the columns on which the locks conflict. It is empty, and not `None`, for a conflict of whole rows.
+    pub fn find_conflict(&self, other: &Self) -> Option<Vec<Key>> {
+        let blocks = |a: &Self, b: &Self| a.base != RowBase::Existing || (a.is_read_whole && b.is_written());
+        let mut columns = Vec::new();
+        let (mut left, mut right) = (self.cells.iter().peekable(), other.cells.iter().peekable());
+        while let (Some(a), Some(b)) = (left.peek(), right.peek()) {
+            let order = a.column.cmp(&b.column);
+            if order == Ordering::Equal && a.conflicts_with(b) {
+                columns.push(a.column.clone());
+            }
+            if order == Ordering::Less {
+                left.next()
+            } else {
+                right.next()
+            };
+        }
+        (!columns.is_empty() || blocks(self, other) || blocks(other, self)).then_some(columns)
+    }
+
+    /// Returns the same locks without the values. If `is_exact`, counters are also locked against other additions.
+    pub fn to_footprint(&self, is_exact: bool) -> Self {
+        let strip = |cell: &CellWork| {
+            let write = match cell.write {
+                Write::None => Write::None,
+                Write::Add(_) if !is_exact => Write::Add(Addition::default()),
+                _ => Write::Lock,
+            };
+            CellWork { column: cell.column.clone(), is_read: cell.is_read, write }
+        };
+        Self { cells: self.cells.iter().map(strip).collect(), version: None, ..*self }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ScanRead {
+    /// The part of the requested range that the result depends on, gaps included.
+    pub range: KeyRange,
+    pub row_count: u32,
+    /// The digest of the rows in ascending order.
+    pub version: Digest,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sending {
+    pub message: Message,
+    /// The wall time at which a timer is due, in milliseconds.
+    pub due_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Work {
+    /// Sorted by key.
+    pub rows: Vec<(Key, RowWork)>,
+    pub scans: Vec<ScanRead>,
+    pub sends: Vec<Sending>,
+    /// Each requires that the id has no outcome. Its lock is a row in `rows`.
+    pub outcomes: Vec<OutcomeWrite>,
+    /// Their timestamps are set at commit.
+    pub turns: Vec<TurnRecord>,
+}
+
+impl Work {
+    pub fn get_row(&self, key: &Key) -> Option<&RowWork> {
+        self.rows.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|index| &self.rows[index].1)
+    }
+
+    /// Iterates over the destination of each message that is not a timer.
+    pub fn iter_destinations(&self) -> impl Iterator<Item = TimelineId> {
+        self.sends.iter().filter(|sending| sending.due_ms.is_none()).map(|sending| sending.message.target.timeline)
+    }
+
+    pub fn to_footprint(&self, is_exact: impl Fn(&Key) -> bool) -> Self {
+        let rows = self.rows.iter().map(|(key, row)| (key.clone(), row.to_footprint(is_exact(key)))).collect();
+        Self { rows, scans: self.scans.clone(), ..Self::default() }
+    }
+}

@@ -1,0 +1,415 @@
+//! The private view of one execution: it records reads, buffers writes, and notes what is missing.
+//!
+//! A batch is a workspace too. Each member executes in a workspace of its own whose source is the batch's, and is then
+//! absorbed or dropped, so a member that fails or leaves has nothing to undo.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use bytes::Bytes;
+use vatline_model::{
+    AddError, Bounds, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row, RowAddress, Scan, TimelineId, Turn,
+    decode_counter,
+};
+
+use super::{Addition, Digest, Fetched, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write, overlay_scan};
+
+/// Where a workspace gets the rows that it has not seen. `None` means that they must be fetched.
+pub(crate) trait RowSource {
+    fn get_row(&mut self, address: &RowAddress) -> Option<Row>;
+
+    fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>>;
+
+    fn get_vats(&self) -> &[(Option<u8>, TimelineId)];
+
+    /// Blocks until `needs` are fetched, if this source can block.
+    fn fetch(&mut self, _needs: &Needs) -> bool {
+        false
+    }
+}
+
+#[derive(Debug, Default)]
+struct RowState {
+    /// The row as the source returned it. It is present if any cell was read.
+    original: Option<Row>,
+    work: RowWork,
+}
+
+impl RowState {
+    fn write(&mut self, column: &[u8], write: Write) {
+        let is_detached = self.work.base != RowBase::Existing;
+        let cell = self.work.get_or_insert_cell(column);
+        cell.write = match (mem::take(&mut cell.write), write) {
+            (earlier, Write::None) | (earlier @ Write::Put(_), Write::Lock) => earlier,
+            (Write::Add(earlier), Write::Add(later)) => Write::Add(earlier.followed_by(later)),
+            (Write::Put(value), Write::Add(addition)) => Write::Put(Some(addition.apply(value.as_deref()))),
+            (_, Write::Add(addition)) if is_detached => Write::Put(Some(addition.apply(None))),
+            (earlier, later) => {
+                cell.is_read |= is_bounded(&earlier);
+                later
+            }
+        };
+    }
+
+    fn clear(&mut self) {
+        for cell in &mut self.work.cells {
+            cell.is_read |= is_bounded(&mem::take(&mut cell.write));
+        }
+        self.work.cells.retain(|cell| cell.is_read);
+        if self.work.base == RowBase::Existing {
+            self.work.base = RowBase::Cleared;
+        }
+    }
+
+    /// Returns true if the value of the cell depends on the source.
+    fn is_inherited(&self, column: &[u8]) -> bool {
+        let is_put = self.work.get_cell(column).is_some_and(|cell| matches!(cell.write, Write::Put(_)));
+        self.work.base == RowBase::Existing && !is_put
+    }
+
+    fn mark_read(&mut self, column: &[u8]) {
+        if self.is_inherited(column) {
+            self.work.get_or_insert_cell(column).is_read = true;
+        }
+    }
+
+    /// Requires `original` if the cell is inherited.
+    fn get_value(&self, column: &[u8]) -> Option<Bytes> {
+        let original = self.original.as_ref().filter(|_| self.work.base == RowBase::Existing);
+        let get_original = || original.and_then(|row| row.share_column(column));
+        match self.work.get_cell(column).map(|cell| &cell.write) {
+            Some(Write::Put(value)) => value.clone(),
+            Some(Write::Add(addition)) => Some(addition.apply(get_original().as_deref())),
+            _ => get_original(),
+        }
+    }
+
+    fn get_row(&self) -> Row {
+        self.work.apply(self.original.as_ref().unwrap_or(&Row::default()))
+    }
+}
+
+/// When a bounded addition is overwritten, its success still depends on the cell, which therefore counts as read.
+fn is_bounded(write: &Write) -> bool {
+    matches!(write, Write::Add(addition) if addition.bounds.is_some())
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Workspace {
+    rows: BTreeMap<RowAddress, RowState>,
+    /// Everything but the rows.
+    works: BTreeMap<TimelineId, Work>,
+    source_scans: BTreeMap<(TimelineId, Scan), Vec<(Key, Row)>>,
+    /// For each replica count, the index of the next spare vat to consider.
+    vat_cursors: BTreeMap<Option<u8>, usize>,
+    pub needs: Needs,
+}
+
+impl Workspace {
+    pub fn get_work(&mut self, timeline: TimelineId) -> &mut Work {
+        self.works.entry(timeline).or_default()
+    }
+
+    pub fn write_cell(&mut self, address: &RowAddress, column: &[u8], write: Write) {
+        self.get_state(address).write(column, write);
+    }
+
+    pub fn create_row(&mut self, address: &RowAddress) {
+        self.get_state(address).work.base = RowBase::New;
+    }
+
+    pub fn iter_addresses(&self) -> impl Iterator<Item = &RowAddress> {
+        self.rows.iter().filter(|(_, state)| !state.work.is_empty()).map(|(address, _)| address)
+    }
+
+    /// Returns the timelines that are read or written, in ascending order.
+    pub fn list_timelines(&self) -> smallvec::SmallVec<[TimelineId; 8]> {
+        let row_timelines = self.iter_addresses().map(|address| address.timeline);
+        let mut timelines: smallvec::SmallVec<_> = row_timelines.chain(self.works.keys().copied()).collect();
+        timelines.sort_unstable();
+        timelines.dedup();
+        timelines
+    }
+
+    /// Returns what the source supplied, so that another node can repeat the execution.
+    pub fn copy_inputs(&self) -> Fetched {
+        let rows = self.rows.iter().filter_map(|(address, state)| Some((address.clone(), state.original.clone()?)));
+        Fetched { rows: rows.collect(), scans: self.source_scans.clone(), vats: Vec::new() }
+    }
+
+    /// Returns the fetched rows that were changed by more than commuting additions, with the changes applied.
+    pub fn iter_rewritten_rows(&self) -> impl Iterator<Item = (&RowAddress, Row)> {
+        let is_rewritten =
+            |work: &RowWork| work.base == RowBase::Cleared || work.cells.iter().any(|cell| cell.is_self_conflicting());
+        let rewritten =
+            self.rows.iter().filter(move |(_, state)| state.original.is_some() && is_rewritten(&state.work));
+        rewritten.map(|(address, state)| (address, state.get_row()))
+    }
+
+    pub fn get_written_byte_count(&self) -> usize {
+        let get_cell_bytes =
+            |cell: &super::CellWork| if let Write::Put(Some(value)) = &cell.write { value.len() } else { 0 };
+        let cells = self.rows.values().flat_map(|state| &state.work.cells).map(get_cell_bytes);
+        let sends = self.works.values().flat_map(|work| &work.sends).map(|sending| sending.message.arguments.len());
+        cells.chain(sends).map(|byte_count| byte_count + size_of::<Key>()).sum()
+    }
+
+    pub fn is_confined_to(&self, timeline: TimelineId) -> bool {
+        self.works.keys().all(|&other| other == timeline)
+            && self.iter_addresses().all(|address| address.timeline == timeline)
+    }
+
+    /// Returns true if the execution used the row or asked for it.
+    pub fn has_seen(&self, address: &RowAddress) -> bool {
+        self.rows.contains_key(address) || self.needs.rows.contains_key(address)
+    }
+
+    /// Keeps only what a failure depends on: the reads, and that earlier additions stayed within their bounds.
+    pub fn discard_writes(&mut self) {
+        for state in self.rows.values_mut() {
+            state.work.base = RowBase::Existing;
+            state.work.cells.retain_mut(|cell| {
+                if let Write::Add(addition @ Addition { bounds: Some(_), .. }) = mem::take(&mut cell.write) {
+                    cell.write = Write::Add(Addition { delta: 0, ..addition });
+                }
+                cell.is_read || cell.write != Write::None
+            });
+        }
+        self.works.retain(|_, work| {
+            work.sends.clear();
+            !work.scans.is_empty()
+        });
+    }
+
+    /// Adds `member`, which executed with this workspace as its source. Its scans are already recorded here.
+    pub fn absorb(&mut self, member: Self) {
+        for (address, RowState { original, work }) in member.rows {
+            let state = self.rows.entry(address).or_default();
+            if state.original.is_none() && state.work.base == RowBase::Existing {
+                // The member assumed the row without asking, as it does for a spare vat.
+                state.original = original;
+            }
+            state.work.is_read_whole |= work.is_read_whole && state.work.base == RowBase::Existing;
+            work.cells.iter().filter(|cell| cell.is_read).for_each(|cell| state.mark_read(&cell.column));
+            match work.base {
+                RowBase::Existing => {}
+                RowBase::Cleared => state.clear(),
+                RowBase::New => state.work.base = RowBase::New,
+            }
+            for cell in work.cells.into_iter().filter(|cell| cell.write != Write::None) {
+                state.write(&cell.column, cell.write);
+            }
+        }
+        for (timeline, work) in member.works {
+            let merged = self.get_work(timeline);
+            merged.sends.extend(work.sends);
+            merged.outcomes.extend(work.outcomes);
+            merged.turns.extend(work.turns);
+        }
+    }
+
+    pub fn into_works(self) -> Works {
+        self.split_by_timeline(true).into_iter().map(|(timeline, work)| (timeline, Arc::new(work))).collect()
+    }
+
+    /// Returns the work of a workspace that is confined to one timeline. `is_versioned` may be false if the work is
+    /// applied before anything else can change the source.
+    pub fn into_work(self, is_versioned: bool) -> Work {
+        self.split_by_timeline(is_versioned).into_values().next().unwrap_or_default()
+    }
+
+    fn split_by_timeline(mut self, is_versioned: bool) -> BTreeMap<TimelineId, Work> {
+        for (address, RowState { original, mut work }) in self.rows {
+            if !work.is_empty() {
+                work.version = original.filter(|_| is_versioned).and_then(|row| work.compute_version(&row));
+                self.works.entry(address.timeline).or_default().rows.push((address.key, work));
+            }
+        }
+        self.works
+    }
+
+    fn get_state(&mut self, address: &RowAddress) -> &mut RowState {
+        self.rows.entry(address.clone()).or_default()
+    }
+}
+
+/// A workspace with its source, for the time of one execution.
+pub(crate) struct WorkspaceTurn<'a> {
+    pub workspace: &'a mut Workspace,
+    pub source: &'a mut dyn RowSource,
+    pub wall_time_ms: u64,
+}
+
+impl WorkspaceTurn<'_> {
+    /// Returns the state of a row with its original, unless no read of `column` (`None` is all) depends on that.
+    fn load_state(&mut self, address: &RowAddress, column: Option<&[u8]>) -> Result<&mut RowState, NotFetched> {
+        let state = self.workspace.rows.entry(address.clone()).or_default();
+        if state.original.is_none()
+            && column.map_or(state.work.base == RowBase::Existing, |column| state.is_inherited(column))
+        {
+            state.original = self.source.get_row(address);
+            if state.original.is_none() {
+                self.workspace.needs.rows.insert(address.clone(), true);
+                return Err(NotFetched);
+            }
+        }
+        Ok(state)
+    }
+}
+
+impl Turn for WorkspaceTurn<'_> {
+    fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<Bytes>, NotFetched> {
+        let state = self.load_state(row, Some(column))?;
+        state.mark_read(column);
+        Ok(state.get_value(column))
+    }
+
+    fn read_row(&mut self, row: &RowAddress) -> Result<Row, NotFetched> {
+        let state = self.load_state(row, None)?;
+        state.work.is_read_whole |= state.work.base == RowBase::Existing;
+        Ok(state.get_row())
+    }
+
+    fn peek_row(&mut self, row: &RowAddress) -> Option<Row> {
+        if let Some(original) = self.workspace.rows.get(row).and_then(|state| state.original.clone()) {
+            return Some(original);
+        }
+        let original = self.source.get_row(row)?;
+        self.workspace.get_state(row).original = Some(original.clone());
+        Some(original)
+    }
+
+    fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, NotFetched> {
+        if scan.range.is_empty() || scan.limit == 0 {
+            return Ok(Vec::new());
+        }
+        let workspace = &mut *self.workspace;
+        let locate = |key: &Key| RowAddress { timeline, key: key.clone() };
+        let states = workspace.rows.range(locate(&scan.range.start)..locate(&scan.range.end));
+        let changed_keys: Vec<Key> =
+            states.filter(|(_, state)| state.work.is_changed()).map(|(address, _)| address.key.clone()).collect();
+        // Rounding the margin lets a loop that writes and scans reuse one fetch.
+        let margin = if changed_keys.is_empty() { 0 } else { changed_keys.len().next_power_of_two().max(16) };
+        let base_scan = Scan { limit: scan.limit.saturating_add(margin as u32), ..scan.clone() };
+        let Some(base) = self.source.get_scan(timeline, &base_scan) else {
+            workspace.needs.scans.insert((timeline, base_scan));
+            return Err(NotFetched);
+        };
+        let rows = overlay_scan(scan, &base, changed_keys, |key, row| workspace.rows[&locate(key)].work.apply(&row));
+
+        let KeyRange { start, end } = scan.range.clone();
+        let range = match rows.last().filter(|_| rows.len() == scan.limit as usize) {
+            Some((last_key, _)) if scan.is_reverse => KeyRange { start: last_key.clone(), end },
+            Some((last_key, _)) => KeyRange { start, end: last_key.get_successor() },
+            None => KeyRange { start, end },
+        };
+        let mut covered: Vec<_> = base.iter().filter(|(key, _)| range.contains(key)).collect();
+        if scan.is_reverse {
+            covered.reverse();
+        }
+        let read = ScanRead { range, row_count: covered.len() as u32, version: Digest::from_rows(covered) };
+        workspace.get_work(timeline).scans.push(read);
+        workspace.source_scans.insert((timeline, base_scan), base);
+        Ok(rows)
+    }
+
+    fn create_row(&mut self, row: &RowAddress) {
+        self.workspace.create_row(row);
+    }
+
+    fn write_cell(&mut self, row: &RowAddress, column: &[u8], value: Option<Bytes>) {
+        self.workspace.write_cell(row, column, Write::Put(value));
+    }
+
+    fn delete_row(&mut self, row: &RowAddress) {
+        self.workspace.get_state(row).clear();
+    }
+
+    fn add_to_cell(
+        &mut self,
+        row: &RowAddress,
+        column: &[u8],
+        delta: i64,
+        bounds: Option<Bounds>,
+    ) -> Result<(), AddError> {
+        let addition = Addition::new(delta, bounds);
+        if bounds.is_some() {
+            let state = self.load_state(row, Some(column)).map_err(|NotFetched| AddError::NotFetched)?;
+            let value = decode_counter(state.get_value(column).as_deref());
+            if !addition.fits(value, value) {
+                state.mark_read(column);
+                return Err(AddError::OutOfBounds { value });
+            }
+        }
+        self.workspace.write_cell(row, column, Write::Add(addition));
+        Ok(())
+    }
+
+    fn purge_rows(&mut self, prefix: &RowAddress) {
+        let key = Key::new(KeySpace::Purge).with_suffix(&prefix.key);
+        self.write_cell(&RowAddress { timeline: prefix.timeline, key }, &[], Some(Bytes::new()));
+    }
+
+    fn send_message(&mut self, timeline: TimelineId, sender: ObjectId, message: Message, delay_ms: u64) {
+        let due_ms = (delay_ms > 0).then(|| self.wall_time_ms.saturating_add(delay_ms));
+        if due_ms.is_none() {
+            // The lock makes one object's send order agree with the serial order. No UTF-8 name starts with 0xff.
+            let column = Key::from(&[0xff, 0xff][..]).with_suffix(&message.target.timeline.0.to_be_bytes());
+            self.workspace.write_cell(&RowAddress { timeline, key: Key::from_object(sender) }, &column, Write::Lock);
+        }
+        self.workspace.get_work(timeline).sends.push(Sending { message, due_ms });
+    }
+
+    fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched> {
+        loop {
+            let cursor = self.workspace.vat_cursors.entry(replica_count).or_default();
+            let Some(&(spare_replica_count, timeline)) = self.source.get_vats().get(*cursor) else {
+                self.workspace.needs.vats.push(replica_count);
+                return Err(NotFetched);
+            };
+            *cursor += 1;
+            if spare_replica_count != replica_count {
+                continue;
+            }
+            // A spare is assumed to be unclaimed. If it is not, validation fails and the retry fetches the row.
+            let address = RowAddress { timeline, key: Key::new(KeySpace::VatClaim) };
+            let original = self.source.get_row(&address).unwrap_or_default();
+            let state = self.workspace.get_state(&address);
+            if original.is_empty() && state.work.is_empty() {
+                state.original = Some(original);
+                state.mark_read(&[]);
+                state.write(&[], Write::Put(Some(Bytes::new())));
+                return Ok(timeline);
+            }
+        }
+    }
+
+    fn prefetch_row(&mut self, row: &RowAddress) {
+        let is_detached = self.workspace.rows.get(row).is_some_and(|state| state.work.base != RowBase::Existing);
+        if !is_detached && self.peek_row(row).is_none() {
+            self.workspace.needs.rows.entry(row.clone()).or_insert(false);
+        }
+    }
+
+    fn wait_for_fetches(&mut self) -> bool {
+        let is_fetched = self.source.fetch(&self.workspace.needs);
+        if is_fetched {
+            self.workspace.needs = Needs::default();
+        }
+        is_fetched
+    }
+}
+
+/// The view of a batch that its next member executes on.
+impl RowSource for WorkspaceTurn<'_> {
+    fn get_row(&mut self, address: &RowAddress) -> Option<Row> {
+        self.load_state(address, None).ok().map(|state| state.get_row())
+    }
+
+    fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
+        self.scan_rows(timeline, scan).ok()
+    }
+
+    fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {
+        self.source.get_vats()
+    }
+}

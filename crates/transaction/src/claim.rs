@@ -1,0 +1,137 @@
+//! The cell in the root that makes a turn happen exactly once, and one execution of a turn under it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vatline_model::{
+    DeployNumber, ENCODED_UNDEFINED, Engine, Execution, Invocation, Key, KeySpace, Message, RowAddress, TimelineId,
+    Timestamp, Turn, TurnRecord,
+};
+
+use crate::{
+    cells::{Digest, RowSource, Workspace, WorkspaceTurn, Write},
+    codec::{decode_cell, encode_cell},
+    leader::StoredDeadLetter,
+    outcomes::{Outcome, OutcomeId, OutcomeWrite, StoredResult, Verdict},
+    wire::Position,
+};
+
+/// How long the result of a call is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Retention {
+    /// Until the client acknowledges it. `undefined` is not stored.
+    UntilAcknowledged,
+    UntilExpired,
+    /// The id is aborted by an outcome request, so there is no call to compare a repeat with.
+    Cancellation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    Outcome {
+        id: OutcomeId,
+        retention: Retention,
+    },
+    /// Advances the position of the channel from `source`.
+    Inbox {
+        source: TimelineId,
+        previous: Position,
+        position: Position,
+        deploy: DeployNumber,
+    },
+}
+
+impl Claim {
+    pub fn get_key(&self) -> Key {
+        match self {
+            Self::Outcome { id, .. } => id.get_result_key(),
+            Self::Inbox { source, .. } => get_inbox_key(*source),
+        }
+    }
+
+    /// Returns true if `verdict` is stored until the client acknowledges it.
+    pub fn needs_acknowledgement(&self, verdict: &Verdict) -> bool {
+        matches!(self, Self::Outcome { retention: Retention::UntilAcknowledged, .. })
+            && verdict.as_deref() != Ok(ENCODED_UNDEFINED)
+    }
+
+    /// Adds the writes that record `verdict`. If it is a failure, they replace the execution's own.
+    pub fn record_verdict(&self, workspace: &mut Workspace, invocation: &Invocation, verdict: &Verdict) {
+        if verdict.is_err() {
+            workspace.discard_writes();
+        }
+        let root = invocation.target.timeline;
+        let address = RowAddress { timeline: root, key: self.get_key() };
+        let put = |value: Vec<u8>| Write::Put(Some(Bytes::from(value)));
+        match *self {
+            Self::Outcome { id, retention } => {
+                let is_stored = retention != Retention::UntilAcknowledged || self.needs_acknowledgement(verdict);
+                let request = (is_stored && retention != Retention::Cancellation).then(|| digest_request(invocation));
+                workspace.create_row(&address);
+                if is_stored {
+                    let result =
+                        StoredResult { wall_time_ms: invocation.wall_time_ms, request, verdict: verdict.clone() };
+                    workspace.write_cell(&address, &[], put(encode_cell(&result)));
+                }
+                let outcome = Outcome { is_committed: verdict.is_ok(), request };
+                workspace.get_work(root).outcomes.push(OutcomeWrite { id, outcome });
+            }
+            Self::Inbox { source, position, deploy, .. } => {
+                workspace.write_cell(&address, &[], put(encode_cell(&position)));
+                if let Err(failure) = verdict {
+                    let Invocation { target, method, arguments, wall_time_ms, .. } = invocation.clone();
+                    let message = Message { target, method, arguments, deploy };
+                    let letter = StoredDeadLetter { source, message, failure: failure.clone(), wall_time_ms };
+                    let address = RowAddress { timeline: root, key: StoredDeadLetter::get_key(source, position) };
+                    workspace.create_row(&address);
+                    workspace.write_cell(&address, &[], put(encode_cell(&letter)));
+                }
+            }
+        }
+        let turn = TurnRecord {
+            timestamp: Timestamp::default(),
+            root,
+            object: invocation.target.object,
+            method: Key::from(invocation.method.as_bytes()),
+            error: verdict.as_ref().err().map(|failure| failure.code),
+        };
+        for timeline in workspace.list_timelines() {
+            workspace.get_work(timeline).turns.push(turn.clone());
+        }
+    }
+}
+
+pub(crate) fn get_inbox_key(source: TimelineId) -> Key {
+    Key::new(KeySpace::Inbox).with_suffix(&source.0.to_be_bytes())
+}
+
+pub(crate) fn digest_request(invocation: &Invocation) -> Digest {
+    let Invocation { target, method, arguments, .. } = invocation;
+    let facet = target.facet.map_or(0, |facet| facet.0.get()).to_le_bytes();
+    Digest::compute([&target.object.0[..], &facet, method.as_bytes(), arguments].map(Some))
+}
+
+/// Executes `invocation` once. A message that is not next in its channel, according to `source`, is `Incomplete`.
+pub(crate) fn execute_turn(
+    engine: &mut dyn Engine,
+    invocation: &Invocation,
+    claim: Option<&Claim>,
+    source: &mut dyn RowSource,
+) -> (Execution, Workspace) {
+    let mut workspace = Workspace::default();
+    let mut turn = WorkspaceTurn { workspace: &mut workspace, source, wall_time_ms: invocation.wall_time_ms };
+    let required_deploy = match claim {
+        Some(claim @ &Claim::Inbox { previous, deploy, .. }) => {
+            let inbox = RowAddress { timeline: invocation.target.timeline, key: claim.get_key() };
+            let position = turn.read_cell(&inbox, &[]).map(|cell| cell.as_deref().map(decode_cell).unwrap_or_default());
+            if position != Ok(previous) {
+                return (Execution::Incomplete, workspace);
+            }
+            deploy
+        }
+        _ => DeployNumber(1),
+    };
+    if engine.get_deploy() < required_deploy {
+        return (Execution::DeployMissing(required_deploy), workspace);
+    }
+    (engine.execute(invocation, &mut turn), workspace)
+}

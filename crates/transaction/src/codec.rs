@@ -1,0 +1,33 @@
+//! The disk format of this layer's own rows: one column that holds a format version and a postcard value.
+
+use serde::{Serialize, de::DeserializeOwned};
+use vatline_model::Row;
+
+const FORMAT_VERSION: u8 = 1;
+
+pub(crate) fn encode_cell(value: &impl Serialize) -> Vec<u8> {
+    let mut encoded = Vec::with_capacity(256);
+    encoded.push(FORMAT_VERSION);
+    postcard::to_extend(value, encoded).expect("serializing to memory cannot fail")
+}
+
+/// # Panics
+/// If the cell is not a `T` of this format. The log and the store have checksums, so that is a version mismatch.
+pub(crate) fn decode_cell<T: DeserializeOwned>(cell: &[u8]) -> T {
+    let type_name = std::any::type_name::<T>();
+    match cell.split_first() {
+        Some((&FORMAT_VERSION, body)) => {
+            postcard::from_bytes(body).unwrap_or_else(|error| panic!("stored {type_name} is malformed: {error}"))
+        }
+        _ => panic!("stored {type_name} has format_version={:?}, expected {FORMAT_VERSION}", cell.first()),
+    }
+}
+
+pub(crate) fn encode_row(value: &impl Serialize) -> Row {
+    Row::from_value(&encode_cell(value))
+}
+
+/// Returns `None` for an absent row.
+pub(crate) fn decode_row<T: DeserializeOwned>(row: &Row) -> Option<T> {
+    row.get_value().map(decode_cell)
+}

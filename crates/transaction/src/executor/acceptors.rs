@@ -1,0 +1,82 @@
+//! Chooses the three acceptors of an attempt.
+//!
+//! Two are participants, so that an attempt whose participants are healthy always resolves. No two should lose their
+//! majorities together, which they cannot through two failures if they share at most one node.
+
+use rand::Rng;
+use smallvec::SmallVec;
+use vatline_model::TimelineId;
+
+use crate::{Host, router::Health, shared::Shared};
+
+/// How many participants, and then how many other timelines, are considered for each acceptor.
+const MAX_CANDIDATES: usize = 8;
+
+/// The preference of the executor's own timeline, which is a participant.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Preference {
+    /// Its votes and reports need no frame.
+    Prefer(TimelineId),
+    /// It is hot, and every vote would be a frame to its leader.
+    Avoid(TimelineId),
+}
+
+/// Returns `None` if fewer than three timelines are known.
+pub(super) fn choose_acceptors(
+    shared: &mut Shared,
+    host: &Host,
+    participants: &[TimelineId],
+    preference: Preference,
+) -> Option<[TimelineId; 3]> {
+    let (Preference::Prefer(own) | Preference::Avoid(own)) = preference;
+    let (before, after) = participants.split_at(shared.random.random_range(0..participants.len()));
+    let others = after.iter().chain(before).copied().filter(|&timeline| timeline != own);
+    let mut candidates: SmallVec<[TimelineId; MAX_CANDIDATES + 1]> = others.take(MAX_CANDIDATES).collect();
+    if participants.binary_search(&own).is_ok() {
+        candidates.insert(if matches!(preference, Preference::Prefer(_)) { 0 } else { candidates.len() }, own);
+    }
+    let mut chosen = SmallVec::<[TimelineId; 3]>::new();
+    while chosen.len() < 3 {
+        let mut best = choose_independent(shared, host, &chosen, candidates.iter().copied());
+        if best.is_none_or(|(risk, _)| risk > 0 && chosen.len() == 2) {
+            let vat_count = host.placement.get_timeline_count().checked_sub(1).filter(|&count| count > 0)?;
+            // Consecutive timelines are on different copysets.
+            let first = shared.random.random_range(0..vat_count);
+            let witnesses = (0..vat_count.min(4 * MAX_CANDIDATES as u32))
+                .map(|offset| TimelineId(1 + (first + offset) % vat_count));
+            best = best
+                .into_iter()
+                .chain(choose_independent(shared, host, &chosen, witnesses))
+                .min_by_key(|(risk, _)| *risk);
+        }
+        chosen.push(best?.1);
+    }
+    chosen.into_inner().ok()
+}
+
+/// Returns the first candidate with the lowest risk of failing together with one of `chosen`, and that risk.
+fn choose_independent(
+    shared: &Shared,
+    host: &Host,
+    chosen: &[TimelineId],
+    candidates: impl Iterator<Item = TimelineId>,
+) -> Option<(usize, TimelineId)> {
+    let mut best: Option<(usize, TimelineId)> = None;
+    for candidate in candidates.filter(|candidate| !chosen.contains(candidate)) {
+        let replicas = host.placement.get_replicas(candidate);
+        let count_shared_nodes = |&other: &TimelineId| {
+            host.placement.get_replicas(other).iter().filter(|node| replicas.contains(node)).count()
+        };
+        let is_usable = !replicas.is_empty() && shared.router.get_health(candidate) == Health::Healthy;
+        let risk = if is_usable {
+            chosen.iter().map(count_shared_nodes).max().unwrap_or(0).saturating_sub(1)
+        } else {
+            usize::MAX
+        };
+        if risk == 0 {
+            return Some((risk, candidate));
+        }
+        best = best.filter(|(lowest, _)| *lowest <= risk).or(Some((risk, candidate)));
+    }
+    best
+}

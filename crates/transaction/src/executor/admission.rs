@@ -1,0 +1,182 @@
+//! Accepts or refuses requests and messages, and creates their transactions.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use vatline_model::{
+    Epoch, ErrorCode, Failure, Invocation, InvocationKind, Lane, LeaderStatus, Message, Reference, SessionId,
+    TimelineId, TransactionId, Urgency,
+    client::{CallKind, ResponseBody},
+};
+
+use super::{Origin, Phase, Snapshot, Transaction};
+use crate::{
+    ClientRequest, Host, Requester, Transactions,
+    cells::Fetched,
+    claim::{Claim, Retention},
+    outcomes::OutcomeId,
+    router::Health,
+};
+
+/// What a transaction invokes.
+pub(crate) struct Target {
+    pub kind: InvocationKind,
+    pub reference: Reference,
+    pub method: String,
+    pub arguments: Bytes,
+}
+
+pub(crate) fn describe_unavailable(timeline: TimelineId) -> Failure {
+    Failure::new(ErrorCode::TimelineUnavailable, format!("timeline {timeline} has no reachable majority of replicas"))
+}
+
+impl Transactions {
+    pub fn handle_request(&mut self, host: &mut Host, requester: Requester, request: ClientRequest) {
+        match request {
+            ClientRequest::Call { kind, id, target, method, arguments, acknowledged } => {
+                let Some(epoch) = self.admit_request(host, requester, target.timeline) else { return };
+                let retention = match id {
+                    TransactionId::Numbered { session, .. } if kind != CallKind::Retained => {
+                        self.acknowledge_results(host, target.timeline, session, &acknowledged);
+                        Retention::UntilAcknowledged
+                    }
+                    _ => Retention::UntilExpired,
+                };
+                let kind = if kind == CallKind::CreateRoot { InvocationKind::CreateRoot } else { InvocationKind::Call };
+                let origin =
+                    Origin::Call { requester, claim: Claim::Outcome { id: OutcomeId::new(&id, &target), retention } };
+                self.start_transaction(host, epoch, Target { kind, reference: target, method, arguments }, origin);
+            }
+            ClientRequest::Query { target, method, arguments, timeout } => {
+                let target = Target { kind: InvocationKind::Query, reference: target, method, arguments };
+                self.start_query(host, requester, target, timeout);
+            }
+            ClientRequest::Outcome { target, id } => {
+                let Some(epoch) = self.admit_request(host, requester, target.timeline) else { return };
+                let claim = Claim::Outcome { id: OutcomeId::new(&id, &target), retention: Retention::Cancellation };
+                let target = Target {
+                    kind: InvocationKind::Call,
+                    reference: target,
+                    method: String::new(),
+                    arguments: Bytes::new(),
+                };
+                self.start_transaction(host, epoch, target, Origin::Outcome { requester, claim }).forced_failure =
+                    Some(Failure::new(ErrorCode::Cancelled, "an outcome request for this id arrived before the call"));
+            }
+            ClientRequest::Acknowledge { timeline, session, numbers } => {
+                if self.require_leadership(host, requester, timeline).is_some() {
+                    self.acknowledge_results(host, timeline, session, &numbers);
+                    self.shared.respond(requester, ResponseBody::Done);
+                }
+            }
+            ClientRequest::Admin(request) => self.handle_admin_request(host, requester, request),
+        }
+    }
+
+    pub(crate) fn start_query(&mut self, host: &mut Host, requester: Requester, target: Target, timeout: Duration) {
+        let Some(epoch) = self.admit_request(host, requester, target.reference.timeline) else { return };
+        let timestamp = self.shared.clock.tick(host.now);
+        let first_contacts = [(self.shared.node, timestamp)].into();
+        let snapshot = Box::new(Snapshot { timestamp, first_contacts, deadline: host.now.monotonic + timeout });
+        self.start_transaction(host, epoch, target, Origin::Query { requester, snapshot });
+    }
+
+    /// Messages are never refused: each channel has only one running.
+    pub(crate) fn start_delivery(&mut self, host: &mut Host, epoch: Epoch, (claim, message): (Claim, Message)) {
+        let Message { target: reference, method, arguments, .. } = message;
+        let target = Target { kind: InvocationKind::Call, reference, method, arguments };
+        self.start_transaction(host, epoch, target, Origin::Delivery { claim });
+    }
+
+    /// Returns the epoch if this node serves `timeline`, and otherwise answers the request.
+    pub(crate) fn require_leadership(
+        &mut self,
+        host: &mut Host,
+        requester: Requester,
+        timeline: TimelineId,
+    ) -> Option<Epoch> {
+        if let Some(leader) = self.leaders.get(&timeline) {
+            return Some(leader.epoch);
+        }
+        let leader = self.find_other_leader(host, timeline);
+        let is_vat = timeline != TimelineId::DIRECTORY;
+        let body = if leader.is_none() && is_vat && self.shared.probe_timeline(host, timeline) == Health::Unavailable {
+            ResponseBody::Refused(describe_unavailable(timeline))
+        } else {
+            ResponseBody::NotLeader { leader }
+        };
+        self.shared.respond(requester, body);
+        None
+    }
+
+    pub(crate) fn find_other_leader(&self, host: &Host, timeline: TimelineId) -> Option<vatline_model::NodeId> {
+        match host.timelines.get_leader_status(timeline) {
+            LeaderStatus::Known(leader) => Some(leader).filter(|&leader| leader != self.shared.node),
+            LeaderStatus::NotHosted | LeaderStatus::Electing | LeaderStatus::NoQuorum => None,
+        }
+    }
+
+    fn admit_request(&mut self, host: &mut Host, requester: Requester, timeline: TimelineId) -> Option<Epoch> {
+        let epoch = self.require_leadership(host, requester, timeline)?;
+        let settings = &self.shared.settings;
+        let oldest = self.executor.admitted.front();
+        let queue_delay = oldest.map_or(Duration::ZERO, |oldest| host.now.monotonic.saturating_sub(oldest.started_at));
+        let running_count = self.executor.get_running_count();
+        let reason = if queue_delay > settings.max_queue_delay {
+            format!("requests have waited for {queue_delay:?}")
+        } else if running_count >= settings.max_running_transactions {
+            format!("{running_count} transactions are running")
+        } else if host.timelines.is_backlogged(timeline) {
+            format!("replication of timeline {timeline} is behind")
+        } else {
+            return Some(epoch);
+        };
+        let failure = self.describe_overload(&reason);
+        self.shared.respond(requester, ResponseBody::Refused(failure));
+        None
+    }
+
+    pub(super) fn describe_overload(&mut self, reason: &str) -> Failure {
+        self.shared.counters.overloaded_total += 1;
+        Failure::new(ErrorCode::Overloaded, format!("node {} is overloaded: {reason}", self.shared.node))
+    }
+
+    fn acknowledge_results(&mut self, host: &mut Host, timeline: TimelineId, session: SessionId, numbers: &[u64]) {
+        let Some(leader) = self.leaders.get_mut(&timeline).filter(|_| !numbers.is_empty()) else { return };
+        for &number in numbers {
+            leader.open_outcomes(host).acknowledge_result(&OutcomeId::Numbered { session, number });
+        }
+        leader.request_commit(&mut self.shared, host, Urgency::Deferred);
+    }
+
+    fn start_transaction(&mut self, host: &mut Host, epoch: Epoch, target: Target, origin: Origin) -> &mut Transaction {
+        let Target { kind, reference, method, arguments } = target;
+        let mut seed = [0; 16];
+        self.executor.seeds.fill(&mut seed);
+        let wall_time_ms = host.now.wall.as_millis() as u64;
+        let transaction = Transaction {
+            id: self.executor.create_task_id(),
+            priority: self.shared.create_attempt_id(host.now),
+            epoch,
+            invocation: Invocation { kind, target: reference, method, arguments, wall_time_ms, seed },
+            origin,
+            phase: Phase::Ready,
+            cache: Fetched::default(),
+            forced_failure: None,
+            lane: Lane::Inline,
+            job: None,
+            round: 0,
+            incomplete_count: 0,
+            ejection_count: 0,
+            reserved: Vec::new(),
+            exact_rows: Vec::new(),
+            started_at: host.now.monotonic,
+            is_in_doubt: false,
+            is_restarting: false,
+            is_prefetching: true,
+            has_checked_deploy: false,
+            has_timer: false,
+        };
+        self.executor.admitted.push_back_mut(Box::new(transaction))
+    }
+}

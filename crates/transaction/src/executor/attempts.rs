@@ -1,0 +1,125 @@
+//! The executor's side of Paxos Commit, for a transaction or a batch.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use vatline_commit::{AttemptId, Conclusion, Descriptor, Learner, Participants, QUORUM_SIZE, Report};
+use vatline_model::{NodeId, TimelineId};
+
+use super::acceptors::{Preference, choose_acceptors};
+use crate::{
+    Host, Transactions,
+    cells::Works,
+    leader::Freshness,
+    router::Health,
+    timers::Timer,
+    wire::{Prepare, Priority, Refusal, Request, TaskId},
+};
+
+pub(super) struct Attempt {
+    learner: Learner,
+    owner: TaskId,
+    /// The timelines that ballot 0 needs, each with the node that was taken for its leader.
+    routes: Vec<(TimelineId, Option<NodeId>)>,
+    refusals: Vec<(TimelineId, Refusal)>,
+    started_at: Duration,
+}
+
+impl Transactions {
+    /// Sends the prepares, unless a participant on this node would refuse at once.
+    pub(super) fn start_attempt(
+        &mut self,
+        host: &mut Host,
+        owner: TaskId,
+        preference: Preference,
+        priority: Priority,
+        reservations: &[Priority],
+        works: &Works,
+    ) -> Result<(), Vec<(TimelineId, Refusal)>> {
+        for (&timeline, work) in works {
+            if let Some(leader) = self.leaders.get_mut(&timeline) {
+                let checked = leader.check_work(&self.shared, host, work, priority, Freshness::Current);
+                checked.map_err(|refusal| vec![(timeline, refusal)])?;
+            }
+        }
+        let participants: SmallVec<[TimelineId; 8]> = works.keys().copied().collect();
+        let Some(acceptors) = choose_acceptors(&mut self.shared, host, &participants, preference) else {
+            host.placement.request_refresh();
+            return Err(Vec::new());
+        };
+        let id = self.shared.create_attempt_id(host.now);
+        let descriptor = Descriptor { id, participants: Participants::new(participants), acceptors };
+        let mut routes = Vec::with_capacity(works.len());
+        for (index, (&timeline, work)) in works.iter().enumerate() {
+            let prepare = Prepare {
+                descriptor: descriptor.clone(),
+                participant_index: index as u32,
+                priority,
+                reservations: reservations.to_vec(),
+                work: work.clone(),
+            };
+            routes.push((timeline, self.shared.send_request(host, timeline, Request::Prepare(prepare), false)));
+        }
+        routes.extend(
+            acceptors[..QUORUM_SIZE]
+                .iter()
+                .filter(|acceptor| !works.contains_key(acceptor))
+                .map(|&witness| (witness, None)),
+        );
+        let attempt = Attempt {
+            learner: Learner::new(descriptor),
+            owner,
+            routes,
+            refusals: Vec::new(),
+            started_at: host.now.monotonic,
+        };
+        self.executor.attempts.insert(id, attempt);
+        self.shared.schedule(host.now, self.shared.settings.probe_delay, Timer::Attempt(id));
+        Ok(())
+    }
+
+    pub(crate) fn handle_refusal(&mut self, id: AttemptId, timeline: TimelineId, refusal: Refusal) {
+        if let Some(attempt) = self.executor.attempts.get_mut(&id) {
+            attempt.refusals.push((timeline, refusal));
+        }
+    }
+
+    pub(crate) fn handle_report(&mut self, host: &mut Host, id: AttemptId, report: Report) {
+        if let Some(conclusion) =
+            self.executor.attempts.get_mut(&id).and_then(|attempt| attempt.learner.handle_report(report))
+        {
+            self.conclude_attempt(host, id, conclusion);
+        }
+    }
+
+    /// Gives up on ballot 0 when a timeline that it needs has failed, instead of leaving the locks to their timeout.
+    pub(crate) fn handle_attempt_timer(&mut self, host: &mut Host, id: AttemptId) {
+        let Some(attempt) = self.executor.attempts.get(&id) else { return };
+        let shared = &mut self.shared;
+        let mut has_failed = host.now.monotonic > attempt.started_at + shared.settings.recovery_timeout * 3;
+        for &(timeline, node) in &attempt.routes {
+            has_failed |= shared.probe_timeline(host, timeline) != Health::Healthy;
+            has_failed |= node.is_some_and(|node| shared.router.is_silent(node));
+        }
+        if has_failed {
+            self.conclude_attempt(host, id, Conclusion::Unknown);
+        } else {
+            shared.schedule(host.now, shared.settings.probe_delay / 2, Timer::Attempt(id));
+        }
+    }
+
+    fn conclude_attempt(&mut self, host: &mut Host, id: AttemptId, conclusion: Conclusion) {
+        let Attempt { learner, owner, refusals, .. } =
+            self.executor.attempts.remove(&id).expect("the attempt is running");
+        if let Conclusion::Committed(timestamp) = conclusion {
+            self.shared.clock.observe(host.now, timestamp);
+        }
+        for (timeline, message) in learner.announce(conclusion) {
+            self.shared.send_request(host, timeline, Request::Commit(message), false);
+        }
+        match self.executor.waiting.remove(&owner) {
+            Some(transaction) => self.conclude_transaction(host, transaction, conclusion, refusals),
+            None => self.conclude_batch(host, owner, conclusion, refusals),
+        }
+    }
+}

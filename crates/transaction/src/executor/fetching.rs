@@ -1,0 +1,215 @@
+//! Obtains the rows and spare vats that a transaction lacks.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use vatline_model::{ErrorCode, Failure, Lane, RowAddress, TimelineId};
+
+use super::{
+    JobId, Origin, Phase, Transaction,
+    admission::describe_unavailable,
+    round::{Round, fetch_footprint},
+};
+use crate::{
+    Host, Output, Transactions,
+    cells::{Needs, Works},
+    router::Health,
+    wire::{Fetch, FetchMode, FetchResult, TaskId},
+};
+
+const SPARE_VAT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_RESERVATION_EXTENSION: Duration = Duration::from_secs(10);
+
+impl Transactions {
+    pub(super) fn fetch(&mut self, host: &mut Host, mut transaction: Box<Transaction>, needs: Needs) {
+        transaction.round += 1;
+        let create_fetch = || {
+            (
+                Fetch {
+                    task: transaction.id,
+                    round: transaction.round,
+                    keys: Vec::new(),
+                    scans: Vec::new(),
+                    mode: FetchMode::Latest,
+                },
+                false,
+            )
+        };
+        let mut fetches: BTreeMap<TimelineId, (Fetch, bool)> = BTreeMap::new();
+        for (address, is_needed) in
+            needs.rows.into_iter().filter(|(_, is_needed)| *is_needed || transaction.is_prefetching)
+        {
+            let (fetch, is_fetch_needed) = fetches.entry(address.timeline).or_insert_with(create_fetch);
+            fetch.keys.push(address.key);
+            *is_fetch_needed |= is_needed;
+        }
+        for (timeline, scan) in needs.scans {
+            let (fetch, is_fetch_needed) = fetches.entry(timeline).or_insert_with(create_fetch);
+            fetch.scans.push(scan);
+            *is_fetch_needed = true;
+        }
+        let is_lost = |timeline| self.shared.router.get_health(timeline) == Health::Unavailable;
+        if let Some((&timeline, _)) =
+            fetches.iter().find(|(timeline, (_, is_needed))| *is_needed && is_lost(**timeline))
+        {
+            return self.wait_for_timeline(host, transaction, timeline);
+        }
+        if fetches.is_empty() && needs.vats.is_empty() {
+            return self.suspend(host, transaction, Phase::Sleeping);
+        }
+        let mut round = Round::new(host);
+        for (timeline, (mut fetch, is_needed)) in fetches {
+            if let Origin::Query { snapshot, .. } = &transaction.origin {
+                let node = self.shared.router.choose_node(host, timeline);
+                let first_contact = node.and_then(|node| Some((node, *snapshot.first_contacts.get(&node)?)));
+                let is_long = transaction.lane == Lane::Background;
+                fetch.mode = FetchMode::Snapshot { timestamp: snapshot.timestamp, first_contact, is_long };
+            }
+            round.send(&mut self.shared, host, timeline, fetch, is_needed);
+        }
+        round.missing_vats = needs.vats;
+        take_spare_vats(host, &mut transaction, &mut round);
+        self.continue_round(host, transaction, round);
+    }
+
+    /// Fetches the rows of `works` again, and holds their locks until the next attempt.
+    pub(super) fn reserve(&mut self, host: &mut Host, mut transaction: Box<Transaction>, works: &Works) {
+        transaction.round += 1;
+        transaction.invalidate_cache();
+        transaction.exact_rows.sort();
+        transaction.exact_rows.dedup();
+        // A long execution needs a long reservation. Its age bounds how long the last one took.
+        let age = host.now.monotonic.saturating_sub(transaction.started_at);
+        let extension =
+            if transaction.lane == Lane::Background { age.min(MAX_RESERVATION_EXTENSION) } else { Duration::ZERO };
+        let mut round = Round::new(host);
+        for (&timeline, work) in works {
+            let is_exact = |key: &vatline_model::Key| {
+                transaction.exact_rows.binary_search(&RowAddress { timeline, key: key.clone() }).is_ok()
+            };
+            let footprint = Arc::new(work.to_footprint(is_exact));
+            let mode = FetchMode::Reserve {
+                priority: transaction.priority,
+                footprint: footprint.clone(),
+                duration_ms: extension.as_millis() as u32,
+                is_unbatched: !transaction.can_join_batch(),
+            };
+            round.send(
+                &mut self.shared,
+                host,
+                timeline,
+                fetch_footprint(transaction.id, transaction.round, &footprint, mode),
+                false,
+            );
+        }
+        transaction.reserved.extend(works.keys());
+        transaction.reserved.sort_unstable();
+        transaction.reserved.dedup();
+        self.continue_round(host, transaction, round);
+    }
+
+    pub(crate) fn handle_fetched(
+        &mut self,
+        host: &mut Host,
+        task: TaskId,
+        round_number: u32,
+        timeline: TimelineId,
+        result: FetchResult,
+    ) {
+        let Some(transaction) = self.executor.waiting.get_mut(&task) else {
+            return self.handle_queue_fetched(host, task, round_number, timeline, result);
+        };
+        let Phase::Fetching(round) = &mut transaction.phase else { return };
+        let Some(pending) = round.take_pending(timeline, round_number) else { return };
+        let mut transaction = self.executor.waiting.remove(&task).expect("the transaction was just found");
+        let Phase::Fetching(round) = std::mem::replace(&mut transaction.phase, Phase::Ready) else { unreachable!() };
+        if let Origin::Query { snapshot, .. } = &mut transaction.origin
+            && let FetchResult::Rows { first_contact: Some((node, time)), .. }
+            | FetchResult::Restart { first_contact: (node, time) } = result
+        {
+            snapshot.first_contacts.entry(node).and_modify(|earliest| *earliest = time.min(*earliest)).or_insert(time);
+        }
+        match result {
+            FetchResult::Rows { rows, scans, hot_rows, .. } => {
+                pending.store_reply(timeline, rows, scans, &mut transaction.cache);
+                if transaction.get_claim().is_some() {
+                    self.executor.hot_hints.update(host.now, timeline, &pending.fetch.keys, hot_rows);
+                }
+            }
+            FetchResult::Restart { .. } => transaction.is_restarting = true,
+            FetchResult::InDoubt { acceptors } => {
+                let is_snapshot = matches!(pending.fetch.mode, FetchMode::Snapshot { .. });
+                if !(is_snapshot && transaction.is_prefetching) {
+                    return self.fail(host, transaction, describe_doubt(timeline, &acceptors));
+                }
+                // The locked row may be one that the query only prefetched.
+                transaction.is_prefetching = false;
+            }
+            FetchResult::TooLarge { byte_count } => {
+                let message = format!("a scan in timeline {timeline} returned {byte_count} bytes; use a smaller limit");
+                return self.fail(host, transaction, Failure::new(ErrorCode::LimitExceeded, message));
+            }
+        }
+        self.continue_round(host, transaction, round);
+    }
+
+    pub(super) fn poll_fetches(&mut self, host: &mut Host, mut transaction: Box<Transaction>, mut round: Round) {
+        if let Some(timeline) = round.poll(&mut self.shared, host) {
+            return self.wait_for_timeline(host, transaction, timeline);
+        }
+        take_spare_vats(host, &mut transaction, &mut round);
+        if !round.missing_vats.is_empty() && host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT {
+            return self.fail(host, transaction, describe_unavailable(TimelineId::DIRECTORY));
+        }
+        self.continue_round(host, transaction, round);
+    }
+
+    fn continue_round(&mut self, host: &mut Host, mut transaction: Box<Transaction>, round: Round) {
+        if !round.is_complete() {
+            return self.suspend(host, transaction, Phase::Fetching(round));
+        }
+        if transaction.is_restarting {
+            return self.resume(host, transaction);
+        }
+        match &mut transaction.job {
+            Some(job) if job.is_waiting => {
+                job.is_waiting = false;
+                let fetched = Some(std::mem::take(&mut transaction.cache));
+                self.shared.outputs.push(Output::ResumeJob { job: JobId(transaction.id), fetched });
+                self.suspend(host, transaction, Phase::InBackground);
+            }
+            _ => self.resume(host, transaction),
+        }
+    }
+
+    /// Moves a query to a later timestamp. Its round has ended, so it knows the first contact of every node in it.
+    pub(super) fn restart_query(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
+        self.shared.counters.query_restarts_total += 1;
+        transaction.is_restarting = false;
+        if let Origin::Query { snapshot, .. } = &mut transaction.origin {
+            snapshot.timestamp = self.shared.clock.tick(host.now);
+        }
+        let rows: BTreeMap<_, _> = transaction.cache.rows.keys().map(|address| (address.clone(), false)).collect();
+        transaction.invalidate_cache();
+        if rows.is_empty() || !transaction.is_prefetching || transaction.lane == Lane::Background {
+            return self.resume(host, transaction);
+        }
+        self.fetch(host, transaction, Needs { rows, ..Needs::default() });
+    }
+}
+
+fn take_spare_vats(host: &mut Host, transaction: &mut Transaction, round: &mut Round) {
+    round.missing_vats.retain(|&replica_count| {
+        let spare = host.placement.take_spare_vat(replica_count);
+        transaction.cache.vats.extend(spare.map(|timeline| (replica_count, timeline)));
+        spare.is_none()
+    });
+}
+
+fn describe_doubt(timeline: TimelineId, acceptors: &[TimelineId]) -> Failure {
+    let names: Vec<String> = acceptors.iter().map(TimelineId::to_string).collect();
+    let message = format!(
+        "an object in timeline {timeline} is locked by a transaction that cannot be resolved while timelines {} have no majority",
+        names.join(" and ")
+    );
+    Failure::new(ErrorCode::TimelineUnavailable, message)
+}

@@ -1,0 +1,214 @@
+//! The root's side of group commit: recognize a transaction that needs a hot row, hand it to that row's leader with the
+//! other rows that it needs, and answer its client.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatline_model::{Failure, Key, Lane, Now, Row, RowAddress, TimelineId};
+
+use super::{Origin, Phase, Transaction, advance::Durability};
+use crate::{
+    Host, Transactions,
+    cells::{Fetched, Works},
+    leader::touches_columns,
+    router::Health,
+    wire::{HotRow, Member, MemberResult, Request, TaskId},
+};
+
+/// On a large cluster a node sees few transactions of a hot row, and should still remember it for the next.
+const HINT_LIFETIME: Duration = Duration::from_secs(10);
+const MAX_HINTS: usize = 1024;
+/// A transaction that batches have ejected this often runs alone, and locks the hot row like any other.
+const MAX_EJECTIONS: u32 = 3;
+const MAX_MEMBER_BYTES: usize = 64 << 10;
+
+#[derive(Debug)]
+struct HotHint {
+    row: HotRow,
+    expires_at: Duration,
+}
+
+/// The hot rows of other nodes.
+#[derive(Debug, Default)]
+pub(super) struct HotHints {
+    hints: BTreeMap<RowAddress, HotHint>,
+    /// The queue that was last full, the method that filled it, and until when that is assumed to last.
+    full_queue: Option<(RowAddress, String, Duration)>,
+}
+
+impl HotHints {
+    pub fn get_copy(&self, now: Now, address: &RowAddress) -> Option<Row> {
+        self.get(now, address)?.row.clone()
+    }
+
+    /// Records that of `keys` in `timeline`, exactly `hot_rows` are hot.
+    pub fn update(&mut self, now: Now, timeline: TimelineId, keys: &[Key], hot_rows: impl IntoIterator<Item = HotRow>) {
+        if self.hints.len() >= MAX_HINTS {
+            self.hints.clear();
+        }
+        if !self.hints.is_empty() {
+            keys.iter().for_each(|key| drop(self.hints.remove(&RowAddress { timeline, key: key.clone() })));
+        }
+        for row in hot_rows {
+            let address = RowAddress { timeline, key: row.key.clone() };
+            self.hints.insert(address, HotHint { row, expires_at: now.monotonic + HINT_LIFETIME });
+        }
+    }
+
+    fn get(&self, now: Now, address: &RowAddress) -> Option<&HotRow> {
+        self.hints.get(address).filter(|hint| now.monotonic < hint.expires_at).map(|hint| &hint.row)
+    }
+}
+
+impl Transaction {
+    pub(super) fn can_join_batch(&self) -> bool {
+        self.lane == Lane::Inline && self.ejection_count < MAX_EJECTIONS && self.forced_failure.is_none()
+    }
+}
+
+impl Transactions {
+    /// Returns the hot row whose queue the transaction should join, and whether it must reserve its other cells first.
+    /// Of several hot rows it takes the lowest, so that transactions which share them meet in one queue.
+    pub(super) fn find_queue(
+        &self,
+        host: &Host,
+        transaction: &Transaction,
+        works: &Works,
+    ) -> Option<(RowAddress, bool)> {
+        if !transaction.can_join_batch() {
+            return None;
+        }
+        works.iter().find_map(|(&timeline, work)| {
+            let leader = self.leaders.get(&timeline);
+            work.rows.iter().find_map(|(key, row)| {
+                let address = RowAddress { timeline, key: key.clone() };
+                let is_reserving = match leader {
+                    Some(leader) => leader.contention.find_hot(host.now, key, row)?,
+                    None => {
+                        self.executor
+                            .hot_hints
+                            .get(host.now, &address)
+                            .filter(|hot| touches_columns(row, &hot.columns))?
+                            .is_reserving
+                    }
+                };
+                Some((address, is_reserving))
+            })
+        })
+    }
+
+    /// Only a root refuses, because only it can know that no copy of the transaction is queued.
+    pub(crate) fn handle_queue_full(&mut self, host: &Host, task: TaskId, duration_ms: u32) {
+        if let Some(Transaction { phase: Phase::Forwarded { hot, .. }, invocation, .. }) =
+            self.executor.waiting.get(&task).map(Box::as_ref)
+        {
+            let until = host.now.monotonic + Duration::from_millis(duration_ms.into());
+            self.executor.hot_hints.full_queue = Some((hot.clone(), invocation.method.clone(), until));
+        }
+    }
+
+    /// Returns the reason to refuse a new call that is on its way to a full queue, before anything is fetched for it.
+    pub(super) fn shed_hot_load(
+        &mut self,
+        host: &Host,
+        transaction: &Transaction,
+        uses_row: impl Fn(&RowAddress) -> bool,
+    ) -> Option<Failure> {
+        let (hot, method, until) = self.executor.hot_hints.full_queue.as_ref()?;
+        let is_new_call = transaction.round == 0 && matches!(transaction.origin, Origin::Call { .. });
+        let is_shed =
+            host.now.monotonic < *until && is_new_call && transaction.invocation.method == *method && uses_row(hot);
+        let timeline = hot.timeline;
+        is_shed
+            .then(|| self.describe_overload(&format!("the queue of a contended object in timeline {timeline} is full")))
+    }
+
+    pub(super) fn forward(
+        &mut self,
+        host: &mut Host,
+        mut transaction: Box<Transaction>,
+        hot: RowAddress,
+        works: Works,
+        mut inputs: Fetched,
+    ) {
+        if let Some(failure) = self.shed_hot_load(host, &transaction, |address| *address == hot) {
+            return self.refuse(host, transaction, failure);
+        }
+        inputs.rows.retain(|address, _| address.timeline != hot.timeline);
+        inputs.scans.retain(|(timeline, _), _| *timeline != hot.timeline);
+        inputs.vats.clone_from(&transaction.cache.vats);
+        if inputs.get_byte_count() + transaction.invocation.arguments.len() > MAX_MEMBER_BYTES {
+            transaction.ejection_count = MAX_EJECTIONS;
+            return self.reserve(host, transaction, &works);
+        }
+        transaction.round += 1;
+        let member = Member {
+            key: hot.key.clone(),
+            task: transaction.id,
+            round: transaction.round,
+            priority: transaction.priority,
+            has_reservations: !transaction.reserved.is_empty(),
+            invocation: transaction.invocation.clone(),
+            claim: transaction.get_claim().expect("a query does not commit"),
+            inputs,
+        };
+        let node = self.shared.send_request(host, hot.timeline, Request::Enqueue(Box::new(member)), false);
+        self.suspend(host, transaction, Phase::Forwarded { hot, works, node, sent_at: host.now.monotonic });
+    }
+
+    pub(crate) fn handle_dequeued(
+        &mut self,
+        host: &mut Host,
+        task: TaskId,
+        round: u32,
+        result: MemberResult,
+        hot_row: Option<HotRow>,
+    ) {
+        let is_expected = |transaction: &Transaction| {
+            transaction.round == round && matches!(transaction.phase, Phase::Forwarded { .. })
+        };
+        if !self.executor.waiting.get(&task).is_some_and(|transaction| is_expected(transaction)) {
+            return;
+        }
+        let mut transaction = self.executor.waiting.remove(&task).expect("the transaction was just found");
+        let Phase::Forwarded { hot, works, .. } = std::mem::replace(&mut transaction.phase, Phase::Ready) else {
+            unreachable!()
+        };
+        self.executor.hot_hints.update(host.now, hot.timeline, std::slice::from_ref(&hot.key), hot_row);
+        // The network may have duplicated the request, so a copy of the member may still be queued whatever the reply.
+        transaction.is_in_doubt = true;
+        match result {
+            MemberResult::Settled(verdict) => {
+                let counters = &mut self.shared.counters;
+                let commit_count = if works.len() == 1 {
+                    &mut counters.single_timeline_commits_total
+                } else {
+                    &mut counters.cross_timeline_commits_total
+                };
+                *commit_count += u64::from(verdict.is_ok());
+                transaction.reserved.retain(|timeline| !works.contains_key(timeline));
+                self.settle(host, transaction, verdict, Durability::Durable);
+            }
+            MemberResult::Ejected => {
+                transaction.ejection_count += 1;
+                let addresses = works.iter().flat_map(|(&timeline, work)| {
+                    work.rows.iter().map(move |(key, _)| RowAddress { timeline, key: key.clone() })
+                });
+                // If it is still ejected under a reservation, one of its counters may be at a bound.
+                transaction.exact_rows.extend(addresses.filter(|_| !transaction.reserved.is_empty()));
+                self.reserve(host, transaction, &works);
+            }
+            MemberResult::Unknown => self.reconsider(host, transaction),
+        }
+    }
+
+    pub(super) fn poll_forwarded(&mut self, host: &mut Host, transaction: Box<Transaction>, phase: Phase) {
+        let Phase::Forwarded { hot, node, sent_at, .. } = &phase else { unreachable!("the caller matched the phase") };
+        let shared = &mut self.shared;
+        let age = host.now.monotonic.saturating_sub(*sent_at);
+        let is_lost = age >= shared.settings.probe_delay
+            && (shared.probe_timeline(host, hot.timeline) != Health::Healthy
+                || node.is_some_and(|node| shared.router.is_silent(node))
+                || age > shared.settings.recovery_timeout * 2);
+        if is_lost { self.reconsider(host, transaction) } else { self.suspend(host, transaction, phase) }
+    }
+}

@@ -1,0 +1,194 @@
+//! Runs transactions from their arrival to their answer.
+//!
+//! A transaction is never suspended inside application code. Whenever something that it waits for arrives, it goes
+//! through [`Transactions::advance`](crate::Transactions) again: look for an existing outcome, execute, and then fetch
+//! what was missing, commit, or join a batch. Retries, duplicates and recovery after a lost message are all that one path.
+
+mod acceptors;
+mod admission;
+mod advance;
+mod attempts;
+mod background;
+mod batch;
+mod fetching;
+mod forwarding;
+mod round;
+mod source;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+pub(crate) use admission::Target;
+pub use background::{BackgroundJob, JobId, JobResult};
+use rustc_hash::FxHashMap;
+use vatline_commit::AttemptId;
+use vatline_model::{Epoch, Failure, Invocation, Lane, NodeId, RowAddress, TimelineId, Timestamp};
+
+use self::{attempts::Attempt, batch::Queue, forwarding::HotHints, round::Round};
+use crate::{
+    Requester,
+    cells::{Fetched, Works},
+    claim::Claim,
+    outcomes::Verdict,
+    wire::{Priority, TaskId},
+};
+
+#[derive(Debug)]
+enum Origin {
+    Call {
+        requester: Requester,
+        claim: Claim,
+    },
+    /// A request for an outcome: a call that fails with `cancelled`, and is answered without its result.
+    Outcome {
+        requester: Requester,
+        claim: Claim,
+    },
+    Delivery {
+        claim: Claim,
+    },
+    Query {
+        requester: Requester,
+        snapshot: Box<Snapshot>,
+    },
+}
+
+#[derive(Debug)]
+struct Snapshot {
+    timestamp: Timestamp,
+    first_contacts: BTreeMap<NodeId, Timestamp>,
+    deadline: Duration,
+}
+
+#[derive(Debug)]
+enum Phase {
+    /// Running, or in the queue to run.
+    Ready,
+    /// Until its next timer.
+    Sleeping,
+    Fetching(Round),
+    Committing {
+        verdict: Verdict,
+        works: Works,
+    },
+    /// In the queue of a hot row.
+    Forwarded {
+        hot: RowAddress,
+        works: Works,
+        node: Option<NodeId>,
+        sent_at: Duration,
+    },
+    CheckingDeploy,
+    InBackground,
+}
+
+/// The state of a transaction's background job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Job {
+    is_waiting: bool,
+    /// The rows that the job holds must not be used again.
+    is_stale: bool,
+}
+
+#[derive(Debug)]
+struct Transaction {
+    id: TaskId,
+    priority: Priority,
+    /// The leadership of the root under which it started.
+    epoch: Epoch,
+    invocation: Invocation,
+    origin: Origin,
+    phase: Phase,
+    cache: Fetched,
+    /// Takes the place of execution.
+    forced_failure: Option<Failure>,
+    lane: Lane,
+    job: Option<Job>,
+    /// Distinguishes the replies to its successive requests.
+    round: u32,
+    /// The number of incomplete executions since the last conflict.
+    incomplete_count: u32,
+    ejection_count: u32,
+    /// The timelines where it may hold a reservation.
+    reserved: Vec<TimelineId>,
+    /// Rows whose counters it reserves exclusively, because an addition was refused.
+    exact_rows: Vec<RowAddress>,
+    started_at: Duration,
+    /// An attempt that included it may still commit.
+    is_in_doubt: bool,
+    /// It is a query that needs a later timestamp.
+    is_restarting: bool,
+    is_prefetching: bool,
+    has_checked_deploy: bool,
+    has_timer: bool,
+}
+
+impl Transaction {
+    fn get_root(&self) -> TimelineId {
+        self.invocation.target.timeline
+    }
+
+    fn get_claim(&self) -> Option<Claim> {
+        match self.origin {
+            Origin::Call { claim, .. } | Origin::Outcome { claim, .. } | Origin::Delivery { claim } => Some(claim),
+            Origin::Query { .. } => None,
+        }
+    }
+
+    fn invalidate_cache(&mut self) {
+        self.cache.invalidate();
+        self.incomplete_count = 0;
+        if let Some(job) = &mut self.job {
+            job.is_stale = true;
+        }
+    }
+}
+
+pub(crate) struct Executor {
+    next_task: u64,
+    /// The source of the seeds of invocations.
+    seeds: blake3::OutputReader,
+    /// Transactions that have not run yet, in order of arrival.
+    admitted: VecDeque<Box<Transaction>>,
+    /// Transactions that have run.
+    waiting: FxHashMap<TaskId, Box<Transaction>>,
+    /// Those of `waiting` that can run again. They go before `admitted`, since they may hold locks.
+    resumed: VecDeque<TaskId>,
+    attempts: BTreeMap<AttemptId, Attempt>,
+    hot_hints: HotHints,
+    queues: BTreeMap<TaskId, Queue>,
+    queue_ids: BTreeMap<RowAddress, TaskId>,
+    ready_queues: VecDeque<TaskId>,
+}
+
+impl Executor {
+    pub fn new(first_task: u64, seeds: blake3::OutputReader) -> Self {
+        Self {
+            next_task: first_task,
+            seeds,
+            admitted: VecDeque::new(),
+            waiting: FxHashMap::default(),
+            resumed: VecDeque::new(),
+            attempts: BTreeMap::new(),
+            hot_hints: HotHints::default(),
+            queues: BTreeMap::new(),
+            queue_ids: BTreeMap::new(),
+            ready_queues: VecDeque::new(),
+        }
+    }
+
+    pub fn has_ready_work(&self) -> bool {
+        !(self.admitted.is_empty() && self.resumed.is_empty() && self.ready_queues.is_empty())
+    }
+
+    pub fn get_running_count(&self) -> usize {
+        self.admitted.len() + self.waiting.len()
+    }
+
+    fn create_task_id(&mut self) -> TaskId {
+        self.next_task = self.next_task.wrapping_add(1);
+        TaskId(self.next_task)
+    }
+}

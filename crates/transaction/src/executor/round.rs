@@ -1,0 +1,106 @@
+//! One round of parallel fetches, with retransmission.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use vatline_model::{NodeId, RowAddress, TimelineId};
+
+use crate::{
+    Host,
+    cells::{Fetched, RowBase, Work},
+    router::Health,
+    shared::Shared,
+    wire::{Fetch, FetchMode, Request, TaskId},
+};
+
+#[derive(Debug)]
+pub(super) struct PendingFetch {
+    pub fetch: Arc<Fetch>,
+    /// False if the execution may not use any of it. Such a fetch is dropped when its timeline is not healthy.
+    pub is_needed: bool,
+    node: Option<NodeId>,
+    sent_at: Duration,
+    resend_count: u32,
+}
+
+impl PendingFetch {
+    /// Stores the rows of the reply.
+    pub fn store_reply(
+        &self,
+        timeline: TimelineId,
+        rows: Vec<vatline_model::Row>,
+        scans: Vec<Vec<(vatline_model::Key, vatline_model::Row)>>,
+        fetched: &mut Fetched,
+    ) {
+        for (key, row) in self.fetch.keys.iter().zip(rows) {
+            fetched.rows.insert(RowAddress { timeline, key: key.clone() }, row);
+        }
+        for (scan, rows) in self.fetch.scans.iter().zip(scans) {
+            fetched.insert_scan(timeline, scan.clone(), rows);
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Round {
+    pending: BTreeMap<TimelineId, PendingFetch>,
+    pub started_at: Duration,
+    /// The replica count of each spare vat that is still missing.
+    pub missing_vats: Vec<Option<u8>>,
+}
+
+impl Round {
+    pub fn new(host: &Host) -> Self {
+        Self { pending: BTreeMap::new(), started_at: host.now.monotonic, missing_vats: Vec::new() }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.pending.is_empty() && self.missing_vats.is_empty()
+    }
+
+    pub fn send(&mut self, shared: &mut Shared, host: &mut Host, timeline: TimelineId, fetch: Fetch, is_needed: bool) {
+        if is_needed || shared.router.get_health(timeline) == Health::Healthy {
+            let fetch = Arc::new(fetch);
+            let node = shared.send_request(host, timeline, Request::Fetch(fetch.clone()), false);
+            let sent_at = host.now.monotonic;
+            self.pending.insert(timeline, PendingFetch { fetch, is_needed, node, sent_at, resend_count: 0 });
+        }
+    }
+
+    /// Returns the request that a reply answers, unless it is a duplicate or belongs to an earlier round.
+    pub fn take_pending(&mut self, timeline: TimelineId, round: u32) -> Option<PendingFetch> {
+        self.pending.get(&timeline).filter(|pending| pending.fetch.round == round)?;
+        self.pending.remove(&timeline)
+    }
+
+    /// Probes and resends what is late. Returns a needed timeline that is unavailable, if there is one.
+    pub fn poll(&mut self, shared: &mut Shared, host: &mut Host) -> Option<TimelineId> {
+        let (now, probe_delay) = (host.now.monotonic, shared.settings.probe_delay);
+        let mut unavailable = None;
+        if now < self.started_at + probe_delay {
+            return None;
+        }
+        self.pending.retain(|&timeline, pending| {
+            let health = shared.probe_timeline(host, timeline);
+            if health == Health::Unavailable && pending.is_needed {
+                unavailable = Some(timeline);
+            }
+            if health != Health::Healthy {
+                return pending.is_needed;
+            }
+            let has_moved = pending.node.is_some() && pending.node != shared.router.choose_node(host, timeline);
+            if has_moved || now >= pending.sent_at + probe_delay * (3 + pending.resend_count.min(7)) {
+                pending.node = shared.send_request(host, timeline, Request::Fetch(pending.fetch.clone()), false);
+                pending.sent_at = now;
+                pending.resend_count += 1;
+            }
+            true
+        });
+        unavailable
+    }
+}
+
+/// Returns a fetch of the existing rows of `footprint`.
+pub(super) fn fetch_footprint(task: TaskId, round: u32, footprint: &Work, mode: FetchMode) -> Fetch {
+    let existing = footprint.rows.iter().filter(|(_, row)| row.base != RowBase::New);
+    Fetch { task, round, keys: existing.map(|(key, _)| key.clone()).collect(), scans: Vec::new(), mode }
+}

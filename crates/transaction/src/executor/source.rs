@@ -1,0 +1,38 @@
+//! The rows that an execution on the protocol thread can read without waiting.
+
+use rustc_hash::FxHashMap;
+use vatline_model::{Key, Row, RowAddress, Scan, TimelineId, Timelines};
+
+use crate::{
+    cells::{Fetched, RowSource},
+    leader::Leader,
+};
+
+/// The latest rows of the timelines that this node serves, and copies of the others.
+pub(super) struct LocalSource<'a> {
+    pub leaders: &'a FxHashMap<TimelineId, Box<Leader>>,
+    pub timelines: &'a mut dyn Timelines,
+    pub fetched: &'a mut Fetched,
+    /// Returns a copy that the node has, given the fetched one.
+    pub choose_copy: &'a dyn Fn(&RowAddress, Option<Row>) -> Option<Row>,
+}
+
+impl RowSource for LocalSource<'_> {
+    fn get_row(&mut self, address: &RowAddress) -> Option<Row> {
+        if self.leaders.contains_key(&address.timeline) {
+            return Some(self.timelines.read_row(address.timeline, &address.key));
+        }
+        (self.choose_copy)(address, self.fetched.get_row(address))
+    }
+
+    fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
+        if self.leaders.contains_key(&timeline) {
+            return Some(self.timelines.scan_rows(timeline, scan));
+        }
+        self.fetched.get_scan(timeline, scan)
+    }
+
+    fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {
+        &self.fetched.vats
+    }
+}

@@ -1,0 +1,217 @@
+//! Serves rows to executors: the latest, the latest under a reservation, or those of a snapshot.
+//!
+//! # Snapshots
+//! A query must see every transaction that was acknowledged before it began, although clocks differ. Such a transaction
+//! was in this timeline's log when the query first reached this node, or else when this leader was elected. If one that
+//! was logged by then has committed above the query's timestamp, the query restarts with a later timestamp. It keeps
+//! the times of its first contacts, so the set of such transactions is finite.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use vatline_model::{Key, NodeId, Row, Scan, Timestamp};
+
+use super::{
+    Gated, Leader,
+    history::Change,
+    locks::{Holder, Owner, Waiter},
+};
+use crate::{
+    Host,
+    cells::{Work, overlay_scan},
+    shared::Shared,
+    timers::LeaderTimer,
+    wire::{Fetch, FetchMode, FetchResult, Priority, Reply},
+};
+
+/// A reply takes no further row or scan beyond this size.
+const TARGET_REPLY_BYTES: usize = 2 << 20;
+const MAX_SCAN_BYTES: usize = 20 << 20;
+/// For how long one fetch of a long query extends the retention of history.
+const LONG_QUERY_LEASE: Duration = Duration::from_secs(10);
+
+/// For each changed key, its changes to undo in order.
+type Undo<'a> = BTreeMap<&'a Key, Vec<&'a Change>>;
+
+impl Leader {
+    pub fn handle_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
+        match fetch.mode {
+            FetchMode::Latest => self.reply_latest(shared, host, origin, &fetch),
+            FetchMode::Reserve { priority, ref footprint, duration_ms, .. } => {
+                let previous = self.locks.remove(Owner::Reserved(priority));
+                let duration = shared.settings.reservation_timeout + Duration::from_millis(duration_ms.into());
+                let time = host.now.monotonic + duration;
+                let holder = Holder { work: footprint.clone(), timestamp: priority.start, time, waiters: Vec::new() };
+                self.locks.insert(Owner::Reserved(priority), holder);
+                self.schedule(shared, host, duration, LeaderTimer::ExpireReservation(priority));
+                for conflict in self.locks.iter_conflicts(footprint, priority) {
+                    if let Some((key, columns)) = conflict.row {
+                        self.contention.record_conflict(&shared.settings, host.now, key, columns);
+                    }
+                }
+                self.resume_fetch(shared, host, Waiter { origin, fetch });
+                self.wake_waiters(shared, host, previous.map(|holder| holder.waiters).unwrap_or_default());
+            }
+            FetchMode::Snapshot { timestamp, first_contact, is_long } => {
+                if is_long {
+                    shared.long_query_deadline = host.now.monotonic + LONG_QUERY_LEASE;
+                }
+                if first_contact.is_none_or(|(node, _)| node != shared.node) {
+                    let first_contact = Some((shared.node, shared.clock.tick(host.now)));
+                    Arc::make_mut(&mut fetch).mode = FetchMode::Snapshot { timestamp, first_contact, is_long };
+                }
+                self.resume_fetch(shared, host, Waiter { origin, fetch });
+            }
+        }
+    }
+
+    pub fn release_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
+        if let Some(holder) = self.locks.remove(Owner::Reserved(priority)) {
+            self.wake_waiters(shared, host, holder.waiters);
+        }
+    }
+
+    pub(super) fn expire_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
+        if self.locks.get_holder(Owner::Reserved(priority)).is_some_and(|holder| holder.time <= host.now.monotonic) {
+            self.release_reservation(shared, host, priority);
+        }
+    }
+
+    pub(super) fn wake_waiters(&mut self, shared: &mut Shared, host: &mut Host, mut waiters: Vec<Waiter>) {
+        while let Some(waiter) = waiters.pop() {
+            waiters.extend(self.exclude_hot_rows(host, &waiter.fetch));
+            self.serve_fetch(shared, host, waiter);
+        }
+    }
+
+    fn resume_fetch(&mut self, shared: &mut Shared, host: &mut Host, waiter: Waiter) {
+        self.wake_waiters(shared, host, vec![waiter]);
+    }
+
+    /// Removes the hot rows from the reservation of `fetch`, and returns the waiters that this may unblock.
+    fn exclude_hot_rows(&mut self, host: &Host, fetch: &Fetch) -> Vec<Waiter> {
+        let FetchMode::Reserve { priority, is_unbatched: false, .. } = fetch.mode else { return Vec::new() };
+        let owner = Owner::Reserved(priority);
+        let is_hot = |(key, row): &_| self.contention.find_hot(host.now, key, row).is_some();
+        if !self.locks.get_holder(owner).is_some_and(|holder| holder.work.rows.iter().any(is_hot)) {
+            return Vec::new();
+        }
+        let holder = self.locks.remove(owner).expect("the holder was just found");
+        let mut work = Work::clone(&holder.work);
+        work.rows.retain(|row| !is_hot(row));
+        self.locks.insert(owner, Holder { work: Arc::new(work), waiters: Vec::new(), ..holder });
+        holder.waiters
+    }
+
+    fn serve_fetch(&mut self, shared: &mut Shared, host: &mut Host, waiter: Waiter) {
+        let Waiter { origin, ref fetch } = waiter;
+        let blocker = match fetch.mode {
+            FetchMode::Snapshot { timestamp, first_contact: Some(first_contact), .. } => {
+                let horizon = first_contact.1.max(self.election_clock);
+                let blocker = self.find_prepared_writer(fetch, timestamp.max(horizon));
+                if blocker.is_none() {
+                    return self.reply_snapshot(shared, host, origin, fetch, timestamp, first_contact);
+                }
+                blocker
+            }
+            FetchMode::Reserve { priority, .. } => {
+                // If the reservation has expired or was released, its executor repeats the fetch or needs it no more.
+                let Some(holder) = self.locks.get_holder(Owner::Reserved(priority)) else { return };
+                let footprint = holder.work.clone();
+                self.locks.iter_conflicts(&footprint, priority).next().map(|conflict| conflict.owner)
+            }
+            _ => None,
+        };
+        let Some(blocker) = blocker else { return self.reply_latest(shared, host, origin, fetch) };
+        if let Some(acceptors) = self.find_lost_acceptors(shared, blocker) {
+            return shared.reply(origin, self.create_reply(fetch, FetchResult::InDoubt { acceptors }));
+        }
+        self.locks.get_holder(blocker).expect("a blocker holds locks").waiters.push(waiter);
+    }
+
+    fn find_prepared_writer(&self, fetch: &Fetch, timestamp: Timestamp) -> Option<Owner> {
+        if self.locks.is_empty() {
+            return None;
+        }
+        let row_locks = fetch.keys.iter().flat_map(|key| self.locks.iter_row(key));
+        let mut locks = row_locks.chain(fetch.scans.iter().flat_map(|scan| self.locks.iter_range(&scan.range)));
+        locks.find(|(owner, row)| row.is_changed() && self.locks.is_prepared_by(*owner, timestamp)).map(|lock| lock.0)
+    }
+
+    fn reply_latest(&self, shared: &mut Shared, host: &mut Host, origin: NodeId, fetch: &Fetch) {
+        let result = self.read_rows(host, fetch, &Undo::new(), None);
+        shared.reply(origin, self.create_reply(fetch, result));
+    }
+
+    fn reply_snapshot(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        origin: NodeId,
+        fetch: &Fetch,
+        timestamp: Timestamp,
+        first_contact: (NodeId, Timestamp),
+    ) {
+        let Some(undo) = self.collect_undo(fetch, timestamp, first_contact.1.max(self.election_clock)) else {
+            return shared.reply(origin, self.create_reply(fetch, FetchResult::Restart { first_contact }));
+        };
+        let reply = self.create_reply(fetch, self.read_rows(host, fetch, &undo, Some(first_contact)));
+        // A committed entry with such a clock proves that this node led after the query began, and keeps every later
+        // leader from committing at or below `timestamp`.
+        self.after_clock_commit(shared, host, timestamp.max(first_contact.1), Gated::Reply(origin, reply));
+    }
+
+    /// Returns `None` if the query must restart.
+    fn collect_undo(&self, fetch: &Fetch, timestamp: Timestamp, uncertain_until: Timestamp) -> Option<Undo<'_>> {
+        let is_requested = |key: &Key| {
+            fetch.keys.binary_search(key).is_ok() || fetch.scans.iter().any(|scan| scan.range.contains(key))
+        };
+        let mut undo = Undo::new();
+        for change in self.history.iter_changes_after(timestamp)?.filter(|change| is_requested(&change.key)) {
+            if change.logged_at <= uncertain_until {
+                return None;
+            }
+            undo.entry(&change.key).or_default().push(change);
+        }
+        Some(undo)
+    }
+
+    fn read_rows(
+        &self,
+        host: &mut Host,
+        fetch: &Fetch,
+        undo: &Undo,
+        first_contact: Option<(NodeId, Timestamp)>,
+    ) -> FetchResult {
+        let view = |key: &Key, row: Row| undo.get(key).into_iter().flatten().fold(row, |row, change| change.undo(&row));
+        let (mut rows, mut scans, mut hot_rows, mut byte_count) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        for scan in &fetch.scans {
+            let changed_keys: Vec<Key> =
+                undo.keys().filter(|key| scan.range.contains(key)).map(|&key| key.clone()).collect();
+            let base_scan = Scan { limit: scan.limit.saturating_add(changed_keys.len() as u32), ..scan.clone() };
+            let scanned = overlay_scan(scan, &host.timelines.scan_rows(self.timeline, &base_scan), changed_keys, view);
+            let scan_bytes: usize = scanned.iter().map(|(key, row)| key.len() + row.as_bytes().len()).sum();
+            if scan_bytes > MAX_SCAN_BYTES {
+                return FetchResult::TooLarge { byte_count: scan_bytes as u64 };
+            }
+            scans.push(scanned);
+            byte_count += scan_bytes;
+            if byte_count > TARGET_REPLY_BYTES {
+                break;
+            }
+        }
+        for key in &fetch.keys {
+            if byte_count > TARGET_REPLY_BYTES {
+                break;
+            }
+            let row = view(key, host.timelines.read_row(self.timeline, key));
+            byte_count += row.as_bytes().len();
+            hot_rows.extend(self.contention.describe_hot_row(host.now, key, &row));
+            rows.push(row);
+        }
+        FetchResult::Rows { rows, scans, hot_rows, first_contact }
+    }
+
+    fn create_reply(&self, fetch: &Fetch, result: FetchResult) -> Reply {
+        Reply::Fetched { task: fetch.task, round: fetch.round, timeline: self.timeline, result }
+    }
+}

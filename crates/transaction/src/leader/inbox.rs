@@ -1,0 +1,68 @@
+//! The receiving side of channels. The messages of one channel run one after another, each in a transaction that also
+//! advances the channel's position.
+
+use std::collections::VecDeque;
+
+use vatline_model::{Message, TimelineId, Urgency};
+
+use super::{Gated, Leader};
+use crate::{
+    Host,
+    claim::{Claim, get_inbox_key},
+    codec::decode_row,
+    shared::Shared,
+    wire::{Position, Request},
+};
+
+/// It exists while one of its messages is running.
+#[derive(Debug)]
+pub(super) struct Inbox {
+    running: Position,
+    waiting: VecDeque<(Position, Message)>,
+}
+
+impl Leader {
+    /// Returns the message to start, if the channel was idle.
+    pub fn handle_deliver(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        source: TimelineId,
+        messages: Vec<(Position, Message)>,
+    ) -> Option<(Claim, Message)> {
+        let is_idle = !self.inboxes.contains_key(&source);
+        let running = self.read_inbox_position(host, source);
+        let inbox = self.inboxes.entry(source).or_insert(Inbox { running, waiting: VecDeque::new() });
+        let last = inbox.waiting.back().map_or(inbox.running, |(position, _)| *position);
+        inbox.waiting.extend(messages.into_iter().filter(|(position, _)| *position > last));
+        if is_idle { self.take_next_message(shared, host, source) } else { None }
+    }
+
+    /// Returns the next message after the running one has finished, or acknowledges the channel if there is none.
+    pub fn take_next_message(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        source: TimelineId,
+    ) -> Option<(Claim, Message)> {
+        let inbox = self.inboxes.get_mut(&source)?;
+        if let Some((position, message)) = inbox.waiting.pop_front() {
+            let previous = std::mem::replace(&mut inbox.running, position);
+            return Some((Claim::Inbox { source, previous, position, deploy: message.deploy }, message));
+        }
+        self.inboxes.remove(&source);
+        let request =
+            Request::Delivered { destination: self.timeline, position: self.read_inbox_position(host, source) };
+        self.after_commit(
+            shared,
+            host,
+            Urgency::Immediate,
+            Gated::Send { timeline: source, request, is_deferrable: false },
+        );
+        None
+    }
+
+    pub fn read_inbox_position(&self, host: &mut Host, source: TimelineId) -> Position {
+        decode_row(&host.timelines.read_row(self.timeline, &get_inbox_key(source))).unwrap_or_default()
+    }
+}

@@ -1,0 +1,210 @@
+//! One timeline that this node serves. Everything here is in memory and ends with the epoch; the next leader rebuilds
+//! the locks, the acceptor and the channels from rows.
+//!
+//! # Invariants
+//! - Only a fetch reply without a snapshot reveals uncommitted rows. Every other answer waits in `gated`.
+//! - Work is checked against the locks and applied in one step.
+
+mod apply;
+mod contention;
+mod dead_letters;
+mod fetch;
+mod history;
+mod inbox;
+mod locks;
+mod outbox;
+mod participant;
+mod purge;
+mod validate;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+pub(crate) use contention::touches_columns;
+pub(crate) use dead_letters::StoredDeadLetter;
+pub(crate) use validate::Freshness;
+use vatline_commit::Site;
+use vatline_model::{
+    BatchNumber, Epoch, Key, KeyRange, KeySpace, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
+    client::ResponseBody,
+};
+
+use self::{contention::Contention, history::History, inbox::Inbox, locks::Locks, outbox::Channel};
+use crate::{
+    Host, Requester,
+    codec::decode_row,
+    outcomes::Outcomes,
+    shared::Shared,
+    timers::{LeaderTimer, Timer},
+    wire::{Reply, Request},
+};
+
+/// An answer that leaves when a batch is committed.
+#[derive(Debug)]
+pub(crate) enum Gated {
+    Respond(Requester, ResponseBody),
+    Reply(NodeId, Reply),
+    Send { timeline: TimelineId, request: Request, is_deferrable: bool },
+}
+
+/// The latest call of `request_commit`.
+#[derive(Clone, Copy, Debug)]
+struct CommitRequest {
+    batch: BatchNumber,
+    clock: Timestamp,
+    urgency: Urgency,
+}
+
+pub(crate) struct Leader {
+    pub timeline: TimelineId,
+    pub epoch: Epoch,
+    /// No entry of an earlier epoch has a higher timestamp.
+    election_clock: Timestamp,
+    site: Site,
+    locks: Locks,
+    history: History,
+    pub contention: Contention,
+    gated: VecDeque<(BatchNumber, Gated)>,
+    latest_request: Option<CommitRequest>,
+    committed_batch: Option<BatchNumber>,
+    /// By destination, those with undelivered messages.
+    channels: BTreeMap<TimelineId, Channel>,
+    /// By source, those with messages to handle.
+    inboxes: BTreeMap<TimelineId, Inbox>,
+    /// The due time of the application timer for which a `FireTimers` is scheduled.
+    next_timer_ms: Option<u64>,
+    /// While a purge is scheduled, the key from which it continues.
+    purge_cursor: Option<Key>,
+}
+
+impl Leader {
+    pub fn start(shared: &mut Shared, host: &mut Host, timeline: TimelineId, epoch: Epoch, clock: Timestamp) -> Self {
+        shared.clock.observe(host.now, clock);
+        let range = KeyRange { start: Key::new(KeySpace::Prepared), end: Key::new(KeySpace::Timer) };
+        let rows = host.timelines.scan_rows(timeline, &Scan::forward(range, u32::MAX));
+        let select = |space| rows.iter().filter(move |(key, _)| key.is_in(space)).map(|(_, row): &(Key, Row)| row);
+        let prepared: Vec<participant::PreparedRecord> = select(KeySpace::Prepared).filter_map(decode_row).collect();
+        let accepted: Vec<vatline_commit::AcceptorRecord> = select(KeySpace::Acceptor).filter_map(decode_row).collect();
+        let votes = prepared.iter().map(|record| record.vote.clone());
+        let mut leader = Self {
+            timeline,
+            epoch,
+            election_clock: clock,
+            site: Site::new(timeline, epoch, clock, votes, accepted.iter().cloned()),
+            locks: Locks::default(),
+            history: History::new(clock),
+            contention: Contention::default(),
+            gated: VecDeque::new(),
+            latest_request: None,
+            committed_batch: None,
+            channels: BTreeMap::new(),
+            inboxes: BTreeMap::new(),
+            next_timer_ms: None,
+            purge_cursor: None,
+        };
+        for record in prepared {
+            let attempt = record.vote.descriptor.id;
+            leader.locks.insert_prepared(&record.vote, record.work, host.now.monotonic);
+            leader.schedule(shared, host, Duration::ZERO, LeaderTimer::Recover(attempt));
+        }
+        for record in accepted {
+            leader.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(record.descriptor.id));
+        }
+        for size in select(KeySpace::Channel).filter_map(decode_row) {
+            leader.restore_channel(shared, host, size);
+        }
+        if select(KeySpace::Purge).next().is_some() {
+            leader.schedule_purge(shared, host);
+        }
+        leader.schedule_first_timer(shared, host);
+        leader
+    }
+
+    /// Tells the waiting clients that their requests may or may not commit.
+    pub fn stop(self, shared: &mut Shared, successor: Option<NodeId>) {
+        shared.history_bytes -= self.history.get_byte_count();
+        for (_, gated) in self.gated {
+            if let Gated::Respond(requester, _) = gated {
+                shared.respond(requester, ResponseBody::Interrupted { leader: successor });
+            }
+        }
+    }
+
+    pub fn handle_commit(&mut self, shared: &mut Shared, host: &mut Host, batch: BatchNumber) {
+        self.committed_batch = Some(batch);
+        while let Some((_, gated)) = self.gated.pop_front_if(|(required, _)| *required <= batch) {
+            release(shared, host, gated);
+        }
+        if self.gated.is_empty() {
+            // Thousands of timelines are idle at any time, and a queue's capacity would stay with each.
+            self.gated.shrink_to(4);
+        }
+    }
+
+    pub fn handle_timer(&mut self, shared: &mut Shared, host: &mut Host, timer: LeaderTimer) {
+        match timer {
+            LeaderTimer::Recover(attempt) => self.recover_attempt(shared, host, attempt),
+            LeaderTimer::Inquire(attempt) => self.inquire_attempt(shared, host, attempt),
+            LeaderTimer::ExpireReservation(priority) => self.expire_reservation(shared, host, priority),
+            LeaderTimer::Reship(destination) => self.reship_messages(shared, host, destination),
+            LeaderTimer::FireTimers(due_ms) => self.fire_timers(shared, host, due_ms),
+            LeaderTimer::Purge => self.purge_rows(shared, host),
+            LeaderTimer::TrimHistory => self.trim_history(shared, host),
+        }
+    }
+
+    pub fn request_commit(&mut self, shared: &mut Shared, host: &mut Host, urgency: Urgency) -> BatchNumber {
+        let clock = shared.clock.tick(host.now);
+        let batch = host.timelines.request_commit(self.timeline, clock, urgency);
+        let was_immediate =
+            self.latest_request.is_some_and(|last| last.batch == batch && last.urgency == Urgency::Immediate);
+        self.latest_request =
+            Some(CommitRequest { batch, clock, urgency: if was_immediate { Urgency::Immediate } else { urgency } });
+        batch
+    }
+
+    /// Releases `gated` when everything written so far, and an entry proposed after this call, is committed.
+    pub fn after_commit(&mut self, shared: &mut Shared, host: &mut Host, urgency: Urgency, gated: Gated) {
+        let batch = self.request_commit(shared, host, urgency);
+        self.gated.push_back((batch, gated));
+    }
+
+    pub fn respond_after_commit(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        requester: Requester,
+        body: ResponseBody,
+    ) {
+        self.after_commit(shared, host, Urgency::Immediate, Gated::Respond(requester, body));
+    }
+
+    /// Like [`Self::after_commit`], but any entry whose clock is above `clock` will do, also a committed one.
+    fn after_clock_commit(&mut self, shared: &mut Shared, host: &mut Host, clock: Timestamp, gated: Gated) {
+        match self.latest_request.filter(|request| request.clock > clock) {
+            Some(request) if Some(request.batch) <= self.committed_batch => release(shared, host, gated),
+            Some(request) if request.urgency == Urgency::Immediate => self.gated.push_back((request.batch, gated)),
+            _ => self.after_commit(shared, host, Urgency::Immediate, gated),
+        }
+    }
+
+    pub fn open_outcomes<'a>(&self, host: &'a mut Host) -> Outcomes<'a> {
+        Outcomes { timelines: host.timelines, timeline: self.timeline }
+    }
+
+    fn schedule(&self, shared: &mut Shared, host: &Host, delay: Duration, timer: LeaderTimer) {
+        shared.schedule(host.now, delay, Timer::Leader { timeline: self.timeline, epoch: self.epoch, timer });
+    }
+}
+
+fn release(shared: &mut Shared, host: &mut Host, gated: Gated) {
+    match gated {
+        Gated::Respond(requester, body) => shared.respond(requester, body),
+        Gated::Reply(node, reply) => shared.reply(node, reply),
+        Gated::Send { timeline, request, is_deferrable } => {
+            shared.send_request(host, timeline, request, is_deferrable);
+        }
+    }
+}

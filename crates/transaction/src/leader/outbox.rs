@@ -1,0 +1,243 @@
+//! The sending side of channels, and application timers.
+//!
+//! A message is a row ordered by destination and [`Position`]. Each shipment starts at the oldest unacknowledged
+//! message, so the receiver sees no gap, and stops before the position of any undecided attempt that sends to the same
+//! destination. A timer is a row ordered by due time that moves to the outbox when it is due.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, TimelineId, Timestamp, Urgency};
+
+use super::{Gated, Leader};
+use crate::{
+    Host,
+    cells::{Sending, Work},
+    codec::{decode_row, encode_row},
+    router::Health,
+    shared::Shared,
+    timers::LeaderTimer,
+    wire::{Position, Request},
+};
+
+const MAX_DELIVERY_BYTES: usize = 1 << 20;
+const MAX_FIRED_TIMERS: u32 = 1024;
+/// The wall clock can step, so a distant timer is checked at this interval.
+const MAX_TIMER_SLEEP: Duration = Duration::from_secs(60);
+
+/// The value of a row in [`KeySpace::Channel`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ChannelSize {
+    destination: TimelineId,
+    message_count: i64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Channel {
+    message_count: i64,
+    /// The highest position that this leader has seen acknowledged. Scans start after it, past the deleted rows.
+    acknowledged: Position,
+    /// The messages of the unacknowledged shipment.
+    shipped: Vec<Position>,
+    shipped_at: Duration,
+    reship_count: u32,
+}
+
+pub(super) fn append_position(key: Key, position: Position) -> Key {
+    key.with_suffix(&position.timestamp.0.to_be_bytes()).with_suffix(&position.index.to_be_bytes())
+}
+
+fn get_channel_key(space: KeySpace, destination: TimelineId) -> Key {
+    Key::new(space).with_suffix(&destination.0.to_be_bytes())
+}
+
+fn get_outbox_key(destination: TimelineId, position: Position) -> Key {
+    append_position(get_channel_key(KeySpace::Outbox, destination), position)
+}
+
+impl Leader {
+    pub(super) fn restore_channel(&mut self, shared: &mut Shared, host: &mut Host, size: ChannelSize) {
+        self.channels.insert(size.destination, Channel { message_count: size.message_count, ..Channel::default() });
+        self.ship_messages(shared, host, size.destination);
+    }
+
+    pub fn get_undelivered_count(&self) -> u64 {
+        self.channels.values().map(|channel| channel.message_count as u64).sum()
+    }
+
+    pub(super) fn is_outbox_full(&self, shared: &Shared, destination: TimelineId) -> bool {
+        self.channels
+            .get(&destination)
+            .is_some_and(|channel| channel.message_count >= shared.settings.max_outbox_messages)
+    }
+
+    pub(super) fn store_sends(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        sends: &[Sending],
+        timestamp: Timestamp,
+    ) {
+        for (index, Sending { message, due_ms }) in sends.iter().enumerate() {
+            let position = Position { timestamp, index: index as u32 };
+            if let Some(due_ms) = *due_ms {
+                let key = append_position(Key::new(KeySpace::Timer).with_suffix(&due_ms.to_be_bytes()), position);
+                host.timelines.insert_row(self.timeline, key, encode_row(&(due_ms, message)));
+                self.schedule_timer(shared, host, due_ms);
+            } else {
+                let destination = message.target.timeline;
+                host.timelines.insert_row(
+                    self.timeline,
+                    get_outbox_key(destination, position),
+                    encode_row(&(position, message)),
+                );
+                self.resize_channel(host, destination, 1);
+            }
+        }
+    }
+
+    /// Sends `messages` outside a transaction.
+    pub(super) fn enqueue_messages(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        messages: impl Iterator<Item = Message>,
+    ) {
+        let sends = messages.map(|message| Sending { message, due_ms: None }).collect();
+        self.commit_directly(shared, host, &Work { sends, ..Work::default() });
+    }
+
+    /// Ships on the channels that `work` sent on, or no longer holds back.
+    pub(super) fn ship_released_messages(&mut self, shared: &mut Shared, host: &mut Host, work: &Work) {
+        for destination in work.iter_destinations().collect::<BTreeSet<_>>() {
+            self.ship_messages(shared, host, destination);
+        }
+    }
+
+    pub fn handle_delivered(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        destination: TimelineId,
+        position: Position,
+    ) {
+        let Some(channel) = self.channels.get_mut(&destination) else { return };
+        let delivered_count = channel.shipped.partition_point(|&shipped| shipped <= position);
+        if delivered_count == 0 {
+            return;
+        }
+        channel.acknowledged = channel.shipped[delivered_count - 1];
+        channel.reship_count = 0;
+        for &position in &std::mem::take(&mut channel.shipped)[..delivered_count] {
+            host.timelines.write_row(self.timeline, get_outbox_key(destination, position), Row::default());
+        }
+        self.resize_channel(host, destination, -(delivered_count as i64));
+        self.request_commit(shared, host, Urgency::Deferred);
+        self.ship_messages(shared, host, destination);
+    }
+
+    pub(super) fn reship_messages(&mut self, shared: &mut Shared, host: &mut Host, destination: TimelineId) {
+        let Some(channel) = self.channels.get_mut(&destination).filter(|channel| !channel.shipped.is_empty()) else {
+            return;
+        };
+        if host.now.monotonic < channel.shipped_at + get_reship_timeout(shared, channel) {
+            return;
+        }
+        if shared.probe_timeline(host, destination) != Health::Healthy {
+            return self.schedule(shared, host, shared.settings.probe_delay * 3, LeaderTimer::Reship(destination));
+        }
+        channel.shipped.clear();
+        channel.reship_count += 1;
+        self.ship_messages(shared, host, destination);
+    }
+
+    fn resize_channel(&mut self, host: &mut Host, destination: TimelineId, delta: i64) {
+        let channel = self.channels.entry(destination).or_default();
+        let is_new = channel.message_count == 0;
+        channel.message_count += delta;
+        let key = get_channel_key(KeySpace::Channel, destination);
+        let size = ChannelSize { destination, message_count: channel.message_count };
+        if size.message_count == 0 {
+            self.channels.remove(&destination);
+            host.timelines.write_row(self.timeline, key, Row::default());
+        } else if is_new {
+            host.timelines.insert_row(self.timeline, key, encode_row(&size));
+        } else {
+            host.timelines.write_row(self.timeline, key, encode_row(&size));
+        }
+    }
+
+    fn ship_messages(&mut self, shared: &mut Shared, host: &mut Host, destination: TimelineId) {
+        let Some(channel) = self.channels.get_mut(&destination).filter(|channel| channel.shipped.is_empty()) else {
+            return;
+        };
+        let undecided = self.locks.iter_prepared().map(|(_, holder)| holder);
+        let senders = undecided.filter(|holder| holder.work.iter_destinations().any(|other| other == destination));
+        let barrier = senders.map(|holder| holder.timestamp).min().unwrap_or(Timestamp(u64::MAX));
+        let range = KeyRange {
+            start: get_outbox_key(destination, channel.acknowledged).get_successor(),
+            end: get_outbox_key(destination, Position { timestamp: barrier, index: 0 }),
+        };
+        if range.is_empty() {
+            return;
+        }
+        let limit = shared.settings.max_delivery_messages.min(channel.message_count.try_into().unwrap_or(u32::MAX));
+        let mut messages: Vec<(Position, Message)> = Vec::new();
+        let mut byte_count = 0;
+        for (_, row) in host.timelines.scan_rows(self.timeline, &Scan::forward(range, limit)) {
+            if byte_count < MAX_DELIVERY_BYTES {
+                byte_count += row.as_bytes().len();
+                messages.extend(decode_row::<(Position, Message)>(&row));
+            }
+        }
+        if messages.is_empty() {
+            return;
+        }
+        channel.shipped = messages.iter().map(|(position, _)| *position).collect();
+        channel.shipped_at = host.now.monotonic;
+        let timeout = get_reship_timeout(shared, channel);
+        self.schedule(shared, host, timeout, LeaderTimer::Reship(destination));
+        let request = Request::Deliver { source: self.timeline, messages };
+        self.after_commit(
+            shared,
+            host,
+            Urgency::Immediate,
+            Gated::Send { timeline: destination, request, is_deferrable: false },
+        );
+    }
+
+    pub(super) fn schedule_first_timer(&mut self, shared: &mut Shared, host: &mut Host) {
+        let rows = host.timelines.scan_rows(self.timeline, &Scan::forward(KeyRange::from_space(KeySpace::Timer), 1));
+        if let Some((due_ms, _)) = rows.first().and_then(|(_, row)| decode_row::<(u64, Message)>(row)) {
+            self.schedule_timer(shared, host, due_ms);
+        }
+    }
+
+    fn schedule_timer(&mut self, shared: &mut Shared, host: &Host, due_ms: u64) {
+        if self.next_timer_ms.is_none_or(|next_ms| due_ms < next_ms) {
+            self.next_timer_ms = Some(due_ms);
+            // Deadlines are rounded up in proportion to their distance, so this approaches the due time in steps.
+            let delay = (Duration::from_millis(due_ms).saturating_sub(host.now.wall) * 3 / 4).min(MAX_TIMER_SLEEP);
+            self.schedule(shared, host, delay, LeaderTimer::FireTimers(due_ms));
+        }
+    }
+
+    pub(super) fn fire_timers(&mut self, shared: &mut Shared, host: &mut Host, scheduled_ms: u64) {
+        if self.next_timer_ms.take_if(|next_ms| *next_ms == scheduled_ms).is_none() {
+            return;
+        }
+        let end = Key::new(KeySpace::Timer).with_suffix(&(host.now.wall.as_millis() as u64 + 1).to_be_bytes());
+        let scan = Scan::forward(KeyRange { start: Key::new(KeySpace::Timer), end }, MAX_FIRED_TIMERS);
+        let rows = host.timelines.scan_rows(self.timeline, &scan);
+        if !rows.is_empty() {
+            rows.iter().for_each(|(key, _)| host.timelines.write_row(self.timeline, key.clone(), Row::default()));
+            let messages = rows.iter().filter_map(|(_, row)| decode_row::<(u64, Message)>(row));
+            self.enqueue_messages(shared, host, messages.map(|(_, message)| message));
+        }
+        self.schedule_first_timer(shared, host);
+    }
+}
+
+fn get_reship_timeout(shared: &Shared, channel: &Channel) -> Duration {
+    shared.settings.probe_delay * 3 * (1 + channel.reship_count.min(8))
+}

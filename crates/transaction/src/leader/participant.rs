@@ -1,0 +1,192 @@
+//! Connects the Paxos Commit [`vatline_commit::Site`] of a timeline to its rows, locks and timers.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use vatline_commit::{Admission, AttemptId, CommitMessage, Decision, Effect, Gate, PreparedVote};
+use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, admin::transaction::PreparedAttempt};
+
+use super::{Freshness, Gated, Leader, locks::Owner, release};
+use crate::{
+    Host,
+    cells::Work,
+    codec::encode_row,
+    router::Health,
+    shared::Shared,
+    timers::LeaderTimer,
+    wire::{Prepare, Reply, Request},
+};
+
+/// The value of a row in [`KeySpace::Prepared`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct PreparedRecord {
+    pub vote: PreparedVote,
+    pub work: Arc<Work>,
+}
+
+fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {
+    let key = Key::new(space).with_suffix(&attempt.start.0.to_be_bytes());
+    key.with_suffix(&attempt.executor.0.to_be_bytes()).with_suffix(&attempt.incarnation.to_be_bytes())
+}
+
+impl Leader {
+    pub fn handle_prepare(&mut self, shared: &mut Shared, host: &mut Host, prepare: Prepare) {
+        let Prepare { descriptor, participant_index, priority, reservations, work } = prepare;
+        let attempt = descriptor.id;
+        let mut effects = Vec::new();
+        self.raise_horizon(shared, host);
+        if self.site.admit_prepare(attempt, &mut effects) == Admission::New {
+            match self.check_work(shared, host, &work, priority, Freshness::Unknown) {
+                Ok(()) => {
+                    let vote = PreparedVote { descriptor, participant_index, timestamp: shared.clock.tick(host.now) };
+                    let record = PreparedRecord { vote, work };
+                    let key = get_attempt_key(KeySpace::Prepared, attempt);
+                    host.timelines.insert_row(self.timeline, key, encode_row(&record));
+                    self.locks.insert_prepared(&record.vote, record.work, host.now.monotonic);
+                    self.site.vote_prepared(record.vote, &mut effects);
+                    let timeout = shared.add_jitter(shared.settings.recovery_timeout);
+                    self.schedule(shared, host, timeout, LeaderTimer::Recover(attempt));
+                    reservations.into_iter().for_each(|priority| self.release_reservation(shared, host, priority));
+                }
+                Err(refusal) => {
+                    shared.reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal });
+                    self.site.vote_aborted(attempt, &mut effects);
+                }
+            }
+        }
+        self.execute_effects(shared, host, effects);
+    }
+
+    pub fn handle_commit_message(&mut self, shared: &mut Shared, host: &mut Host, message: CommitMessage) {
+        let mut effects = Vec::new();
+        self.raise_horizon(shared, host);
+        self.site.handle_message(message, &mut effects);
+        self.execute_effects(shared, host, effects);
+    }
+
+    pub(super) fn recover_attempt(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId) {
+        let Some(vote) = self.site.get_vote(attempt) else { return };
+        for acceptor in vote.descriptor.acceptors {
+            shared.probe_timeline(host, acceptor);
+        }
+        shared.counters.recoveries_total += 1;
+        let mut effects = Vec::new();
+        self.site.start_recovery(attempt, &mut effects);
+        self.execute_effects(shared, host, effects);
+        // The interval grows with the age, so that ballots stop interrupting each other however slow the network is.
+        let holder = self.locks.get_holder(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
+        let age = (host.now.monotonic - holder.time).min(Duration::from_secs(4));
+        let interval = shared.add_jitter((shared.settings.recovery_timeout / 3).max(age / 4));
+        self.schedule(shared, host, interval, LeaderTimer::Recover(attempt));
+    }
+
+    pub(super) fn inquire_attempt(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId) {
+        if !self.site.has_acceptor_record(attempt) {
+            return;
+        }
+        let mut effects = Vec::new();
+        self.site.inquire(attempt, &mut effects);
+        for effect in &effects {
+            if let Effect::Send { timeline, .. } = effect {
+                shared.probe_timeline(host, *timeline);
+            }
+        }
+        self.execute_effects(shared, host, effects);
+        self.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(attempt));
+    }
+
+    /// Returns the unavailable acceptors of the attempt that `owner` is, if they are a majority.
+    pub(super) fn find_lost_acceptors(&self, shared: &Shared, owner: Owner) -> Option<Vec<TimelineId>> {
+        let Owner::Prepared(attempt) = owner else { return None };
+        let acceptors = self.site.get_vote(attempt)?.descriptor.acceptors.into_iter();
+        let lost: Vec<_> =
+            acceptors.filter(|&acceptor| shared.router.get_health(acceptor) == Health::Unavailable).collect();
+        (lost.len() >= vatline_commit::QUORUM_SIZE).then_some(lost)
+    }
+
+    pub fn list_prepared(&self, now: Now) -> impl Iterator<Item = PreparedAttempt> {
+        self.locks.iter_prepared().filter_map(move |(attempt, holder)| {
+            let descriptor = &self.site.get_vote(attempt)?.descriptor;
+            Some(PreparedAttempt {
+                timeline: self.timeline,
+                start: attempt.start,
+                age_ms: now.monotonic.saturating_sub(holder.time).as_millis() as u64,
+                participants: descriptor.participants.to_vec(),
+                acceptors: descriptor.acceptors.to_vec(),
+            })
+        })
+    }
+
+    pub fn get_acceptor_record_count(&self) -> usize {
+        self.site.get_acceptor_record_count()
+    }
+
+    fn raise_horizon(&mut self, shared: &mut Shared, host: &Host) {
+        let lag = shared.settings.horizon_lag.as_nanos() as u64;
+        self.site.raise_horizon(Timestamp(shared.clock.tick(host.now).0.saturating_sub(lag)));
+    }
+
+    fn execute_effects(&mut self, shared: &mut Shared, host: &mut Host, effects: Vec<Effect>) {
+        for effect in effects {
+            match effect {
+                Effect::Send { timeline, message, gate } => {
+                    let is_deferrable = gate == Gate::DeferredCommit;
+                    self.pass_gate(
+                        shared,
+                        host,
+                        gate,
+                        Gated::Send { timeline, request: Request::Commit(message), is_deferrable },
+                    );
+                }
+                Effect::Report { attempt, report, gate } => {
+                    self.pass_gate(
+                        shared,
+                        host,
+                        gate,
+                        Gated::Reply(attempt.executor, Reply::Report { attempt, report }),
+                    );
+                }
+                Effect::StoreAcceptorRecord { record, is_new } => {
+                    let attempt = record.descriptor.id;
+                    let key = get_attempt_key(KeySpace::Acceptor, attempt);
+                    if is_new {
+                        host.timelines.insert_row(self.timeline, key, encode_row(&record));
+                        self.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(attempt));
+                    } else {
+                        host.timelines.write_row(self.timeline, key, encode_row(&record));
+                    }
+                }
+                Effect::DeleteAcceptorRecord { attempt } => {
+                    host.timelines.write_row(
+                        self.timeline,
+                        get_attempt_key(KeySpace::Acceptor, attempt),
+                        Row::default(),
+                    );
+                    self.request_commit(shared, host, Urgency::Deferred);
+                }
+                Effect::ApplyDecision { attempt, decision } => self.apply_decision(shared, host, attempt, decision),
+            }
+        }
+    }
+
+    fn pass_gate(&mut self, shared: &mut Shared, host: &mut Host, gate: Gate, gated: Gated) {
+        match gate {
+            Gate::Open => release(shared, host, gated),
+            Gate::Commit => self.after_commit(shared, host, Urgency::Immediate, gated),
+            Gate::DeferredCommit => self.after_commit(shared, host, Urgency::Deferred, gated),
+        }
+    }
+
+    /// The locks are released before the decision is committed. Whatever depends on that is in the same or a later
+    /// entry, and if the entry is lost, the next leader learns the same decision from the acceptors.
+    fn apply_decision(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId, decision: Decision) {
+        let holder = self.locks.remove(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
+        host.timelines.write_row(self.timeline, get_attempt_key(KeySpace::Prepared, attempt), Row::default());
+        if let Decision::Commit(timestamp) = decision {
+            self.apply_work(shared, host, &holder.work, holder.timestamp, timestamp);
+        }
+        self.request_commit(shared, host, Urgency::Deferred);
+        self.ship_released_messages(shared, host, &holder.work);
+        self.wake_waiters(shared, host, holder.waiters);
+    }
+}

@@ -1,0 +1,58 @@
+//! Two-level fan-out for the messages of a large batch.
+//!
+//! A batch of n transactions has about 2.5 n participants, and on a large cluster each is on another node. A frame
+//! costs a small machine about 100 µs, so the hot leader would spend most of its time writing sockets. Instead it
+//! writes to about the square root of the destinations, each of which passes on the messages of its group.
+
+use std::collections::BTreeMap;
+
+use vatline_model::NodeId;
+
+use crate::{
+    Output,
+    shared::Shared,
+    wire::{Body, PeerMessage, Relayed},
+};
+
+impl From<Relayed> for Body {
+    fn from(relayed: Relayed) -> Self {
+        match relayed {
+            Relayed::Request(routed) => Self::Request(routed),
+            Relayed::Reply(reply) => Self::Reply(reply),
+        }
+    }
+}
+
+impl Shared {
+    /// Regroups the pending outputs if they go to many nodes. The messages to one node keep their order.
+    pub fn relay_outputs(&mut self) {
+        let mut queues: BTreeMap<NodeId, Vec<Relayed>> = BTreeMap::new();
+        for output in std::mem::take(&mut self.outputs) {
+            match output {
+                Output::Send {
+                    node,
+                    message: PeerMessage { body: Body::Request(routed), .. },
+                    is_deferrable: false,
+                } => {
+                    queues.entry(node).or_default().push(Relayed::Request(routed));
+                }
+                Output::Send { node, message: PeerMessage { body: Body::Reply(reply), .. }, is_deferrable: false } => {
+                    queues.entry(node).or_default().push(Relayed::Reply(reply));
+                }
+                other => self.outputs.push(other),
+            }
+        }
+        let group_size = if queues.len() < self.settings.min_relay_destinations { 1 } else { queues.len().isqrt() + 1 };
+        let mut queues = queues.into_iter();
+        while let Some((relay, own_messages)) = queues.next() {
+            let group_size = if self.router.is_silent(relay) { 1 } else { group_size };
+            let address =
+                |(node, messages): (NodeId, Vec<Relayed>)| messages.into_iter().map(move |message| (node, message));
+            let passed_on: Vec<_> = queues.by_ref().take(group_size - 1).flat_map(address).collect();
+            if !passed_on.is_empty() {
+                self.send(relay, Body::Relay(passed_on), false);
+            }
+            own_messages.into_iter().for_each(|message| self.send(relay, message.into(), false));
+        }
+    }
+}

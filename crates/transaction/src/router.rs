@@ -1,0 +1,237 @@
+//! Finds the leader of a timeline, and learns which timelines have none.
+//!
+//! Nothing is watched in advance. Whoever has waited too long for a timeline calls [`Shared::probe_timeline`], and its
+//! replicas are then asked until one says that it serves. How long that has failed is the timeline's [`Health`].
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use vatline_model::{LeaderStatus, NodeId, TimelineId};
+
+use crate::{
+    Host,
+    shared::Shared,
+    timers::Timer,
+    wire::{Body, Request, Routed},
+};
+
+const MAX_PARKED_REQUESTS: usize = 4096;
+const MAX_FORWARD_COUNT: u8 = 2;
+/// A probe ends when nobody has asked about its timeline for this long.
+const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Health {
+    Healthy,
+    /// No attempt should start on the timeline or wait for it.
+    Suspected,
+    /// Transactions that need the timeline fail.
+    Unavailable,
+}
+
+#[derive(Debug)]
+struct Hint {
+    leader: NodeId,
+    /// When `leader` last said that it serves.
+    confirmed_at: Option<Duration>,
+}
+
+#[derive(Debug)]
+struct Probe {
+    started_at: Duration,
+    requested_at: Duration,
+    /// The node that was thought to lead, until it answers.
+    silent_leader: Option<NodeId>,
+    /// Since when replicas have reported nothing but a missing majority.
+    no_quorum_since: Option<Duration>,
+    health: Health,
+    /// Requests that wait for a leader.
+    parked: Vec<Routed>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Router {
+    hints: FxHashMap<TimelineId, Hint>,
+    probes: BTreeMap<TimelineId, Probe>,
+    /// Nodes that disconnected or ignored a probe, and have sent nothing since.
+    silent_nodes: FxHashSet<NodeId>,
+}
+
+impl Router {
+    pub fn set_silent(&mut self, node: NodeId, is_silent: bool) {
+        if is_silent {
+            self.silent_nodes.insert(node);
+        } else if !self.silent_nodes.is_empty() {
+            self.silent_nodes.remove(&node);
+        }
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.silent_nodes.contains(&node)
+    }
+
+    pub fn get_health(&self, timeline: TimelineId) -> Health {
+        self.probes.get(&timeline).map_or(Health::Healthy, |probe| probe.health)
+    }
+
+    /// Returns the node to which a request for `timeline` goes now.
+    pub fn choose_node(&self, host: &Host, timeline: TimelineId) -> Option<NodeId> {
+        if let LeaderStatus::Known(leader) = host.timelines.get_leader_status(timeline) {
+            return Some(leader);
+        }
+        let replicas = host.placement.get_replicas(timeline);
+        let mut candidates =
+            self.hints.get(&timeline).map(|hint| hint.leader).into_iter().chain(replicas.iter().copied());
+        candidates.find(|&node| !self.is_silent(node)).or(replicas.first().copied())
+    }
+}
+
+impl Shared {
+    /// Returns the node that the request was sent to, or `None` if it waits for a leader.
+    pub fn send_request(
+        &mut self,
+        host: &mut Host,
+        timeline: TimelineId,
+        request: Request,
+        is_deferrable: bool,
+    ) -> Option<NodeId> {
+        let routed = Routed { timeline, origin: self.node, forward_count: 0, request };
+        let is_leaderless = |probe: &Probe| !probe.parked.is_empty() || probe.health == Health::Unavailable;
+        let is_parked = self.router.probes.get(&timeline).is_some_and(is_leaderless);
+        let node = self.router.choose_node(host, timeline).filter(|_| !is_parked);
+        match node {
+            Some(node) => self.send(node, Body::Request(routed), is_deferrable),
+            None => self.park_request(host, routed),
+        }
+        node
+    }
+
+    /// Handles a request for a timeline that this node does not serve.
+    pub fn redirect_request(&mut self, host: &mut Host, mut routed: Routed) {
+        match host.timelines.get_leader_status(routed.timeline) {
+            LeaderStatus::Known(leader) if leader != self.node && routed.forward_count < MAX_FORWARD_COUNT => {
+                self.report_leader(host, routed.timeline, routed.origin, false);
+                routed.forward_count += 1;
+                self.send(leader, Body::Request(routed), false);
+            }
+            _ => self.send(routed.origin, Body::Bounce(routed), false),
+        }
+    }
+
+    pub fn park_request(&mut self, host: &mut Host, routed: Routed) {
+        let probe = self.start_probe(host, routed.timeline);
+        if probe.health != Health::Unavailable && probe.parked.len() < MAX_PARKED_REQUESTS {
+            probe.parked.push(Routed { forward_count: 0, ..routed });
+        }
+    }
+
+    /// Checks `timeline` unless its leader answered recently, and returns what is known so far.
+    pub fn probe_timeline(&mut self, host: &mut Host, timeline: TimelineId) -> Health {
+        let confirmed_at = self.router.hints.get(&timeline).and_then(|hint| hint.confirmed_at);
+        if confirmed_at.is_some_and(|time| host.now.monotonic < time + self.settings.probe_delay) {
+            return self.router.get_health(timeline);
+        }
+        self.start_probe(host, timeline).health
+    }
+
+    /// Ends a probe of `timeline` when this node has become its leader.
+    pub fn confirm_own_leadership(&mut self, host: &Host, timeline: TimelineId) {
+        if self.router.probes.contains_key(&timeline) {
+            self.report_leader(host, timeline, self.node, true);
+        }
+    }
+
+    /// Answers a probe.
+    pub fn report_leader(&mut self, host: &Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {
+        let status = host.timelines.get_leader_status(timeline);
+        self.send(origin, Body::LeaderReport { timeline, reporter: self.node, status, is_serving }, false);
+    }
+
+    pub fn handle_leader_report(
+        &mut self,
+        host: &mut Host,
+        timeline: TimelineId,
+        reporter: NodeId,
+        status: LeaderStatus,
+        is_serving: bool,
+    ) {
+        let now = host.now.monotonic;
+        if let Some(probe) = self.router.probes.get_mut(&timeline) {
+            probe.silent_leader.take_if(|node| *node == reporter);
+            match status {
+                LeaderStatus::NoQuorum => probe.no_quorum_since = probe.no_quorum_since.or(Some(now)),
+                LeaderStatus::Known(_) | LeaderStatus::Electing => probe.no_quorum_since = None,
+                LeaderStatus::NotHosted => {}
+            }
+        }
+        if is_serving {
+            self.router.hints.insert(timeline, Hint { leader: reporter, confirmed_at: Some(now) });
+            let Some(probe) = self.router.probes.remove(&timeline) else { return };
+            self.router.silent_nodes.extend(probe.silent_leader);
+            return probe.parked.into_iter().for_each(|routed| self.send(reporter, Body::Request(routed), false));
+        }
+        match status {
+            LeaderStatus::Known(leader) => {
+                if self.router.hints.get(&timeline).is_none_or(|hint| hint.leader != leader) {
+                    self.router.hints.insert(timeline, Hint { leader, confirmed_at: None });
+                }
+            }
+            LeaderStatus::NotHosted => host.placement.request_refresh(),
+            LeaderStatus::Electing | LeaderStatus::NoQuorum => {}
+        }
+    }
+
+    pub fn handle_probe_timer(&mut self, host: &mut Host, timeline: TimelineId, started_at: Duration) {
+        let (now, settings) = (host.now.monotonic, &self.settings);
+        let Some(probe) = self.router.probes.get_mut(&timeline).filter(|probe| probe.started_at == started_at) else {
+            return;
+        };
+        if now > probe.requested_at + PROBE_IDLE_TIMEOUT {
+            self.router.probes.remove(&timeline);
+            return;
+        }
+        let has_no_quorum = probe.no_quorum_since.is_some_and(|time| now >= time + settings.unavailability_timeout / 4);
+        if has_no_quorum || now >= probe.started_at + settings.unavailability_timeout {
+            probe.health = Health::Unavailable;
+            probe.parked = Vec::new();
+        } else if now >= probe.started_at + settings.suspicion_timeout {
+            probe.health = probe.health.max(Health::Suspected);
+        }
+        let interval =
+            if probe.health == Health::Unavailable { settings.probe_delay * 2 } else { settings.probe_delay / 3 };
+        self.schedule(host.now, interval, Timer::Probe { timeline, started_at });
+
+        let mut nodes = host.placement.get_replicas(timeline).to_vec();
+        if nodes.is_empty() || self.router.get_health(timeline) != Health::Healthy {
+            host.placement.request_refresh();
+        }
+        nodes.extend(self.router.hints.get(&timeline).map(|hint| hint.leader).filter(|leader| !nodes.contains(leader)));
+        for node in nodes {
+            self.send(node, Body::Probe { timeline, origin: self.node }, false);
+        }
+    }
+
+    fn start_probe(&mut self, host: &mut Host, timeline: TimelineId) -> &mut Probe {
+        let now = host.now.monotonic;
+        let mut silent_leader = None;
+        if !self.router.probes.contains_key(&timeline) {
+            // Usually the leader is only slow, so the other replicas are not asked until the first timer.
+            silent_leader = self.router.choose_node(host, timeline);
+            match silent_leader {
+                Some(node) => self.send(node, Body::Probe { timeline, origin: self.node }, false),
+                None => host.placement.request_refresh(),
+            }
+            self.schedule(host.now, self.settings.probe_delay / 3, Timer::Probe { timeline, started_at: now });
+        }
+        let probe = self.router.probes.entry(timeline).or_insert_with(|| Probe {
+            started_at: now,
+            requested_at: now,
+            silent_leader,
+            no_quorum_since: None,
+            health: Health::Healthy,
+            parked: Vec::new(),
+        });
+        probe.requested_at = now;
+        probe
+    }
+}

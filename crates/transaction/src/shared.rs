@@ -1,0 +1,86 @@
+//! The state that the leaders and the executor of one node have in common.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use vatline_commit::AttemptId;
+use vatline_model::{NodeId, Now, admin::transaction::TransactionReport, client::ResponseBody};
+
+use crate::{
+    Output, Requester, Settings,
+    clock::Clock,
+    router::Router,
+    timers::{Timer, Timers},
+    wire::{Body, PeerMessage, Reply},
+};
+
+pub(crate) struct Shared {
+    pub node: NodeId,
+    incarnation: u32,
+    pub settings: Settings,
+    pub clock: Clock,
+    pub router: Router,
+    pub timers: Timers,
+    /// For jitter and load spreading only.
+    pub random: SmallRng,
+    pub outputs: Vec<Output>,
+    /// Messages from this node to itself. Queueing them keeps every handler from being re-entered.
+    pub loopback: VecDeque<Body>,
+    /// The pending outputs include the messages of a batch.
+    pub is_relaying: bool,
+    pub counters: TransactionReport,
+    /// Until when row history is kept for long queries.
+    pub long_query_deadline: Duration,
+    pub history_bytes: usize,
+}
+
+impl Shared {
+    pub fn new(node: NodeId, settings: Settings, seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        Self {
+            node,
+            incarnation: random.random(),
+            settings,
+            clock: Clock::default(),
+            router: Router::default(),
+            timers: Timers::default(),
+            random,
+            outputs: Vec::new(),
+            loopback: VecDeque::new(),
+            is_relaying: false,
+            counters: TransactionReport::default(),
+            long_query_deadline: Duration::ZERO,
+            history_bytes: 0,
+        }
+    }
+
+    pub fn create_attempt_id(&mut self, now: Now) -> AttemptId {
+        AttemptId { start: self.clock.tick(now), executor: self.node, incarnation: self.incarnation }
+    }
+
+    pub fn send(&mut self, node: NodeId, body: Body, is_deferrable: bool) {
+        if node == self.node {
+            self.loopback.push_back(body);
+        } else {
+            let message = PeerMessage { clock: self.clock.get_latest(), body };
+            self.outputs.push(Output::Send { node, message, is_deferrable });
+        }
+    }
+
+    pub fn reply(&mut self, node: NodeId, reply: Reply) {
+        self.send(node, Body::Reply(reply), false);
+    }
+
+    pub fn respond(&mut self, requester: Requester, body: ResponseBody) {
+        self.outputs.push(Output::Respond { requester, body });
+    }
+
+    pub fn schedule(&mut self, now: Now, delay: Duration, timer: Timer) {
+        self.timers.schedule(now.monotonic, delay, timer);
+    }
+
+    /// Returns a duration between `base` and 1.5 times `base`.
+    pub fn add_jitter(&mut self, base: Duration) -> Duration {
+        base + base * self.random.random_range(0..128) / 256
+    }
+}

@@ -1,0 +1,59 @@
+//! Timeouts. None is ever cancelled: its handler finds that there is nothing left to do.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatline_commit::AttemptId;
+use vatline_model::{Epoch, TimelineId};
+
+use crate::wire::{Priority, TaskId};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Timer {
+    Task(TaskId),
+    Attempt(AttemptId),
+    /// `started_at` tells a probe from an earlier one of the same timeline.
+    Probe {
+        timeline: TimelineId,
+        started_at: Duration,
+    },
+    Leader {
+        timeline: TimelineId,
+        epoch: Epoch,
+        timer: LeaderTimer,
+    },
+    ExpireResults,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LeaderTimer {
+    Recover(AttemptId),
+    Inquire(AttemptId),
+    ExpireReservation(Priority),
+    Reship(TimelineId),
+    /// Carries the due time of the application timer that it was set for.
+    FireTimers(u64),
+    Purge,
+    TrimHistory,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Timers {
+    buckets: BTreeMap<Duration, Vec<Timer>>,
+}
+
+impl Timers {
+    /// Rounds the deadline up by at most a quarter of `delay`, so that timers share wake-ups.
+    pub fn schedule(&mut self, now: Duration, delay: Duration, timer: Timer) {
+        let resolution_ms = (delay.as_millis() as u64 / 8).next_power_of_two().min(1024);
+        let deadline_ms = ((now + delay).as_millis() as u64 + 1).next_multiple_of(resolution_ms);
+        self.buckets.entry(Duration::from_millis(deadline_ms)).or_default().push(timer);
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.buckets.keys().next().copied()
+    }
+
+    pub fn pop_due(&mut self, now: Duration) -> Option<Vec<Timer>> {
+        self.buckets.first_entry().filter(|bucket| *bucket.key() <= now).map(|bucket| bucket.remove())
+    }
+}

@@ -1,0 +1,217 @@
+//! The messages between the transaction layers of two nodes. The order of variants and fields is part of the format.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vatline_commit::{AttemptId, CommitMessage, Descriptor, Report};
+use vatline_model::{Invocation, Key, LeaderStatus, Message, NodeId, Row, Scan, TimelineId, Timestamp};
+
+use crate::{
+    cells::{Fetched, Work},
+    claim::Claim,
+    outcomes::Verdict,
+};
+
+/// The age of a transaction, which its retries keep. The lower value wins a conflict.
+pub(crate) type Priority = AttemptId;
+
+/// A transaction or a batch queue on its node. The first is random, so that a reply cannot reach a later process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TaskId(pub u64);
+
+/// The place of a message in its channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    /// When the sending timeline logged the send: at the prepare, not at the decision.
+    pub timestamp: Timestamp,
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage {
+    pub(crate) clock: Timestamp,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Request(Routed),
+    Reply(Reply),
+    /// The request reached a node that knows no leader.
+    Bounce(Routed),
+    Probe {
+        timeline: TimelineId,
+        origin: NodeId,
+    },
+    LeaderReport {
+        timeline: TimelineId,
+        reporter: NodeId,
+        status: LeaderStatus,
+        is_serving: bool,
+    },
+    /// Messages to pass on, so that one node need not write a frame to each of many.
+    Relay(Vec<(NodeId, Relayed)>),
+}
+
+/// The kinds of [`Body`] that can be relayed. It is a separate type so that messages cannot nest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Relayed {
+    Request(Routed),
+    Reply(Reply),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Routed {
+    pub timeline: TimelineId,
+    pub origin: NodeId,
+    pub forward_count: u8,
+    pub request: Request,
+}
+
+/// A message to the leader of a timeline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Fetch(Arc<Fetch>),
+    Prepare(Prepare),
+    Commit(CommitMessage),
+    Release(Priority),
+    Enqueue(Box<Member>),
+    /// The oldest unacknowledged messages of a channel.
+    Deliver {
+        source: TimelineId,
+        messages: Vec<(Position, Message)>,
+    },
+    Delivered {
+        destination: TimelineId,
+        position: Position,
+    },
+}
+
+/// A message to the node that sent a request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Fetched {
+        task: TaskId,
+        round: u32,
+        timeline: TimelineId,
+        result: FetchResult,
+    },
+    Report {
+        attempt: AttemptId,
+        report: Report,
+    },
+    /// Explains the [`Report::Refused`] that follows once it is durable.
+    Refusal {
+        attempt: AttemptId,
+        timeline: TimelineId,
+        refusal: Refusal,
+    },
+    Dequeued {
+        task: TaskId,
+        round: u32,
+        result: MemberResult,
+        hot_row: Option<HotRow>,
+    },
+    /// The member is queued, and its root should refuse similar transactions for a time.
+    QueueFull {
+        task: TaskId,
+        duration_ms: u32,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub task: TaskId,
+    pub round: u32,
+    /// Sorted.
+    pub keys: Vec<Key>,
+    pub scans: Vec<Scan>,
+    pub mode: FetchMode,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum FetchMode {
+    /// The leader's latest state, without locks.
+    Latest,
+    /// Like `Latest`, once the locks of `footprint` are free, and keeping them from younger transactions for a time.
+    /// Hot rows are left out unless `is_unbatched`, because the transaction will join their queue.
+    Reserve { priority: Priority, footprint: Arc<Work>, duration_ms: u32, is_unbatched: bool },
+    /// The committed state at `timestamp`. `first_contact` is the clock of a node when the query first reached it.
+    Snapshot { timestamp: Timestamp, first_contact: Option<(NodeId, Timestamp)>, is_long: bool },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum FetchResult {
+    /// `rows` and `scans` answer a prefix of the request; the rest did not fit.
+    Rows {
+        rows: Vec<Row>,
+        scans: Vec<Vec<(Key, Row)>>,
+        hot_rows: Vec<HotRow>,
+        first_contact: Option<(NodeId, Timestamp)>,
+    },
+    /// The query needs a later timestamp.
+    Restart {
+        first_contact: (NodeId, Timestamp),
+    },
+    /// The cells are locked by an attempt that cannot be resolved until one of these acceptors returns.
+    InDoubt {
+        acceptors: Vec<TimelineId>,
+    },
+    TooLarge {
+        byte_count: u64,
+    },
+}
+
+/// A row whose transactions are batched at its leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HotRow {
+    pub key: Key,
+    pub columns: Vec<Key>,
+    /// A recent copy, if the row is small. It is enough to discover which other rows a transaction needs.
+    pub row: Option<Row>,
+    /// Batches are aborting, so members should reserve their other cells before they join.
+    pub is_reserving: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    pub descriptor: Descriptor,
+    pub participant_index: u32,
+    pub priority: Priority,
+    /// The reservations that this attempt replaces.
+    pub reservations: Vec<Priority>,
+    pub work: Arc<Work>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    /// These rows are locked or have changed, each with whether it is hot. Empty if only a range has.
+    Conflict(Vec<(Key, bool)>),
+    OutboxFull {
+        destination: TimelineId,
+    },
+}
+
+/// A transaction that its root has forwarded to the leader of a hot row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub key: Key,
+    pub task: TaskId,
+    pub round: u32,
+    /// Its `executor` is the node of the root's leader.
+    pub priority: Priority,
+    pub has_reservations: bool,
+    pub invocation: Invocation,
+    pub claim: Claim,
+    pub inputs: Fetched,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MemberResult {
+    /// The verdict is durable.
+    Settled(Verdict),
+    /// The member had no effect, because its inputs were locked, stale or incomplete.
+    Ejected,
+    /// The member's batch may have committed.
+    Unknown,
+}
