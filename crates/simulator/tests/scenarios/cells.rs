@@ -143,7 +143,7 @@ fn outcome_of_an_unseen_id_stays_aborted_after_a_power_loss() -> TestResult {
 fn opposite_lock_orders_and_lock_upgrades_finish_without_a_timeout() -> TestResult {
     let mut simulation = start_cluster()?;
     let submit_call = |index: usize| {
-        let (first, second) = if index % 2 == 0 { (A, B) } else { (B, A) };
+        let (first, second) = if index.is_multiple_of(2) { (A, B) } else { (B, A) };
         let steps = vec![read(first, 0), read(second, 0), append(first, 0), append(second, 0)];
         simulation.submit_call([A, B, C][index % 3], steps).1
     };

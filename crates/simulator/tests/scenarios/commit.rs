@@ -139,7 +139,8 @@ fn cells_that_an_attempt_with_a_lost_timeline_prepared_become_writable() -> Test
 
 #[test]
 fn commits_resume_quickly_after_a_leader_fails() -> TestResult {
-    let faults: [(u64, fn(&mut Simulation, NodeId)); 5] = [
+    type InjectFault = fn(&mut Simulation, NodeId);
+    let faults: [(u64, InjectFault); 5] = [
         (1000, |simulation, node| simulation.cluster.crash_node(node, Crash::Process)),
         (1500, |simulation, node| simulation.cluster.crash_node(node, Crash::PowerLoss)),
         (1500, |simulation, node| simulation.cluster.set_paused(node, true)),
