@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{
-    NodeId, TimelineId,
+    LeaderStatus, NodeId, TimelineId,
     admin::{
         AdminRequest,
         directory::{ClusterStatus, DirectoryRequest},
@@ -38,6 +38,29 @@ impl Simulation {
 
     /// Ends the faults, and checks every promise that concerns the run as a whole.
     pub fn verify(&mut self) -> Result<(), Violation> {
+        self.run_final_checks().inspect_err(|_| self.log_cluster_state())
+    }
+
+    /// Logs the reports of all nodes, and the replicas of the timelines that are not in order.
+    fn log_cluster_state(&mut self) {
+        if !tracing::enabled!(tracing::Level::INFO) || self.read_placement().is_err() {
+            return;
+        }
+        let nodes: Vec<_> = self.cluster.list_nodes().filter(|&node| self.cluster.get_report(node).is_some()).collect();
+        for (timeline, placed) in (0..).map(TimelineId).zip(self.clients.placement.clone()) {
+            let replicas = self.describe_replicas(timeline, &nodes).unwrap_or_default();
+            let is_in_order = |replica: &ReplicaDescription| {
+                matches!(replica.leader, LeaderStatus::Known(_)) && replica.applied_index == replicas[0].last_index
+            };
+            if replicas.len() != placed.len() || !replicas.iter().all(is_in_order) {
+                tracing::info!(%timeline, ?placed, "state");
+                replicas.iter().for_each(|replica| tracing::info!(?replica, "state"));
+            }
+        }
+        nodes.into_iter().for_each(|node| tracing::info!(report = ?self.cluster.get_report(node), "state"));
+    }
+
+    fn run_final_checks(&mut self) -> Result<(), Violation> {
         self.end_faults();
         let timelines = self.generator.list_all_timelines();
         let is_answered =
@@ -159,30 +182,32 @@ impl Simulation {
         self.read_placement()?;
         for &timeline in timelines.iter().chain(&[TimelineId::DIRECTORY]) {
             let nodes = self.clients.placement[timeline.0 as usize].clone();
-            let turn_counts = self.check_digests(timeline, &nodes)?;
-            let is_equal = turn_counts.len() == nodes.len() && turn_counts.iter().all(|count| *count == turn_counts[0]);
+            let replicas = self.describe_replicas(timeline, &nodes)?;
+            for replica in &replicas {
+                self.digests.check_digest(replica.node, timeline, replica.applied_index, &replica.digest)?;
+            }
+            let indexes: Vec<u64> = replicas.iter().map(|replica| replica.applied_index).collect();
             ensure!(
-                is_equal,
+                indexes.len() == nodes.len() && indexes.iter().all(|index| *index == indexes[0]),
                 Promise::Progress,
-                "timeline={timeline} has turn_counts={turn_counts:?} on nodes={nodes:?}"
+                "timeline={timeline} has applied indexes={indexes:?} on nodes={nodes:?}"
             );
         }
         Ok(())
     }
 
-    /// Compares the digests of `timeline` on `nodes` with all earlier ones, and returns the replicas' turn counts.
-    pub(crate) fn check_digests(&mut self, timeline: TimelineId, nodes: &[NodeId]) -> Result<Vec<u64>, Violation> {
+    /// Leaves out the nodes that do not host `timeline`.
+    fn describe_replicas(
+        &mut self,
+        timeline: TimelineId,
+        nodes: &[NodeId],
+    ) -> Result<Vec<ReplicaDescription>, Violation> {
         let request = AdminRequest::Replication(ReplicationRequest::DescribeReplica { timeline });
         let tasks: Vec<_> = nodes.iter().map(|&node| self.submit_admin(Route::Node(node), &request)).collect();
-        let mut turn_counts = Vec::new();
+        let mut replicas = Vec::new();
         for task in tasks {
-            if let Some(replica) =
-                decode_admin_reply::<ReplicaDescription>(&self.wait_for_task(task, PROGRESS_TIMEOUT)?)
-            {
-                self.digests.check_digest(replica.node, timeline, replica.applied_index, &replica.digest)?;
-                turn_counts.push(replica.turn_count);
-            }
+            replicas.extend(decode_admin_reply::<ReplicaDescription>(&self.wait_for_task(task, PROGRESS_TIMEOUT)?));
         }
-        Ok(turn_counts)
+        Ok(replicas)
     }
 }

@@ -32,6 +32,7 @@ use crate::{draw_duration, queue::EventQueue};
 
 /// The simulated cost of one iteration of a node's loop. Inputs that arrive within it share a flush.
 const MIN_LOOP_TIME: Duration = Duration::from_micros(20);
+const SUPERVISOR_DELAY: Duration = Duration::from_secs(1);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
@@ -69,6 +70,7 @@ pub struct Frame {
 enum Event {
     Frame(Frame),
     Response(Response),
+    Restart(NodeId),
     /// An event of the process that was start number `start_count` of `node`.
     Process {
         node: NodeId,
@@ -190,6 +192,7 @@ impl Cluster {
                 return Some(response);
             }
             Event::Frame(frame) => self.deliver_frame(frame),
+            Event::Restart(node) => self.start_node(node),
             Event::Process { node, start_count, event } => {
                 let machine = self.get_machine(node);
                 if machine.is_running() && machine.start_count == start_count {
@@ -234,7 +237,7 @@ impl Cluster {
             ProcessEvent::SyncLog => {
                 let process = self.get_process(node);
                 process.is_syncing = false;
-                let Ok(sequence) = process.log.sync_writes() else { return self.crash_node(node, Crash::Process) };
+                let Ok(sequence) = process.log.sync_writes() else { return self.handle_disk_error(node) };
                 self.queue_input(node, Input::LogSync(sequence));
                 self.write_log(node);
             }
@@ -330,11 +333,17 @@ impl Cluster {
         }
         process.is_syncing = true;
         if process.log.write_batches(&process.unwritten_batches).is_err() {
-            return self.crash_node(node, Crash::Process);
+            return self.handle_disk_error(node);
         }
         process.unwritten_batches.clear();
         let delay = self.draw_sync_time();
         self.schedule(node, delay, ProcessEvent::SyncLog);
+    }
+
+    /// The process exits, and a supervisor starts it again.
+    fn handle_disk_error(&mut self, node: NodeId) {
+        self.crash_node(node, Crash::Process);
+        self.events.push(self.time + SUPERVISOR_DELAY, Event::Restart(node));
     }
 
     fn draw_sync_time(&mut self) -> Duration {
