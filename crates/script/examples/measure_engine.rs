@@ -9,13 +9,17 @@ use vatline_model::{
     DeployNumber, Engine, Execution, Invocation, InvocationKind, Lane, ObjectId, Reference, TimelineId,
 };
 use vatline_script::{
-    ScriptEngine,
+    Limits, ScriptEngine,
     memory::{FetchMode, MemoryStore, MemoryTurn},
 };
 use vatline_value::Value;
 
-const BATCH_COUNT: usize = 101;
-const BATCH_SIZE: u32 = 1000;
+/// The allocator of the `vatline` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BATCH_COUNT: usize = 201;
+const BATCH_SIZE: u32 = 200;
 
 struct Bench {
     bundle: Bundle,
@@ -25,9 +29,8 @@ struct Bench {
 }
 
 impl Bench {
-    fn new(lane: Lane, source: &str) -> Self {
+    fn new(mut engine: ScriptEngine, source: &str) -> Self {
         let bundle = vatline_compiler::compile_sources(&[("app.ts", source)]).expect("the source compiles");
-        let mut engine = ScriptEngine::new(lane);
         engine.install_deploy(DeployNumber(1), &bundle.encode()).expect("the bundle loads");
         let root =
             Reference { timeline: TimelineId(1), object: ObjectId([0; 12]), class: bundle.root_class, facet: None };
@@ -84,7 +87,9 @@ impl Bench {
 }
 
 fn measure_calls() {
-    let mut bench = Bench::new(Lane::Inline, include_str!("marketplace.ts"));
+    // Without a CPU limit, so that it also runs under an instruction counter.
+    let limits = Limits { cpu_time: Duration::MAX, ..Limits::for_lane(Lane::Inline) };
+    let mut bench = Bench::new(ScriptEngine::with_limits(Lane::Inline, limits), include_str!("marketplace.ts"));
     let (bundle, start) = (bench.bundle.encode(), Instant::now());
     bench.engine.install_deploy(DeployNumber(1), &bundle).expect("the bundle loads");
     println!("{:<28} time={:.2?} heap_kib={}", "install", start.elapsed(), bench.engine.get_heap_bytes() >> 10);
@@ -99,7 +104,7 @@ fn measure_calls() {
 }
 
 fn measure_audit() {
-    let mut bench = Bench::new(Lane::Background, include_str!("marketplace.ts"));
+    let mut bench = Bench::new(ScriptEngine::new(Lane::Background), include_str!("marketplace.ts"));
     let start = Instant::now();
     for _ in 0..10 {
         bench.run(InvocationKind::Call, bench.root, "registerAccounts", &[20_000.into()]);
@@ -115,7 +120,7 @@ fn measure_audit() {
 /// Prints how long each runaway method holds the inline lane.
 fn measure_runaway_code() {
     for source in [include_str!("runaway.ts"), include_str!("runaway_bigint.ts")] {
-        let mut bench = Bench::new(Lane::Inline, source);
+        let mut bench = Bench::new(ScriptEngine::new(Lane::Inline), source);
         for method in bench.bundle.classes[0].methods.iter().map(|method| &method.name).filter(|name| *name != "ping") {
             let (invocation, start) =
                 (bench.create_invocation(InvocationKind::Call, bench.root, method, &[]), Instant::now());

@@ -27,7 +27,7 @@ const SANDBOX_MODULES: &[(&str, &str)] = &[
 
 pub struct Application {
     pub deploy: DeployNumber,
-    pub bundle: Bundle,
+    pub bundle: Rc<Bundle>,
     pub context: Context,
     pub helpers: Helpers,
     /// In the order of [`Bundle::classes`].
@@ -36,6 +36,7 @@ pub struct Application {
     /// The properties of a reference, by atom: a function for each method of any class, or `None` for a name that
     /// must not look like a method.
     reference_members: FxHashMap<u32, (OwnedAtom, Option<Value>)>,
+    _pinned_shapes: Value,
     /// Whether the source can create a `bigint`.
     pub has_bigints: bool,
     pub initial_heap_bytes: usize,
@@ -62,6 +63,7 @@ define_helpers! {
     map_prototype = "mapPrototype",
     list_prototype = "listPrototype",
     harden = "harden",
+    pin_shapes = "pinShapes",
     list_inherited_keys = "listInheritedKeys",
     set_inherited = "setInherited",
     list_contents = "listContents",
@@ -128,29 +130,33 @@ impl Class {
 }
 
 impl Application {
-    pub fn load(deploy: DeployNumber, bundle: Bundle) -> Result<Self, Failure> {
+    pub fn load(deploy: DeployNumber, bundle: Rc<Bundle>) -> Result<Self, Failure> {
         // Both lanes must agree on whether a bundle loads, so both use the same limits.
         let limits = Limits::for_lane(Lane::Background);
         let limits = Limits { stack_bytes: Limits::for_lane(Lane::Inline).stack_bytes * 2, ..limits };
         let context = Context::new(&limits);
-        let (helpers, classes, reference_members) =
-            context.enter(&LoadingHost(&context), &limits, Instant::now(), || {
-                let describe_failure = |Thrown| describe_load_failure(&context, &bundle);
-                let helpers = load_sandbox(&context).map_err(describe_failure)?;
-                let classes = load_classes(&context, &helpers, &bundle, deploy).map_err(describe_failure)?;
-                let reference_members = create_reference_members(&context, &bundle).map_err(describe_failure)?;
-                Ok::<_, Failure>((helpers, classes, reference_members))
-            })?;
+        let mut application = context.enter(&LoadingHost(&context), &limits, Instant::now(), || {
+            Self::evaluate(&context, deploy, &bundle).map_err(|Thrown| describe_load_failure(&context, &bundle))
+        })?;
+        application.initial_heap_bytes = context.collect_garbage();
+        Ok(application)
+    }
+
+    fn evaluate(context: &Context, deploy: DeployNumber, bundle: &Rc<Bundle>) -> JsResult<Self> {
+        let helpers = load_sandbox(context)?;
+        let classes = load_classes(context, &helpers, bundle, deploy)?;
+        let prototypes = context.new_array(classes.iter().map(|class| class.prototype.clone()))?;
         Ok(Self {
             deploy,
-            helpers,
+            bundle: bundle.clone(),
+            context: context.clone(),
             class_indexes: classes.iter().enumerate().map(|(index, class)| (class.id, index)).collect(),
             classes,
-            reference_members,
+            reference_members: create_reference_members(context, &helpers, bundle)?,
+            _pinned_shapes: helpers.pin_shapes.apply(&[prototypes])?,
+            helpers,
             has_bigints: bundle.modules.iter().any(|module| mentions_bigints(&module.code)),
-            initial_heap_bytes: context.collect_garbage(),
-            bundle,
-            context,
+            initial_heap_bytes: 0,
         })
     }
 
@@ -299,13 +305,14 @@ fn hash_initializers(class: &bundle::Class) -> [u8; 4] {
 
 fn create_reference_members(
     context: &Context,
+    helpers: &Helpers,
     bundle: &Bundle,
 ) -> JsResult<FxHashMap<u32, (OwnedAtom, Option<Value>)>> {
     let mut members = FxHashMap::default();
     for method in bundle.classes.iter().flat_map(|class| &class.methods) {
         let key = context.new_atom(&method.name)?;
         let function = context.new_function(Native::InvokeMethod as u16, &context.new_key(key.as_atom())?)?;
-        members.insert(key.as_atom().get_id(), (key, Some(function)));
+        members.insert(key.as_atom().get_id(), (key, Some(helpers.harden.apply(&[function])?)));
     }
     // `await` and `JSON.stringify` call these if they exist.
     for name in ["then", "toJSON"] {

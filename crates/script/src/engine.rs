@@ -59,7 +59,7 @@ impl Engine for ScriptEngine {
     fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
         let bundle =
             Bundle::decode(bundle).map_err(|error| Failure::new(ErrorCode::InvalidRequest, error.to_string()))?;
-        self.application = Some(Application::load(deploy, bundle)?);
+        self.application = Some(Application::load(deploy, bundle.into())?);
         Ok(())
     }
 

@@ -18,6 +18,19 @@ export function listInheritedKeys(prototype) {
   return prototype === null ? [] : [...Reflect.ownKeys(prototype), ...listInheritedKeys(Object.getPrototypeOf(prototype))];
 }
 
+/**
+ * Returns objects that keep shapes alive. QuickJS frees a shape with its last object, so each execution would otherwise
+ * rebuild those of its promises, functions and host objects.
+ */
+export function pinShapes(classPrototypes) {
+  const prototypes = [referencePrototype, counterPrototype, mapPrototype, listPrototype, Promise.prototype];
+  const length = { value: 0, configurable: true };
+  return [
+    [...prototypes, ...classPrototypes, Object.getPrototypeOf([].values())].map((prototype) => Object.create(prototype)),
+    functionPrototypes.map((prototype) => [{}, { length }, { length, name: length }].map((own) => Object.create(prototype, own))),
+  ];
+}
+
 export function setInherited(object, key, value) {
   for (let holder = Object.getPrototypeOf(object); holder !== Object.prototype; holder = Object.getPrototypeOf(holder)) {
     const descriptor = Object.getOwnPropertyDescriptor(holder, key);
@@ -52,6 +65,8 @@ for (const name of REMOVED_GLOBALS) delete globalThis[name];
 // Their setters change the context even when `Error` is frozen.
 delete Error.prepareStackTrace;
 delete Error.stackTraceLimit;
+// It changes a frozen regular expression.
+delete RegExp.prototype.compile;
 
 const functionPrototypes = [function () {}, async function () {}, function* () {}, async function* () {}].map(
   Object.getPrototypeOf,

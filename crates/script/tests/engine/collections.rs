@@ -24,7 +24,7 @@ fn map_orders_keys_and_reads_its_own_writes() {
     harness.expect_result("fill", r#"[["a"], true, false, 7]"#);
     harness.expect_result("keys", r#"[-1.5, 2, 10, "", "a", "😀", "\uffff"]"#);
     harness.expect_result("range", r#"[["", [""]], [10, [10]]]"#);
-    harness.expect_result("overwrite", "null");
+    harness.expect_success("overwrite");
     assert_eq!(
         (harness.list_touched_columns(), harness.trace.additions.len()),
         ([vec!["".into(), "map".into()], vec![]], 0)
@@ -93,10 +93,10 @@ fn collections_move_between_fields_and_are_purged_when_dropped() {
            replace() { this.second = new PersistentMap(); }
          }",
     );
-    harness.expect_result("build", "null");
-    harness.expect_result("move", "null");
+    harness.expect_success("build");
+    harness.expect_success("move");
     harness.expect_result("read", "[2, [[1, 1], [2, 2]]]");
-    harness.expect_result("replace", "null");
+    harness.expect_success("replace");
     harness.expect_result("read", "[0, []]");
     assert_eq!(harness.count_rows(KeySpace::Entry), 0);
 }

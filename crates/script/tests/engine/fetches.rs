@@ -71,7 +71,7 @@ fn order_of_execution_does_not_depend_on_fetches() {
                async run() { await Promise.all(this.workers.map((worker, index) => worker.work(getRef(this), `${index}`))); return this.lines; }
              }",
         );
-        harness.expect_result("build", "null");
+        harness.expect_success("build");
         harness.store.fetch_mode = fetch_mode;
         harness.call("run", &[]).unwrap()
     };

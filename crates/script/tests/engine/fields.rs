@@ -12,7 +12,7 @@ fn reads_only_touched_fields_and_writes_only_changed_ones() {
            dump() { return { ...this }; }
          }",
     );
-    harness.expect_result("update", "null");
+    harness.expect_success("update");
     assert_eq!(harness.list_touched_columns(), [vec!["", "count", "same", "tags", "nested"], vec!["count", "nested"]]);
     harness.expect_result("dump", r#"{"count": 2, "same": "a", "tags": [], "unread": 0, "nested": {"list": [1, 2]}}"#);
 }
@@ -31,7 +31,7 @@ fn private_inherited_optional_and_undeclared_fields_persist() {
     );
     let row = harness.store.rows.iter().find(|(address, _)| address.key.is_in(KeySpace::Object)).unwrap().1;
     assert_eq!(row.get_column(b"optional"), None);
-    harness.expect_result("change", "null");
+    harness.expect_success("change");
     harness.expect_result("read", "[12, 3, 3, 8, true, false]");
 }
 
@@ -39,19 +39,21 @@ fn private_inherited_optional_and_undeclared_fields_persist() {
 fn unsupported_values_name_their_path() {
     let mut harness = Harness::new(
         "class Point { x = 1; }
+         // It hides a value from the compiler's own checks.
+         function identity(value: unknown) { return value; }
          export default class Root extends Persistent {
            data: any; #hidden: any; counter = new Counter(0);
-           storeFunction() { this.data = { list: [1, () => 1] }; }
+           storeFunction() { this.data = identity({ list: [1, () => 1] }); }
            storeCycle() { this.data = { inner: {} }; this.data.inner.self = this.data; }
-           storePromise() { this.#hidden = new Map([['key', Promise.resolve(1)]]); }
-           storeInstance() { this.data = [new Point()]; }
-           storeThis() { this.data = this; }
-           storeGetter() { this.data = { get x() { return 1; } }; }
-           nestCounter() { this.data = { counter: new Counter(0) }; }
+           storePromise() { this.#hidden = identity(new Map([['key', Promise.resolve(1)]])); }
+           storeInstance() { this.data = identity([new Point()]); }
+           storeThis() { this.data = identity(this); }
+           storeGetter() { this.data = identity({ get x() { return 1; } }); }
+           nestCounter() { this.data = identity({ counter: new Counter(0) }); }
            aliasCounter() { this.data = this.counter; }
            returnSymbol() { return { key: Symbol() }; }
            passFunction() { return (getRef(this) as any).returnSymbol([() => 1]); }
-           construct() { new Root(); }
+           construct() { Reflect.construct(Root, []); }
          }",
     );
     for (method, message) in [
@@ -86,7 +88,7 @@ fn counter_adds_without_reading_and_enforces_bounds() {
            swap() { [this.stock, this.total] = [this.total, this.stock]; return Promise.all([this.stock.get(), this.total.get()]); }
          }",
     );
-    harness.expect_result("take", "null");
+    harness.expect_success("take");
     assert_eq!(harness.list_touched_columns(), [vec!["", "stock"], vec![]]);
     assert_eq!(harness.trace.additions.len(), 1);
     harness.expect_result("read", "3");
@@ -161,8 +163,8 @@ fn inspect_describes_stored_fields_and_root_is_created_once() {
            change() { this.name = 'b'; this.map.set(1, 2); }
          }",
     );
-    harness.expect_result("change", "null");
-    expect_json(decode_execution(harness.execute(InvocationKind::CreateRoot, harness.root, "", &[])), "null");
+    harness.expect_success("change");
+    decode_execution(harness.execute(InvocationKind::CreateRoot, harness.root, "", &[])).unwrap();
     assert!(harness.trace.writes.is_empty());
     expect_json(
         decode_execution(harness.execute(InvocationKind::Inspect, harness.root, "", &[])),

@@ -85,7 +85,13 @@ impl Harness {
         expect_json(self.call(method, &[]), expected_json);
     }
 
-    /// Calls a method of the root, which must fail and change nothing.
+    /// Calls a method of the root, which must return nothing.
+    #[track_caller]
+    pub fn expect_success(&mut self, method: &str) {
+        assert_eq!(self.call(method, &[]), Ok(Value::Undefined));
+    }
+
+    /// Calls a method of the root, which must fail.
     #[track_caller]
     pub fn expect_failure(&mut self, method: &str, code: ErrorCode, message_part: &str) {
         expect_failure(self.call(method, &[]), code, message_part);

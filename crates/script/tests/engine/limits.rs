@@ -74,7 +74,7 @@ fn size_limits_name_their_parameter() {
            writeTooMuch() { for (let key = 0; key < 25; key++) this.map.set(key, new Uint8Array(1 << 20)); }
          }",
     );
-    harness.expect_result("storeTwoFields", "null");
+    harness.expect_success("storeTwoFields");
     for (method, message) in [
         ("storeLargeValue", "Root.first: the encoded value exceeds max_value_bytes=4194304"),
         ("storeThirdField", "max_object_bytes=8388608"),

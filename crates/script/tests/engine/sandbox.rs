@@ -111,7 +111,7 @@ fn console_lines_reach_the_sink() {
     harness
         .engine
         .set_console_sink(Box::new(move |line| sink_lines.borrow_mut().push((line.level, line.class_name, line.text))));
-    harness.expect_result("run", "null");
+    harness.expect_success("run");
     let text = r#"text { list: [1n, "a"], map: Map { 1 => Root(1/000000000000000000000000) } }"#;
     assert_eq!(*lines.borrow(), [(ConsoleLevel::Warn, "Root".into(), text.into())]);
 }
