@@ -42,19 +42,30 @@ pub enum KeySpace {
 }
 
 /// A short byte string, stored inline up to 32 bytes: a row key or a column name.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(SmallVec<[u8; 32]>);
 
+/// The derived implementation copies byte by byte.
+impl Clone for Key {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
+
 impl Key {
+    #[inline]
     pub fn new(space: KeySpace) -> Self {
         Self::from(&[space as u8][..])
     }
 
+    #[inline]
     pub fn from_object(object: ObjectId) -> Self {
         Self::new(KeySpace::Object).with_suffix(&object.0)
     }
 
     #[must_use]
+    #[inline]
     pub fn with_suffix(mut self, suffix: &[u8]) -> Self {
         self.0.extend_from_slice(suffix);
         self
@@ -71,6 +82,7 @@ impl Key {
 }
 
 impl From<&[u8]> for Key {
+    #[inline]
     fn from(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
     }
@@ -79,6 +91,7 @@ impl From<&[u8]> for Key {
 impl Deref for Key {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
     }

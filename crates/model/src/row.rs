@@ -72,8 +72,22 @@ impl Row {
     #[must_use]
     pub fn with_changes<'a>(&self, changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Self {
         let mut encoded = smallvec::SmallVec::<[u8; 512]>::new();
-        let mut append_column = |name: &[u8], value: &[u8]| {
-            for part in [name, value] {
+        let mut remaining = self.as_bytes();
+        let mut previous_name = None;
+        for (name, value) in changes {
+            assert!(previous_name < Some(name), "column name={name:?} does not follow previous_name={previous_name:?}");
+            previous_name = Some(name);
+            // The columns before `name` are copied as one run, and the column `name` is skipped.
+            let (run, mut run_length, mut cursor) = (remaining, 0, remaining);
+            while let Some(column) = split_column(&mut cursor).filter(|column| column.0 <= name) {
+                remaining = cursor;
+                if column.0 == name {
+                    break;
+                }
+                run_length = run.len() - cursor.len();
+            }
+            encoded.extend_from_slice(&run[..run_length]);
+            for part in value.into_iter().flat_map(|value| [name, value]) {
                 let mut length = part.len();
                 while length >= 0x80 {
                     encoded.push(length as u8 | 0x80);
@@ -82,30 +96,17 @@ impl Row {
                 encoded.push(length as u8);
                 encoded.extend_from_slice(part);
             }
-        };
-        let mut existing = self.columns().peekable();
-        let mut previous_name = None;
-        for (name, value) in changes {
-            assert!(previous_name < Some(name), "column name={name:?} does not follow previous_name={previous_name:?}");
-            previous_name = Some(name);
-            while let Some(column) = existing.next_if(|column| column.0 <= name) {
-                if column.0 != name {
-                    append_column(column.0, column.1);
-                }
-            }
-            if let Some(value) = value {
-                append_column(name, value);
-            }
         }
-        existing.for_each(|(name, value)| append_column(name, value));
-        Self(Bytes::copy_from_slice(&encoded))
+        Self([&encoded, remaining].concat().into())
     }
 }
 
+#[inline]
 fn split_column<'a>(remaining: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
     Some((split_part(remaining)?, split_part(remaining)?))
 }
 
+#[inline]
 fn split_part<'a>(remaining: &mut &'a [u8]) -> Option<&'a [u8]> {
     let mut length = 0;
     for shift in [0, 7, 14, 21, 28] {
@@ -144,5 +145,36 @@ impl Serialize for Row {
 impl<'de> Deserialize<'de> for Row {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::decode(<&[u8]>::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::{
+        collection::{btree_map, vec},
+        prelude::*,
+        test_runner::RngSeed,
+    };
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+        #[test]
+        fn changes_match_an_ordered_map(
+            batches in vec(btree_map(vec(0..3u8, 0..3), proptest::option::of(vec(any::<u8>(), 0..200)), 0..6), 1..6)
+        ) {
+            let (mut row, mut expected) = (Row::default(), BTreeMap::new());
+            for batch in batches {
+                row = row.with_changes(batch.iter().map(|(name, value)| (&name[..], value.as_deref())));
+                expected.extend(batch);
+                let columns = expected.iter().filter_map(|(name, value)| Some((&name[..], value.as_deref()?)));
+                prop_assert!(row.columns().eq(columns));
+                prop_assert_eq!(&Row::decode(row.as_bytes()).unwrap(), &row);
+            }
+        }
     }
 }
