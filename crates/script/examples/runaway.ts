@@ -44,5 +44,12 @@ export default class Runaway extends Persistent {
   searchQuadratically() { for (;;) "a".repeat(400_000).indexOf("a".repeat(200_000) + "b"); }
   normalizeMarks() { for (;;) ("\u0301".repeat(60_000) + "\u0323".repeat(60_000)).normalize(); }
   backtrack() { /^(a+)+$/.test("a".repeat(60) + "b"); }
-  backtrackOverReferences() { for (;;) /^(a*)\1*\1*b/.test("a".repeat(100_000)); }
+  compareBackreferences() { for (;;) /^(a{50000})(?:\1b|a)*c/.test("a".repeat(200_000)); }
+  compileAlternatives() { for (;;) new RegExp("a|".repeat(200_000)); }
+  dropFromSparse() { new Array(HUGE).values().drop(HUGE).next(); }
+  collectSparse() { for (;;) new Set(new Array(HUGE)); }
+  parseNumber() { const text = "1".repeat(400_000); for (;;) Number(text); }
+  compareStrings() { const [first, second] = ["é", "😀"].map((last) => "a".repeat(200_000).concat(last).trim()); for (;;) first < second; }
+  searchManyStrings() { const text = "a".repeat(200_000); const list = Array(30_000).fill(text + "b"); for (;;) list.indexOf(text + "c"); }
+  hashLongKeys() { const text = "a".repeat(400_000); const set = new Set([text]); for (;;) set.has(text); }
 }

@@ -119,7 +119,7 @@ impl Runner<'_> {
         self.submit_scan(collection, range, limit, reverse.get_kind() == Kind::Boolean(true))
     }
 
-    /// Implements `append`, which resolves to the index of the new element.
+    /// Implements `append`.
     pub(super) fn append_to_list(&self, receiver: &Value, value: &Value) -> JsResult<Value> {
         let list = self.require_attachment(receiver, LIST)?;
         self.require_changeable(&list)?;
@@ -127,7 +127,7 @@ impl Runner<'_> {
         let index = self.get_count(&list);
         self.write_cell(&self.declare_entry_row(&list, &list.get_index_key(index)), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
-        self.context.new_resolved_promise(&self.new_integer(index))
+        self.context.new_resolved_promise(&self.context.new_undefined())
     }
 
     /// Implements `slice`, with the index rules of `Array.prototype.slice`.

@@ -144,7 +144,7 @@ impl Runner<'_> {
         attachment.map_or(Ok(()), |attachment| self.bind_attachment(&attachment, instance, name))
     }
 
-    /// Returns the declared fields, then the others. It reads the whole row.
+    /// Returns the declared fields, then the others, without the `#private` ones. It reads the whole row.
     pub(super) fn list_fields(&self, instance: &Instance) -> JsResult<Vec<OwnedAtom>> {
         let class = self.get_class(instance);
         let row = self.read_object_row(instance);
@@ -159,7 +159,8 @@ impl Runner<'_> {
             .filter(|name| class.get_member(name.atom.as_atom()).is_none())
             .collect();
         undeclared.sort_unstable_by_key(|name| &name.column);
-        Ok(class.fields.iter().chain(undeclared).map(|name| self.context.share_atom(name.atom.as_atom())).collect())
+        let names = class.fields.iter().chain(undeclared).filter(|name| !name.column.starts_with(b"#"));
+        Ok(names.map(|name| self.context.share_atom(name.atom.as_atom())).collect())
     }
 
     pub(super) fn flush_fields(&self, instance: &Instance) -> JsResult<()> {

@@ -172,7 +172,7 @@ impl Runner<'_> {
         let own_timeline = self.get_current_frame()?.instance.reference.timeline;
         let near = self.get_option(options, "near", "create")?;
         let is_new_vat = self.get_option(options, "newVat", "create")?.get_kind();
-        let replica_count = self.get_option(options, "replicas", "create")?.get_kind();
+        let replica_count = self.get_option(options, "replicaCount", "create")?.get_kind();
         let placement = match (near.is_undefined(), is_new_vat, replica_count) {
             (true, Kind::Undefined | Kind::Boolean(false), Kind::Undefined) => Placement::Timeline(own_timeline),
             (false, Kind::Undefined | Kind::Boolean(false), Kind::Undefined) => {
@@ -183,7 +183,7 @@ impl Runner<'_> {
                 Placement::NewVat { replica_count: Some(count as u8) }
             }
             _ => {
-                let message = "create: the placement must be { near: ref } or { newVat: true, replicas?: 3 | 5 }";
+                let message = "create: the placement must be { near: ref } or { newVat: true, replicaCount?: 3 | 5 }";
                 return Err(self.fail(ErrorCode::InvalidArgument, message));
             }
         };

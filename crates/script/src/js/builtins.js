@@ -91,13 +91,33 @@ wrapMethods(Array.prototype, ["flatMap"], () =>
 
 wrapMethods(String.prototype, ["includes", "indexOf", "lastIndexOf", "replace", "replaceAll", "split"], (original) =>
   function (pattern, option) {
-    // The regular expression engine polls.
+    // The regular expression engine polls for interrupts.
     if (pattern instanceof RegExp || pattern === undefined || this == null) return original.call(this, pattern, option);
     const text = `${this}`;
     const search = `${pattern}`;
     const stepCount = ((text.length - search.length + 1) * search.length) / COMPARISONS_PER_STEP;
     if (stepCount > FREE_STEP_COUNT) chargeSteps(stepCount);
     return original.call(text, search, option);
+  });
+
+// The regular expression engine polls every 10,000 steps, and a backreference compares a whole capture in one step.
+const BACKREFERENCE = /\\[1-9k]/;
+const REGEXP_POLL_INTERVAL = 10_000;
+
+wrapMethods(RegExp.prototype, ["exec"], (original) =>
+  function (input) {
+    const text = `${input}`;
+    if (text.length > FREE_STEP_COUNT && original.call(BACKREFERENCE, this.source) !== null) {
+      chargeSteps((text.length * REGEXP_POLL_INTERVAL) / COMPARISONS_PER_STEP);
+    }
+    return original.call(this, text);
+  });
+
+wrapMethods(Iterator.prototype, ["drop"], (original) =>
+  function (count) {
+    const stepCount = Number(count);
+    chargeSteps(stepCount);
+    return original.call(this, stepCount);
   });
 
 // Normalization sorts each run of combining marks by insertion.

@@ -6,7 +6,7 @@ use crate::harness::*;
 fn reads_only_touched_fields_and_writes_only_changed_ones() {
     let mut harness = Harness::new(
         "export default class Root extends Persistent {
-           count = 1; same = 'a'; tags: string[] = []; unread = 0; nested = { list: [1] };
+           count = 1; same = 'a'; tags: string[] = []; unread = 0; #secret = 1; nested = { list: [1] };
            update() { this.count += 1; this.same = 'a'; this.tags.length; this.nested.list.push(2); this.helper(); }
            helper() {}
            dump() { return { ...this }; }
