@@ -1,0 +1,161 @@
+//! The HTTP API, as `docs/http-api.md` describes it.
+
+use rustix::process::Signal;
+use serde_json::{Value as Json, json};
+
+use crate::harness::{TestCluster, wait_until};
+
+#[track_caller]
+fn assert_error((status, body): (u16, Json), expected_status: u16, expected_code: &str) {
+    assert_eq!((status, body["error"]["code"].as_str()), (expected_status, Some(expected_code)), "{body}");
+    assert_eq!(body["outcome"] == "aborted", status == 409, "{body}");
+    assert!(!body.to_string().contains("vt1_") || expected_code == "invalid_reference", "{body}");
+}
+
+#[test]
+fn calls_queries_and_outcomes_work_through_every_node() {
+    let cluster = TestCluster::start(3);
+    let root = cluster.deploy_bank();
+    let (payer, payee) = (cluster.open_account(100), cluster.open_account(0));
+
+    let transfer = json!({"ref": payer, "method": "transfer", "args": [{"$ref": payee}, 30], "id": "first"});
+    for node in 1..=3 {
+        let expected = json!({"outcome": "committed", "id": "first", "result": 30});
+        assert_eq!(cluster.post(node, "/v1/call", transfer.clone()), (200, expected));
+        for (account, expected) in [(&payer, 70), (&payee, 30)] {
+            let query = json!({"ref": account, "method": "getBalance", "args": []});
+            assert_eq!(cluster.post(node, "/v1/query", query), (200, json!({"result": expected})));
+        }
+    }
+    let get_outcome = |id: &Json| cluster.post(2, "/v1/outcome", json!({"ref": payer, "id": id})).1["outcome"].clone();
+    assert_eq!(get_outcome(&json!("first")), "committed");
+    let deposit = |id: &str| json!({"ref": payer, "method": "deposit", "args": [1], "id": id});
+    assert_error(cluster.post(1, "/v1/call", deposit("first")), 400, "id_reused");
+    assert_eq!(get_outcome(&json!("late")), "aborted");
+    assert_error(cluster.post(1, "/v1/call", deposit("late")), 409, "cancelled");
+
+    let overdraft = cluster.call(1, &payer, "transfer", json!([{"$ref": payee}, 71]));
+    assert_eq!(get_outcome(&overdraft.1["id"]), "aborted");
+    assert_error(overdraft, 409, "counter_out_of_bounds");
+    assert_error(cluster.call(1, &payer, "deposit", json!(["5"])), 409, "invalid_argument");
+    assert_error(cluster.call(1, &payer, "missing", json!([])), 409, "method_not_allowed");
+    let write = json!({"ref": payer, "method": "deposit", "args": [1]});
+    assert_error(cluster.post(1, "/v1/query", write), 409, "read_only");
+
+    let viewer = cluster.call(1, &payer, "createViewer", json!([])).1["result"].clone();
+    assert_eq!(cluster.call(1, &payer, "revokeViewer", json!([viewer])).1["result"], Json::Null);
+    assert_error(cluster.call(3, viewer["$ref"].as_str().unwrap(), "getBalance", json!([])), 409, "reference_revoked");
+
+    let value = json!({
+        "z": {"$bigint": "-12345678901234567890"},
+        "a": [{"$bytes": "AQID"}, {"$date": "2027-01-07T12:00:00.000Z"}, {"$undefined": true}, 0.1, "é"],
+        "m": {"$map": [[1, {"$set": [{"$ref": payee}]}]]},
+    });
+    assert_eq!(cluster.call(1, &root, "echo", json!([value])).1["result"].to_string(), value.to_string());
+    let large_text = "x".repeat(2 << 20);
+    assert!(cluster.call(1, &root, "echo", json!([large_text])).1["result"] == large_text);
+    assert_eq!(cluster.call(1, &root, "spin", json!([3_000_000])).1["result"], 1_500_000);
+}
+
+#[test]
+fn an_assigned_id_works_everywhere_and_hides_the_session() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let account = cluster.open_account(0);
+    let [first, second] = ["a", "b"].map(|note| cluster.call(1, &account, "addNote", json!([note])).1);
+    let (first_id, second_id) = (first["id"].as_str().unwrap(), second["id"].as_str().unwrap());
+    assert_ne!(first_id[..16], second_id[..16]);
+
+    let repeat = json!({"ref": account, "method": "addNote", "args": ["a"], "id": first_id});
+    assert_eq!(cluster.post(2, "/v1/call", repeat), (200, first.clone()));
+    assert_eq!(cluster.run(&["outcome", &account, second_id]), "committed");
+    assert_eq!(cluster.run_json(&["query", &account, "getNotes"])["result"], json!(["a", "b"]));
+
+    let reuse = cluster.post(3, "/v1/call", json!({"ref": account, "method": "getNotes", "id": first_id}));
+    assert!(!reuse.1.to_string().to_lowercase().contains("session"), "{}", reuse.1);
+    assert_error(reuse, 400, "id_reused");
+}
+
+#[test]
+fn bad_requests_get_clear_errors_and_tokens_stay_out_of_logs_and_metrics() {
+    let cluster = TestCluster::start(1);
+    let root = cluster.deploy_bank();
+    let post_text = |text: &str| {
+        let (status, body) = cluster.send_http(1, "POST", "/v1/call", text.as_bytes()).unwrap();
+        assert!(!body.contains(&root[8..]), "{body}");
+        (status, serde_json::from_str::<Json>(&body).unwrap())
+    };
+    let build_body = |fields: &str| format!(r#"{{"ref": "{root}", "method": "echo", {fields}}}"#);
+    for text in [
+        String::new(),
+        "[]".into(),
+        format!(r#"{{"ref": "{root}", "method""#),
+        format!(r#"{{"ref": "{root}"}}"#),
+        r#"{"method": "echo"}"#.into(),
+        build_body(&format!(r#""args": "{root}""#)),
+        build_body(&format!(r#""timeout_ms": "{root}""#)),
+        build_body(r#""args": [{"$bigint": "x"}]"#),
+        build_body(r#""ID": "misspelled""#),
+        build_body(r#""id": 7"#),
+        build_body(r#""id": """#),
+        build_body(r#""timeout_ms": -1"#),
+    ] {
+        assert_error(post_text(&text), 400, "invalid_request");
+    }
+    for depth in [110, 100_000] {
+        let nested = build_body(&format!(r#""args": {}{}"#, "[".repeat(depth), "]".repeat(depth)));
+        assert_error(post_text(&nested), 413, "limit_exceeded");
+    }
+    for byte_count in [17 << 20, 30 << 20] {
+        assert_error(
+            post_text(&build_body(&format!(r#""args": ["{}"]"#, "x".repeat(byte_count)))),
+            413,
+            "limit_exceeded",
+        );
+    }
+    for index in 4..root.len() {
+        let mut altered = root.clone();
+        altered.replace_range(index..=index, if &root[index..=index] == "A" { "B" } else { "A" });
+        assert_error(cluster.call(1, &altered, "echo", json!([1])), 403, "invalid_reference");
+        assert_error(cluster.call(1, &root, "echo", json!([{"$ref": altered}])), 403, "invalid_reference");
+    }
+    assert_eq!(post_text(&format!("\u{feff}{}\r\n", build_body(r#""args": [1]"#))).1["result"], 1);
+
+    let get = |path| cluster.send_http(1, "GET", path, b"").unwrap();
+    assert_eq!(["/health", "/ready", "/v1/call", "/missing"].map(|path| get(path).0), [200, 200, 405, 404]);
+    assert!(serde_json::from_str::<Json>(&get("/openapi.json").1).unwrap()["paths"]["/v1/call"].is_object());
+    let metrics = get("/metrics").1;
+    assert!(metrics.contains("vatline_http_responses_total{status=\"413\"} 4\n"), "{metrics}");
+    assert!(!metrics.contains("vt1_") && !cluster.read_node_log(1).contains("vt1_"));
+
+    let alert_rules = include_str!("../../../../deploy/alerts.yml");
+    for name in alert_rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_') {
+        let is_exported = metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name));
+        assert!(is_exported || !name.starts_with("vatline_"), "the alert rules use the unknown metric {name}");
+    }
+}
+
+#[test]
+fn a_lost_majority_is_never_answered_as_final() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let account = cluster.open_account(0);
+    let leader = cluster.find_leader(&account);
+    let followers: Vec<_> = (1..=3).filter(|&node| node != leader).collect();
+    assert_eq!(cluster.call(leader, &account, "deposit", json!([0])).0, 200);
+
+    followers.iter().for_each(|&node| cluster.signal_node(node, Signal::STOP));
+    let deposit = json!({"ref": account, "method": "deposit", "args": [5], "id": "in doubt", "timeout_ms": 200});
+    let (status, body) = cluster.post(leader, "/v1/call", deposit.clone());
+    assert!(status == 503 || (status == 504 && body["id"] == "in doubt"), "{status} {body}");
+    wait_until(|| cluster.call(leader, &account, "deposit", json!([0])).1["error"]["code"] == "timeline_unavailable");
+    assert_error(
+        cluster.post(leader, "/v1/outcome", json!({"ref": account, "id": "other"})),
+        503,
+        "timeline_unavailable",
+    );
+
+    followers.iter().for_each(|&node| cluster.signal_node(node, Signal::CONT));
+    wait_until(|| cluster.post(leader, "/v1/call", deposit.clone()).0 == 200);
+    assert_eq!(cluster.run(&["query", &account, "getBalance"]), "5");
+}

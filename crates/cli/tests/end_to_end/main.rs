@@ -1,0 +1,6 @@
+//! Tests of the `vatline` binary on real processes, sockets and disks.
+
+mod commands;
+mod harness;
+mod http_api;
+mod lifecycle;

@@ -1,0 +1,94 @@
+//! An embedded node whose engine ignores its CPU limit.
+
+use std::{
+    net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use vatline_client::{CallOptions, Client, ClientConfig, Error, Outcome};
+use vatline_model::{
+    DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, Lane, NodeId, Turn,
+    admin::directory::{Application, Class},
+};
+use vatline_server::{
+    ClusterDirectory, NodePlan, Server, ServerOptions,
+    config::{Address, Config, MemberConfig},
+};
+
+const SOURCE: &str = r#"
+import { Persistent } from "vatline";
+export default class Root extends Persistent {
+  hang() {}
+  getAnswer() { return 42; }
+}"#;
+
+static IS_TEST_FINISHED: AtomicBool = AtomicBool::new(false);
+
+/// Sends every call to the background lane, where `hang` does not return.
+struct StuckEngine(Lane, Box<dyn Engine>);
+
+impl Engine for StuckEngine {
+    fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
+        self.1.install_deploy(deploy, bundle)
+    }
+
+    fn get_deploy(&self) -> DeployNumber {
+        self.1.get_deploy()
+    }
+
+    fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
+        if self.0 == Lane::Inline {
+            return Execution::OverBudget;
+        }
+        while invocation.method == "hang" && !IS_TEST_FINISHED.load(Ordering::Relaxed) {
+            std::hint::spin_loop();
+        }
+        self.1.execute(invocation, turn)
+    }
+}
+
+fn build_application() -> Application {
+    let bundle = vatline_compiler::compile_sources(&[("app.ts", SOURCE)]).unwrap();
+    let classes = vec![Class { name: "Root".into(), id: bundle.root_class }];
+    Application { bundle: bundle.encode(), classes, root_class: "Root".into() }
+}
+
+#[tokio::test]
+async fn a_stuck_execution_is_aborted_and_its_thread_replaced() {
+    let path = tempfile::tempdir().unwrap();
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [address, http_address] =
+        listeners.map(|listener| Address::new("127.0.0.1", listener.local_addr().unwrap().port()).unwrap());
+    let node =
+        NodePlan { member: MemberConfig { id: NodeId(1), address, failure_domain: String::new() }, http_address };
+    let directory = ClusterDirectory::create(path.path(), &[node], None).unwrap();
+    let mut config = Config::load(&directory.get_config_path(NodeId(1))).unwrap();
+    config.execution.background_thread_count = 1;
+    let create_engine = ServerOptions::default().create_engine;
+    let options = ServerOptions {
+        create_engine: Arc::new(move |lane, sink| Box::new(StuckEngine(lane, create_engine(lane, sink)))),
+        stuck_timeout: Duration::from_secs(1),
+        ..ServerOptions::default()
+    };
+    let server = Server::start(config.clone(), options).unwrap();
+
+    let client = Client::new(ClientConfig::load(path.path()).unwrap()).unwrap().with_timeout(Duration::from_secs(60));
+    let root = client.deploy(build_application()).await.unwrap().root;
+    let mut call = client.prepare_call(root, "hang", &[], CallOptions::default()).unwrap();
+    let result = call.send().await;
+    assert!(matches!(&result, Err(Error::Aborted(failure)) if failure.code == ErrorCode::LimitExceeded), "{result:?}");
+    assert_eq!(client.call(root, "getAnswer", &[]).await.unwrap().as_i64(), Some(42));
+
+    // The late result of the abandoned thread has no effect, and a stopped server releases its ports and directory.
+    IS_TEST_FINISHED.store(true, Ordering::Relaxed);
+    assert_eq!(client.call(root, "getAnswer", &[]).await.unwrap().as_i64(), Some(42));
+    server.handle().stop_gracefully();
+    server.wait().unwrap();
+    let _server = Server::start(config, ServerOptions::default()).unwrap();
+    assert_eq!(client.get_outcome(root, call.id()).await, Ok(Outcome::Aborted));
+}

@@ -1,0 +1,67 @@
+# Prometheus alert rules for the scrape job "vatline". See docs/operations.md.
+#
+# A single dead node pages nobody, because the cluster rebuilds its replicas.
+groups:
+  - name: vatline
+    rules:
+      - alert: VatlineTimelineWithoutLeader
+        expr: sum(min_over_time(vatline_replication_leaderless_replica_count[1m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: Replicas have had no leader for a minute. `vatline status` lists the unavailable timelines.
+      - alert: VatlinePrepareStuck
+        expr: vatline_transactions_oldest_prepare_age_seconds > 10
+        labels: { severity: page }
+        annotations:
+          summary: A transaction on {{ $labels.instance }} holds locks. Two of its timelines have probably lost their majority.
+      - alert: VatlineOverloaded
+        expr: sum(rate(vatline_transactions_overloaded_total[1m])) > 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Requests are refused as overloaded. Check the contended fields in `vatline status`, or add nodes.
+      - alert: VatlineManyNodesDown
+        expr: count(up{job="vatline"} == 0) > 1 and avg(up{job="vatline"}) < 0.9
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: More than a tenth of the nodes are down.
+      - alert: VatlineNodeDown
+        expr: up{job="vatline"} == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Restart {{ $labels.instance }}, or remove it with `vatline node drain`.
+      - alert: VatlineNodeRestarting
+        expr: resets(vatline_server_uptime_seconds[15m]) > 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} restarts repeatedly. The last line of its log names the cause."
+      - alert: VatlineSlowRequests
+        expr: histogram_quantile(0.99, sum by (le) (rate(vatline_request_duration_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The 99th percentile of requests is above 100 ms.
+      - alert: VatlineSlowDisk
+        expr: rate(vatline_server_log_sync_seconds_total[5m]) / rate(vatline_server_log_syncs_total[5m]) > 0.02
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: A log sync on {{ $labels.instance }} takes more than 20 ms on average.
+      - alert: VatlineProtocolThreadSaturated
+        expr: rate(vatline_server_protocol_thread_cpu_seconds_total[5m]) > 0.9
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The protocol thread of {{ $labels.instance }} uses a whole core. Add nodes.
+      - alert: VatlineDeadLetters
+        expr: sum(increase(vatline_transactions_dead_letters_total[15m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Message handlers have failed. Run `vatline dead-letters list`.
+      - alert: VatlineStuckExecution
+        expr: increase(vatline_server_stuck_executions_total[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: An execution on {{ $labels.instance }} ignored its CPU limit. Restart the node to free its thread.
