@@ -1,13 +1,15 @@
 //! The cluster's certificate authority, and the TLS configurations of a node.
 //!
 //! A node's certificate names `node-<id>.vatline`, which is its identity towards peers and clients, and the host of its
-//! HTTP address. Keys are ECDSA P-256, which browsers accept too. Only TLS 1.3 is offered.
+//! HTTP address. Keys are ECDSA P-256, which browsers accept too. Only TLS 1.3 is offered. The curves are
+//! named explicitly, because the libraries default to P-384, whose handshakes take milliseconds.
 
 use std::sync::Arc;
 
 use anyhow::Context;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    PKCS_ECDSA_P256_SHA256,
 };
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
@@ -31,7 +33,7 @@ pub struct CertificateAuthority(pub Identity);
 
 impl CertificateAuthority {
     pub fn generate() -> anyhow::Result<Self> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let certificate = build_authority_parameters().self_signed(&key)?;
         Ok(Self(Identity { certificate: certificate.pem(), private_key: key.serialize_pem() }))
     }
@@ -51,7 +53,7 @@ impl CertificateAuthority {
         parameters.distinguished_name.push(DnType::CommonName, node_name);
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let certificate = parameters.signed_by(&key, &issuer)?;
         Ok(Identity { certificate: certificate.pem(), private_key: key.serialize_pem() })
     }
@@ -139,5 +141,6 @@ fn parse_identity(identity: &Identity) -> anyhow::Result<(Vec<CertificateDer<'st
 pub(crate) fn build_provider() -> Arc<CryptoProvider> {
     use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }

@@ -34,6 +34,8 @@ pub struct Config {
     #[serde(default)]
     pub network: NetworkConfig,
     #[serde(default)]
+    pub replication: ReplicationConfig,
+    #[serde(default)]
     pub storage: StorageConfig,
     #[serde(default)]
     pub execution: ExecutionConfig,
@@ -126,13 +128,51 @@ impl Default for NetworkConfig {
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
+pub struct ReplicationConfig {
+    #[serde(with = "humantime_serde")]
+    pub heartbeat_interval: Duration,
+    pub missed_heartbeat_count: u32,
+    #[serde(with = "humantime_serde")]
+    pub election_delay: Duration,
+    #[serde(with = "humantime_serde")]
+    pub disk_stall_timeout: Duration,
+    pub history_bytes: usize,
+    pub snapshot_bytes_per_second: usize,
+}
+
+impl Default for ReplicationConfig {
+    fn default() -> Self {
+        let settings = vatline_node::Settings::default().replication;
+        Self {
+            heartbeat_interval: settings.tick_interval,
+            missed_heartbeat_count: settings.suspicion_tick_count,
+            election_delay: settings.election_delay,
+            disk_stall_timeout: settings.disk_stall_timeout,
+            history_bytes: settings.history_bytes,
+            snapshot_bytes_per_second: settings.snapshot_bytes_per_second,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
+    pub row_cache_bytes: usize,
     pub block_cache_bytes: u64,
+    pub checkpoint_bytes: usize,
+    #[serde(with = "humantime_serde")]
+    pub checkpoint_interval: Duration,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { block_cache_bytes: vatline_storage::DataDirectoryOptions::new("", NodeId(1)).cache_bytes }
+        let settings = vatline_node::Settings::default().replication;
+        Self {
+            row_cache_bytes: settings.cache_bytes,
+            checkpoint_bytes: settings.checkpoint_bytes,
+            checkpoint_interval: settings.checkpoint_interval,
+            block_cache_bytes: vatline_storage::DataDirectoryOptions::new("", NodeId(1)).cache_bytes,
+        }
     }
 }
 
@@ -228,15 +268,24 @@ impl Config {
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {
-        let Self { network, execution, placement, http, .. } = self;
+        let Self { network, replication, storage, execution, placement, http, .. } = self;
         let (second, hour) = (Duration::from_secs(1), Duration::from_secs(3600));
         check_range("node_id", self.node_id.0, 1..=vatline_directory::MAX_NODE_ID)?;
         check_range("network.peer_timeout", network.peer_timeout, second / 2..=hour)?;
         check_range("network.keepalive_interval", network.keepalive_interval, second..=hour)?;
         check_range("network.warm_connections_per_second", network.warm_connections_per_second, 0..=1000)?;
         check_range("network.max_client_connections", network.max_client_connections, 1..=1_000_000)?;
-        check_range("network.max_client_buffer_bytes", network.max_client_buffer_bytes as u64, 64 << 20..=1 << 40)?;
-        check_range("storage.block_cache_bytes", self.storage.block_cache_bytes, 1 << 20..=1 << 40)?;
+        check_range("network.max_client_buffer_bytes", network.max_client_buffer_bytes, 64 << 20..=1 << 40)?;
+        check_range("replication.heartbeat_interval", replication.heartbeat_interval, second / 100..=second * 10)?;
+        check_range("replication.missed_heartbeat_count", replication.missed_heartbeat_count, 3..=1000)?;
+        check_range("replication.election_delay", replication.election_delay, second / 100..=second * 10)?;
+        check_range("replication.disk_stall_timeout", replication.disk_stall_timeout, second / 10..=hour)?;
+        check_range("replication.history_bytes", replication.history_bytes, 1 << 20..=1 << 40)?;
+        check_range("replication.snapshot_bytes_per_second", replication.snapshot_bytes_per_second, 1 << 16..=1 << 40)?;
+        check_range("storage.row_cache_bytes", storage.row_cache_bytes, 1 << 20..=1 << 40)?;
+        check_range("storage.checkpoint_bytes", storage.checkpoint_bytes, 1 << 16..=256 << 20)?;
+        check_range("storage.checkpoint_interval", storage.checkpoint_interval, second / 10..=hour)?;
+        check_range("storage.block_cache_bytes", storage.block_cache_bytes, 1 << 20..=1 << 40)?;
         check_range("execution.background_thread_count", execution.background_thread_count, 1..=256)?;
         check_range("execution.max_queue_delay", execution.max_queue_delay, second / 1000..=second * 60)?;
         check_range("execution.max_running_transactions", execution.max_running_transactions, 1..=10_000_000)?;
@@ -257,6 +306,15 @@ impl Config {
     }
 
     pub(crate) fn apply_to_settings(&self, mut settings: vatline_node::Settings) -> vatline_node::Settings {
+        settings.replication.tick_interval = self.replication.heartbeat_interval;
+        settings.replication.suspicion_tick_count = self.replication.missed_heartbeat_count;
+        settings.replication.election_delay = self.replication.election_delay;
+        settings.replication.disk_stall_timeout = self.replication.disk_stall_timeout;
+        settings.replication.history_bytes = self.replication.history_bytes;
+        settings.replication.snapshot_bytes_per_second = self.replication.snapshot_bytes_per_second;
+        settings.replication.cache_bytes = self.storage.row_cache_bytes;
+        settings.replication.checkpoint_bytes = self.storage.checkpoint_bytes;
+        settings.replication.checkpoint_interval = self.storage.checkpoint_interval;
         settings.transaction.max_queue_delay = self.execution.max_queue_delay;
         settings.transaction.max_running_transactions = self.execution.max_running_transactions;
         settings.directory.repair_delay = self.placement.repair_delay;

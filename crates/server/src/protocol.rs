@@ -50,9 +50,11 @@ impl Handler for Dispatcher {
     }
 
     fn handle_peer_event(&mut self, now: Instant, peer: NodeId, event: PeerEvent) {
-        // A timeout is left to the failure detector, which is faster and knows more.
-        if event == PeerEvent::Reset {
-            self.node.handle_peer_disconnect(self.clock.advance_to(now), peer);
+        match event {
+            PeerEvent::Connected => self.node.handle_peer_connect(self.clock.advance_to(now), peer),
+            PeerEvent::Reset => self.node.handle_peer_disconnect(self.clock.advance_to(now), peer),
+            // A timeout is left to the failure detector, which is faster and knows more.
+            PeerEvent::Failed => {}
         }
     }
 
