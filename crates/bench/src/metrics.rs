@@ -7,6 +7,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
+use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde_json::Value as Json;
 use tokio::time::{sleep, sleep_until};
@@ -26,6 +27,8 @@ type NodeReports = BTreeMap<NodeId, Json>;
 /// The reports of the nodes that answered.
 pub struct Samples {
     pub start_unix_ms: u64,
+    /// The CPU use of this process.
+    pub generator_cpu_cores: f64,
     node_count: usize,
     first: NodeReports,
     last: NodeReports,
@@ -69,10 +72,20 @@ pub async fn observe_run(client: &Client, name: &str, observation: &Observation)
     let sample_nodes = async {
         let nodes: Vec<_> = client.list_nodes().await.unwrap_or_default().iter().map(|node| node.id).collect();
         sleep_until((*measurement_start).into()).await;
-        let first = fetch_reports(client, &nodes).await;
-        sleep_until((*measurement_end).into()).await;
+        let first_cpu_seconds = get_process_cpu_seconds();
+        let wait_for_end = async {
+            sleep_until((*measurement_end).into()).await;
+            (get_process_cpu_seconds() - first_cpu_seconds) / duration.as_secs_f64()
+        };
+        let (first, generator_cpu_cores) = tokio::join!(fetch_reports(client, &nodes), wait_for_end);
         let start_unix_ms = start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        Samples { start_unix_ms, node_count: nodes.len(), first, last: fetch_reports(client, &nodes).await }
+        Samples {
+            start_unix_ms,
+            generator_cpu_cores,
+            node_count: nodes.len(),
+            first,
+            last: fetch_reports(client, &nodes).await,
+        }
     };
     let show_progress = async {
         sleep_until((*measurement_start).into()).await;
@@ -87,6 +100,11 @@ pub async fn observe_run(client: &Client, name: &str, observation: &Observation)
         finish_phase(&bar);
     };
     tokio::join!(sample_nodes, show_progress).0
+}
+
+fn get_process_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
 }
 
 async fn fetch_reports(client: &Client, nodes: &[NodeId]) -> NodeReports {

@@ -29,6 +29,8 @@ pub struct Measurement {
     pub unanswered_count: u64,
     pub refusal_latency_ms: Percentiles,
     pub dispatch_latency_ms: Percentiles,
+    /// The CPU use of the first generator process.
+    pub generator_cpu_cores: f64,
     pub server: ServerFigures,
     pub interval_ms: u64,
     pub timeline: Vec<Interval>,
@@ -103,6 +105,7 @@ impl Measurement {
             unanswered_count: disjoint_totals().map(|(_, total)| total.latencies.infinite_count).sum(),
             refusal_latency_ms: statistics.refusal_latencies.compute_percentiles(),
             dispatch_latency_ms: statistics.dispatch_latencies.compute_percentiles(),
+            generator_cpu_cores: samples.generator_cpu_cores,
             server: samples.compute_figures(committed_per_second),
             interval_ms,
             timeline: (0..interval_count).map(create_interval).collect(),
@@ -181,6 +184,7 @@ impl fmt::Display for Report {
             measurement.duration_seconds,
             measurement.unanswered_count,
         )?;
+        writeln!(formatter, "The generator used {:.2} cores.", measurement.generator_cpu_cores)?;
         for (code, count) in &measurement.abort_counts {
             writeln!(formatter, "Aborted with {code}: {count}.")?;
         }
