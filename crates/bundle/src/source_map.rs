@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Module;
+
 /// Both numbers start at 1, as in a stack trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
@@ -23,4 +25,22 @@ impl SourceMap {
         let on_same_line = before.last().filter(|mapping| mapping.0.line == generated.line);
         on_same_line.or(after.first()).or(before.last()).map(|mapping| mapping.1)
     }
+}
+
+/// Returns the frames of a QuickJS stack trace that are in `modules`, one on each line, with source positions.
+pub fn map_stack_trace(modules: &[Module], stack: &str) -> String {
+    let frames = stack.lines().filter_map(|line| map_frame(modules, line));
+    frames
+        .map(|(function, file, Position { line, column })| format!("    at {function} ({file}:{line}:{column})\n"))
+        .collect()
+}
+
+/// Parses `at function (file:line:column)`. The file name can contain spaces and parentheses.
+fn map_frame<'a>(modules: &'a [Module], line: &'a str) -> Option<(&'a str, &'a str, Position)> {
+    let (function, location) = line.trim().strip_prefix("at ")?.strip_suffix(')')?.split_once(" (")?;
+    let mut parts = location.rsplitn(3, ':');
+    let generated = Position { column: parts.next()?.parse().ok()?, line: parts.next()?.parse().ok()? };
+    let file = parts.next()?;
+    let module = modules.iter().find(|module| module.name == file)?;
+    Some((function, &module.name, module.source_map.find_source_position(generated)?))
 }

@@ -24,6 +24,12 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Write a small application with a test.
+    Init(commands::init::Arguments),
+    /// Serve an application on one embedded node, and redeploy it on save.
+    Dev(commands::dev::Arguments),
+    /// Run an application's tests on an in-process cluster.
+    Test(commands::test::Arguments),
     /// Start and stop a cluster on this machine, or write the configuration for other hosts.
     #[command(subcommand)]
     Cluster(commands::cluster::Command),
@@ -60,6 +66,9 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Init(arguments) => commands::init::run(arguments),
+        Command::Dev(arguments) => block_on(commands::dev::run(arguments)),
+        Command::Test(arguments) => commands::test::run(arguments),
         Command::Cluster(command) => block_on(commands::cluster::run(command)),
         Command::Node(arguments) => commands::node::run(arguments),
         Command::Deploy(arguments) => block_on(commands::deploy::run(arguments)),

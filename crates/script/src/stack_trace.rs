@@ -1,8 +1,6 @@
 //! Converts exceptions to failures, and QuickJS stack traces to TypeScript positions.
 
-use std::fmt::Write;
-
-use vatline_bundle::{Bundle, Position};
+use vatline_bundle::Bundle;
 use vatline_model::{ErrorCode, Failure};
 
 use crate::{
@@ -42,20 +40,8 @@ pub fn describe_exception(bundle: &Bundle, exception: &Value, format_value: &Val
 
 /// Returns the frames of `stack` that are in application code, with source positions.
 pub fn map_stack_trace(bundle: &Bundle, stack: &str) -> Option<String> {
-    let mut mapped = String::new();
-    for (function, file, position) in stack.lines().filter_map(|line| map_frame(bundle, line)) {
-        let _ = writeln!(mapped, "    at {function} ({file}:{}:{})", position.line, position.column);
-    }
+    let mapped = vatline_bundle::map_stack_trace(&bundle.modules, stack);
     (!mapped.is_empty()).then(|| truncate_text(mapped))
-}
-
-/// Parses `at function (file:line:column)`. The file name can contain spaces and parentheses.
-fn map_frame<'a>(bundle: &'a Bundle, line: &'a str) -> Option<(&'a str, &'a str, Position)> {
-    let (function, location) = line.trim().strip_prefix("at ")?.strip_suffix(')')?.split_once(" (")?;
-    let mut parts = location.rsplitn(3, ':');
-    let generated = Position { column: parts.next()?.parse().ok()?, line: parts.next()?.parse().ok()? };
-    let module = bundle.get_module(parts.next()?)?;
-    Some((function, &module.name, module.source_map.find_source_position(generated)?))
 }
 
 pub fn truncate_text(mut text: String) -> String {

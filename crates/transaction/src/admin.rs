@@ -76,6 +76,7 @@ impl Transactions {
             }
             report.acceptor_record_count += leader.get_acceptor_record_count() as u64;
             report.undelivered_message_count += leader.get_undelivered_count();
+            report.next_timer_due_ms = report.next_timer_due_ms.into_iter().chain(leader.next_timer_ms).min();
             report.contended_cells.extend(leader.contention.list_cells(now, leader.timeline));
         }
         report.contended_cells.sort_by_key(|cell| Reverse(cell.transaction_count));

@@ -81,5 +81,5 @@ export async function checkTypes(bank: Ref<Bank>, savings: Ref<Savings>, object:
   // @ts-expect-error The class has no such method.
   await facet(account, ["withdraw"]);
   // @ts-expect-error A message has no result.
-  send(account).getBalance().then;
+  return send(account).getBalance().then;
 }

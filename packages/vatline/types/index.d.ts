@@ -36,13 +36,13 @@ export type Ref<out Target = Persistent> = {
     : RemoteMethod<Target[Name]>;
 };
 
-type SentMethod<Method> = Method extends (...args: infer Args) => unknown ? (...args: Args) => void : NotAMethod;
+type SentMethod<Method> = Method extends (...args: infer Args) => void ? (...args: Args) => void : NotAMethod;
 
 /** The methods of an object as one-way messages. */
 export type Sender<Target> = { readonly [Name in keyof Target as CallableName<Name>]-?: SentMethod<Target[Name]> };
 
 /** Where `create` puts an object. The default is the creator's vat. */
-export type Placement = { near: Ref } | { newVat: true; replicaCount?: 3 | 5 };
+export type Placement = { near: Ref } | { newVat: true; replicas?: 3 | 5 };
 
 /** Creates an object, which is callable at once. `args` are the arguments of its constructor. */
 export function create<Args extends unknown[], Target extends Persistent>(

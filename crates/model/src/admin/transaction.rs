@@ -57,6 +57,8 @@ pub struct TransactionReport {
     pub acceptor_record_count: u64,
     pub running_transaction_count: u64,
     pub undelivered_message_count: u64,
+    /// When the earliest timer of the led timelines is due, in milliseconds since the Unix epoch.
+    pub next_timer_due_ms: Option<u64>,
     pub contended_cells: Vec<ContendedCell>,
     pub single_timeline_commits_total: u64,
     pub cross_timeline_commits_total: u64,

@@ -74,7 +74,7 @@ pub(crate) struct Leader {
     /// By source, those with messages to handle.
     inboxes: BTreeMap<TimelineId, Inbox>,
     /// The due time of the application timer for which a `FireTimers` is scheduled.
-    next_timer_ms: Option<u64>,
+    pub next_timer_ms: Option<u64>,
     /// While a purge is scheduled, the key from which it continues.
     purge_cursor: Option<Key>,
 }

@@ -1,0 +1,77 @@
+//! The engine of `vatline dev`: it repeats some executions on purpose, and reports failures to the console.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use bytes::Bytes;
+use vatline_compiler::Bundle;
+use vatline_model::{DeployNumber, Engine, Execution, Failure, Invocation, InvocationKind, Lane, Turn};
+use vatline_script::{ConsoleLevel, ConsoleLine, ConsoleSink, ScriptEngine};
+
+pub struct DevelopmentEngine {
+    engine: ScriptEngine,
+    bundle: Option<Bundle>,
+    sink: ConsoleSink,
+    /// The output of the current execution.
+    lines: Rc<RefCell<Vec<ConsoleLine>>>,
+    /// One in this many calls is discarded. 0 means none.
+    reexecution_interval: u32,
+    call_count: u32,
+}
+
+impl DevelopmentEngine {
+    pub fn new(lane: Lane, sink: ConsoleSink, reexecution_interval: u32) -> Self {
+        let (mut engine, lines) = (ScriptEngine::new(lane), Rc::<RefCell<Vec<_>>>::default());
+        let shared_lines = Rc::clone(&lines);
+        engine.set_console_sink(Box::new(move |line| shared_lines.borrow_mut().push(line)));
+        // An execution is discarded by passing it to the background lane, whose own executions are final.
+        let reexecution_interval = if lane == Lane::Inline { reexecution_interval } else { 0 };
+        Self { engine, bundle: None, sink, lines, reexecution_interval, call_count: 0 }
+    }
+
+    fn report_failure(&mut self, invocation: &Invocation, failure: &Failure) {
+        let Invocation { target, method, kind, .. } = invocation;
+        let class = self.bundle.as_ref().and_then(|bundle| bundle.get_class(target.class));
+        let method = if *kind == InvocationKind::CreateRoot { "the constructor" } else { method };
+        let text = format!("{method} failed with {failure}\n{}", failure.stack.as_deref().unwrap_or_default());
+        (self.sink)(ConsoleLine {
+            level: ConsoleLevel::Error,
+            text: text.trim_end().to_owned(),
+            timeline: target.timeline,
+            object: target.object,
+            class_name: class.map_or_else(String::new, |class| class.name.clone()),
+        });
+    }
+}
+
+impl Engine for DevelopmentEngine {
+    fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
+        self.engine.install_deploy(deploy, bundle)?;
+        self.bundle = Bundle::decode(bundle).ok();
+        Ok(())
+    }
+
+    fn get_deploy(&self) -> DeployNumber {
+        self.engine.get_deploy()
+    }
+
+    fn get_busy_time(&self) -> Duration {
+        self.engine.get_busy_time()
+    }
+
+    fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
+        let execution = self.engine.execute(invocation, turn);
+        let is_complete_call = invocation.kind == InvocationKind::Call && matches!(execution, Execution::Returned(_));
+        self.call_count = self.call_count.wrapping_add(u32::from(is_complete_call));
+        let is_discarded = is_complete_call && self.call_count.checked_rem(self.reexecution_interval) == Some(0);
+        for mut line in self.lines.take() {
+            if is_discarded {
+                line.text.insert_str(0, "(discarded execution) ");
+            }
+            (self.sink)(line);
+        }
+        if let Execution::Failed(failure) | Execution::MethodMissing(failure) = &execution {
+            self.report_failure(invocation, failure);
+        }
+        if is_discarded { Execution::OverBudget } else { execution }
+    }
+}

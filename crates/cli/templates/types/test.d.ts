@@ -1,0 +1,1 @@
+../../../../packages/vatline/types/test.d.ts

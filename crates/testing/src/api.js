@@ -1,0 +1,221 @@
+// The module "vatline/test". It queues commands, which the runner takes through `__driver` and completes later.
+
+const tests = [];
+const tokens = new WeakMap();
+/** The test in progress. Output from outside a test goes to the next one. */
+let state = createState();
+
+function createState(commands = []) {
+  return { commands, waiters: new Map(), nextCommandId: 0, result: undefined };
+}
+
+export class CallError extends Error {
+  name = "CallError";
+}
+
+function sendCommand(command) {
+  // Created here, so that the stack trace shows the line of the test.
+  const error = new CallError();
+  const id = state.nextCommandId++;
+  state.commands.push([id, command]);
+  return new Promise((resolve, reject) => state.waiters.set(id, { resolve, reject, error }));
+}
+
+function createReference(token, isQuery = false) {
+  const invoke = (method, args) => {
+    return sendCommand({ type: "invoke", token, method, arguments: toJson(args, "arguments", 0), isQuery });
+  };
+  const reference = new Proxy(Object.freeze({}), {
+    get(target, name) {
+      const isLocal = typeof name === "symbol" || name === "then" || name === "toJSON" || name in target;
+      return isLocal ? target[name] : async (...args) => invoke(name, args);
+    },
+  });
+  tokens.set(reference, token);
+  return reference;
+}
+
+function requireToken(reference) {
+  if (!tokens.has(reference)) throw new TypeError(`expected a reference, got ${formatValue(reference)}`);
+  return tokens.get(reference);
+}
+
+/** Converts to the tagged JSON of the HTTP API. */
+function toJson(value, path, depth) {
+  const refuse = (code, cause) => {
+    throw Object.assign(new CallError(`${code}: ${cause}`), { code });
+  };
+  if (depth > 32) refuse("limit_exceeded", "an argument in a test has a cycle or more than 32 levels");
+  const convert = (child, key) => toJson(child, `${path}[${key}]`, depth + 1);
+  if (value === undefined) return { $undefined: true };
+  if (Object.is(value, -0)) return { $number: "-0" };
+  if (typeof value === "number") return Number.isFinite(value) ? value : { $number: `${value}` };
+  if (typeof value === "bigint") return { $bigint: `${value}` };
+  if (typeof value === "string") {
+    return value.isWellFormed() ? value : { $utf16: value.split("").map((unit) => unit.charCodeAt(0)) };
+  }
+  if (value === null || typeof value === "boolean") return value;
+  if (tokens.has(value)) return { $ref: tokens.get(value) };
+  if (Array.isArray(value)) return Array.from(value, convert);
+  if (value instanceof Uint8Array) return { $bytes: value.toBase64() };
+  if (value instanceof Date) return { $date: value.getTime() };
+  if (value instanceof Set) return { $set: Array.from(value, convert) };
+  if (value instanceof Map)
+    return { $map: Array.from(value, (entry, index) => entry.map((part) => convert(part, index))) };
+  if (![Object.prototype, null].includes(Object.getPrototypeOf(value))) {
+    refuse("invalid_value", `${path} is ${formatValue(value)}, which cannot be passed to an object`);
+  }
+  return { $object: Object.entries(value).map(([key, child]) => [convert(key, key), convert(child, key)]) };
+}
+
+const TAG_PARSERS = new Map([
+  ["$ref", (token) => createReference(token)],
+  ["$undefined", () => undefined],
+  ["$number", Number],
+  ["$bigint", BigInt],
+  ["$utf16", (units) => units.map((unit) => String.fromCharCode(unit)).join("")],
+  ["$bytes", (base64) => Uint8Array.fromBase64(base64)],
+  ["$date", (time) => new Date(time ?? NaN)],
+  ["$set", (elements) => new Set(fromJson(elements))],
+  ["$map", (entries) => new Map(fromJson(entries))],
+  ["$object", (entries) => Object.fromEntries(fromJson(entries))],
+]);
+
+function fromJson(json) {
+  if (typeof json !== "object" || json === null) return json;
+  if (Array.isArray(json)) return json.map(fromJson);
+  const entries = Object.entries(json);
+  const parse = entries.length === 1 && TAG_PARSERS.get(entries[0][0]);
+  return parse ? parse(entries[0][1]) : Object.fromEntries(entries.map(([key, child]) => [key, fromJson(child)]));
+}
+
+function formatValue(value, depth = 0) {
+  if (typeof value === "string") return JSON.stringify(value);
+  if (typeof value === "bigint") return `${value}n`;
+  if (typeof value === "function") return "a function";
+  if (typeof value !== "object" || value === null) return Object.is(value, -0) ? "-0" : String(value);
+  // The end of a token distinguishes references, and is worthless outside this test's cluster.
+  if (tokens.has(value)) return `Ref(${tokens.get(value).slice(-6)})`;
+  if (value instanceof Error || value instanceof RegExp) return String(value);
+  if (value instanceof Date) return `Date(${value.toJSON()})`;
+  if (depth > 10) return "...";
+  const format = (child) => formatValue(child, depth + 1);
+  const typeName = Object.getPrototypeOf(value)?.constructor?.name ?? "Object";
+  const prefix = typeName === "Object" || typeName === "Array" ? "" : `${typeName} `;
+  if (Symbol.iterator in value) return `${prefix}[${Array.from(value, format).join(", ")}]`;
+  return `${prefix}{${Object.entries(value).map(([key, child]) => ` ${key}: ${format(child)}`)} }`;
+}
+
+/** The order of the properties of an object, and of the entries of a `Map` or `Set`, does not matter. */
+function isEqual(left, right) {
+  if (typeof left !== "object" || typeof right !== "object" || !left || !right) return Object.is(left, right);
+  if (left === right) return true;
+  if (tokens.has(left) || tokens.has(right)) return tokens.get(left) === tokens.get(right);
+  if (Object.getPrototypeOf(left) !== Object.getPrototypeOf(right)) return false;
+  if (left instanceof Date) return Object.is(left.getTime(), right.getTime());
+  if (left instanceof Error || left instanceof RegExp) return String(left) === String(right);
+  // A promise has no properties, so two missing `await`s would compare as equal.
+  if (left instanceof Promise) return false;
+  if (left instanceof Map || left instanceof Set) {
+    const unmatched = [...right];
+    const removeMatch = (entry) => {
+      const index = unmatched.findIndex((other) => isEqual(entry, other));
+      return index >= 0 && unmatched.splice(index, 1);
+    };
+    return left.size === right.size && [...left].every(removeMatch);
+  }
+  const keys = Object.keys(left);
+  const hasSameKeys = keys.length === Object.keys(right).length && keys.every((key) => Object.hasOwn(right, key));
+  return hasSameKeys && keys.every((key) => isEqual(left[key], right[key]));
+}
+
+export function assert(condition, message = "the assertion failed") {
+  if (condition instanceof Promise) throw new TypeError("the condition is a promise; add `await`");
+  if (!condition) throw new Error(message);
+}
+
+export function assertEqual(actual, expected) {
+  if (!isEqual(actual, expected)) throw new Error(`expected ${formatValue(expected)}, got ${formatValue(actual)}`);
+}
+
+export async function assertRejects(call, code, messagePart = "") {
+  const mismatch = new Error();
+  let actual;
+  try {
+    actual = `the result ${formatValue(await call)}`;
+  } catch (error) {
+    if (error?.code === code && error.message.includes(messagePart)) return;
+    actual = formatValue(error);
+  }
+  mismatch.message = `expected the error ${code}${messagePart && ` with ${formatValue(messagePart)}`}, got ${actual}`;
+  throw mismatch;
+}
+
+export function test(name, body, { nodeCount = 3, entryPath } = {}) {
+  if (typeof body !== "function") throw new TypeError(`the body of the test ${formatValue(name)} must be a function`);
+  tests.push({ name: `${name}`, body, nodeCount, entryPath });
+}
+
+function createCluster(rootToken, timeMs) {
+  const run = async (type, fields) => void (await sendCommand({ type, ...fields }));
+  return {
+    getRoot: () => createReference(rootToken),
+    query: (target) => createReference(requireToken(target), true),
+    getTime: () => timeMs,
+    async advanceTime(durationMs) {
+      if (!Number.isSafeInteger(durationMs) || durationMs < 0) {
+        throw new RangeError(`durationMs=${durationMs} must be an integer that is not negative`);
+      }
+      await run("advanceTime", { durationMs });
+      timeMs += durationMs;
+    },
+    drainMessages: () => run("drainMessages"),
+    listDeadLetters: () => sendCommand({ type: "listDeadLetters" }),
+    locate: async (target) => sendCommand({ type: "locate", token: requireToken(target) }),
+    crashNode: (nodeId) => run("crashNode", { nodeId }),
+    restartNode: (nodeId) => run("restartNode", { nodeId }),
+    deploy: (entryPath) => run("deploy", { entryPath }),
+  };
+}
+
+function print(...values) {
+  const text = values.map((value) => (typeof value === "string" ? value : formatValue(value))).join(" ");
+  state.commands.push([state.nextCommandId++, { type: "print", text: text.toWellFormed() }]);
+}
+
+globalThis.console = { debug: print, log: print, info: print, warn: print, error: print };
+
+globalThis.__driver = {
+  listTests: () => JSON.stringify(tests),
+
+  startTest(index, rootToken, timeMs) {
+    const outputCommands = state.commands.filter(([, command]) => command.type === "print");
+    const current = (state = createState(outputCommands));
+    current.nextCommandId = (outputCommands.at(-1)?.[0] ?? -1) + 1;
+    const runBody = async () => tests[index].body(createCluster(rootToken, timeMs));
+    runBody().then(
+      () => (current.result = { status: "passed" }),
+      (error) => {
+        const message = error instanceof Error ? error.message : formatValue(error);
+        const fullMessage = `${message}\n${error?.applicationStack ?? ""}`.trimEnd().toWellFormed();
+        current.result = { status: "failed", message: fullMessage, stack: `${error?.stack ?? ""}` };
+      },
+    );
+  },
+
+  takeProgress() {
+    const commands = state.commands.splice(0);
+    return JSON.stringify(commands.length === 0 && state.result ? state.result : { status: "running", commands });
+  },
+
+  completeCommand(id, reply) {
+    const { value, error: failure } = JSON.parse(reply);
+    const waiter = state.waiters.get(id);
+    state.waiters.delete(id);
+    if (failure === undefined) return void waiter?.resolve(fromJson(value));
+    const { code, message, stack: applicationStack } = failure;
+    waiter?.reject(
+      Object.assign(waiter.error, { code, message: code ? `${code}: ${message}` : message, applicationStack }),
+    );
+  },
+};

@@ -1,0 +1,23 @@
+//! Runs an application's TypeScript tests. Entry point: [`TestFile`].
+//!
+//! A test runs in a JavaScript context of its own, outside any transaction, as a client does. It gets a new cluster of
+//! production `Node`s with the production engine, connected in memory and driven in virtual time.
+//!
+//! - `cluster` performs the nodes' effects.
+//! - `requests` sends requests to their leaders, through failovers.
+//! - `session` implements the commands of the test API.
+//! - `runner` and `api.js` run the test's code.
+
+mod cluster;
+mod requests;
+mod runner;
+mod session;
+
+use std::path::Path;
+
+use vatline_model::admin::directory::Application;
+
+pub use runner::{TestFile, TestResult};
+
+/// Compiles the application at a path.
+pub type LoadApplication<'a> = dyn FnMut(&Path) -> anyhow::Result<Application> + 'a;
