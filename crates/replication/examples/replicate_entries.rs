@@ -16,6 +16,10 @@ use vatline_model::*;
 use vatline_replication::{Config, Replicator};
 use vatline_storage::{LogOptions, LogSequence, LogWriter, MemoryStore, SimulatedDisk, open_log};
 
+/// The allocator of the `vatline` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The simulated rate, which sets the number of ticks and checkpoints per entry.
 const ENTRIES_PER_SECOND: u32 = 130_000;
 

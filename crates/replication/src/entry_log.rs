@@ -238,23 +238,15 @@ impl EntryLog {
         self.applied.apply_entry(term, data)
     }
 
-    /// Returns a run that starts at `base`, with this log's later entries if the log contains `base`.
-    pub fn copy_entries_after(&self, base: AppliedState) -> EntryRun {
-        let mut run = EntryRun::new(base);
-        if self.get_term(run.base.index) == Some(run.base.term) {
-            for (term, data) in self.entries(run.base.index + 1..=self.last_index()) {
-                run.put_entry(run.last_index() + 1, term, data);
-            }
-        }
-        run
-    }
-
     /// Moves the applied entries of the open run to a sealed one, for a checkpoint.
     pub fn seal_applied_entries(&mut self) -> Option<Arc<EntryRun>> {
         if self.applied.index == self.open.base.index {
             return None;
         }
-        let unapplied = self.copy_entries_after(self.applied.clone());
+        let mut unapplied = EntryRun::new(self.applied.clone());
+        for (term, data) in self.entries(self.applied.index + 1..=self.last_index()) {
+            unapplied.put_entry(unapplied.last_index() + 1, term, data);
+        }
         let mut run = mem::replace(&mut self.open, unapplied);
         run.truncate_after(self.applied.index);
         self.capacity_hint = (run.headers.len(), run.data.len());

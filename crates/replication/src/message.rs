@@ -124,8 +124,14 @@ pub(crate) enum ReplicaMessage {
     Missing {
         is_hosted: bool,
     },
-    /// A committed membership has removed the recipient.
-    Removed,
+    /// A committed membership that has removed the recipient, or the replica that the recipient addressed.
+    Removed(Arc<Membership>),
+    /// The recipient has acknowledged `entry` in `term`, and a rejection suggests that it no longer has it. Only the
+    /// recipient can tell, because the rejection may be older than the acknowledgement.
+    Acknowledged {
+        term: u64,
+        entry: LogPosition,
+    },
 }
 
 impl ReplicaMessage {
@@ -194,7 +200,11 @@ impl ReplicaMessage {
                 )
             }
             Self::TimeoutNow { term } => (MessageType::MsgTimeoutNow, term),
-            Self::Resigned { .. } | Self::Inquiry { .. } | Self::Missing { .. } | Self::Removed => return None,
+            Self::Resigned { .. }
+            | Self::Inquiry { .. }
+            | Self::Missing { .. }
+            | Self::Removed(_)
+            | Self::Acknowledged { .. } => return None,
         };
         // `raft` takes term 0 for a local message, and skips its term checks.
         (message.term > 0).then_some(message)
@@ -251,7 +261,7 @@ pub(crate) enum SnapshotReply {
     },
     /// The recipient has the snapshot's state, or a later one.
     Complete,
-    /// The recipient needs a snapshot at a higher index.
-    Outdated,
+    /// The recipient needs a snapshot that includes this committed entry.
+    Outdated(LogPosition),
     Refused,
 }

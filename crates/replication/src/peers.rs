@@ -136,6 +136,12 @@ impl Peers {
         self.watch_nodes(membership.nodes());
     }
 
+    /// Starts a handshake with `node`, if there has been none, and watches it until the next tick.
+    pub fn introduce_node(&mut self, node: NodeId) {
+        self.is_watch_set_stale |= self.get(node).is_none_or(|peer| !peer.is_watched);
+        self.watch_nodes([node]);
+    }
+
     pub fn is_heard(&self, peer: &Peer) -> bool {
         !peer.is_disconnected && peer.silent_tick_count < self.suspicion_tick_count
     }

@@ -3,14 +3,14 @@
 //! The order of variants and fields is part of the disk format. A checkpoint holds the complete state at its
 //! `log_start`, including entries that were not applied, so recovery needs only the later records.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatline_model::{Key, NodeId, Row, TimelineId};
 
 use crate::{
-    Member,
+    Member, Membership,
     entry_log::EntryRun,
     identity::{BootHistory, Witness},
 };
@@ -75,10 +75,15 @@ pub(crate) struct HardState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum StoredReplica {
     Hosted(Box<ReplicaImage>),
-    /// No replica with a serial up to `serial` may be created on this incarnation again.
-    Removed {
-        serial: u32,
-    },
+    Removed(Tombstone),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    /// No replica with a serial up to this one may be created on this incarnation again.
+    pub serial: u32,
+    /// The latest membership that was known at the removal. It directs replicas that missed their own removal.
+    pub membership: Arc<Membership>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

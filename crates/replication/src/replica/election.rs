@@ -11,7 +11,7 @@ use rand::Rng;
 
 use super::{Replica, step_raft};
 use crate::{
-    ReplicaId,
+    Membership, ReplicaId,
     context::Context,
     message::{LogPosition, ReplicaMessage},
 };
@@ -132,6 +132,27 @@ impl Replica {
             Some(leader) if leader == self.member.id => {}
             Some(leader) => self.send_message(context, leader, inquiry),
             None => self.other_members().for_each(|member| self.send_message(context, member.id, inquiry.clone())),
+        }
+    }
+
+    /// Asks the members of a `membership` that has removed `sender` and not this replica. They may have been removed
+    /// too, but each answer has a higher version, so the search ends at the current members.
+    pub(super) fn follow_removal(&mut self, context: &mut Context, sender: ReplicaId, membership: &Membership) {
+        self.forget_leader(context, sender);
+        if self.get_live_leader(context).is_none() {
+            let known = self.membership();
+            for member in
+                membership.members.iter().filter(|member| known.members.iter().all(|other| other.id != member.id))
+            {
+                if member.id.node != self.member.id.node {
+                    context.peers.introduce_node(member.id.node);
+                    self.send_message(
+                        context,
+                        member.id,
+                        ReplicaMessage::Inquiry { term: self.raft.term, is_leaderless: true },
+                    );
+                }
+            }
         }
     }
 

@@ -176,6 +176,11 @@ impl Replica {
         }
     }
 
+    /// Takes in that the entry at `position` is committed.
+    pub fn learn_commit(&mut self, context: &mut Context, position: LogPosition) {
+        self.drive_raft(context, |raft| _ = raft.raft_log.maybe_commit(position.index, position.term));
+    }
+
     pub(super) fn handle_append_reply(&mut self, context: &mut Context, sender: ReplicaId, reply: ReplicaMessage) {
         let raft_id = sender.to_raft_id();
         let Some(message) = reply.into_raft(raft_id) else { return };
@@ -186,8 +191,10 @@ impl Replica {
         let is_at_matched =
             is_current && self.leader.is_some() && self.raft.prs().get(raft_id).is_some_and(was_probed_at_index);
         if is_at_matched && is_rejection {
-            // The follower has lost entries that it acknowledged.
-            return self.mark_member_lost(context, sender);
+            if let Some(entry) = self.log().get_term(index).map(|term| LogPosition { term, index }) {
+                self.send_message(context, sender, ReplicaMessage::Acknowledged { term: self.raft.term, entry });
+            }
+            return;
         }
         self.drive_raft(context, |raft| {
             step_raft(raft, message);

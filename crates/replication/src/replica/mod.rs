@@ -169,7 +169,7 @@ impl Replica {
                 if self.membership().has_removed(sender) =>
             {
                 if self.leader.as_ref().is_none_or(|leader| !leader.change.is_removal_unannounced(sender)) {
-                    self.send_message(context, sender, ReplicaMessage::Removed);
+                    self.send_message(context, sender, ReplicaMessage::Removed(self.membership().clone()));
                 }
                 false
             }
@@ -177,6 +177,7 @@ impl Replica {
                 !is_pre_vote || self.admit_pre_vote(context, sender, term, last)
             }
             ReplicaMessage::VoteReply { .. } => true,
+            ReplicaMessage::Acknowledged { .. } => false,
             ReplicaMessage::TimeoutNow { .. } => self.can_campaign(context),
             &ReplicaMessage::Resigned { term } => {
                 if term >= self.raft.term {
@@ -196,11 +197,21 @@ impl Replica {
                 self.handle_missing_replica(context, sender, is_hosted);
                 false
             }
-            ReplicaMessage::Removed => unreachable!("the replicator deletes a removed replica"),
+            ReplicaMessage::Removed(membership) => {
+                self.follow_removal(context, sender, membership);
+                false
+            }
         };
         if is_for_raft && let Some(message) = message.into_raft(sender.to_raft_id()) {
             self.drive_raft(context, |raft| step_raft(raft, message));
         }
+    }
+
+    /// Returns true if the replica lacks `entry`, which it acknowledged in `term`, and no later leader replaced it.
+    pub fn has_lost_entry(&self, term: u64, entry: LogPosition) -> bool {
+        self.raft.term <= term
+            && entry.index > self.log().applied.index
+            && self.log().get_term(entry.index) != Some(entry.term)
     }
 
     fn handle_missing_replica(&mut self, context: &mut Context, sender: ReplicaId, is_hosted: bool) {

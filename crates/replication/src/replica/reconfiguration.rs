@@ -35,8 +35,6 @@ pub(super) struct Change {
     /// The entry of this leader's latest step.
     step_index: u64,
     requested_target: Option<(u64, Vec<NodeId>)>,
-    /// Members that have lost acknowledged entries, although their incarnation is unchanged.
-    lost_members: Vec<ReplicaId>,
     /// Removed members are told only when the others know the removal to be committed. Until then, the others could
     /// need their votes.
     unannounced_removals: Vec<ReplicaId>,
@@ -76,13 +74,6 @@ impl Replica {
                 change.is_unfinished = true;
                 self.request_change_step(context);
             }
-        }
-    }
-
-    pub(super) fn mark_member_lost(&mut self, context: &mut Context, id: ReplicaId) {
-        if !self.get_change().lost_members.contains(&id) {
-            self.get_change().lost_members.push(id);
-            self.request_change_step(context);
         }
     }
 
@@ -162,7 +153,7 @@ impl Replica {
         if self.other_members().all(|member| !member.is_voter || !context.is_available(member) || knows_commit(member))
         {
             for id in mem::take(&mut self.get_change().unannounced_removals) {
-                self.send_message(context, id, ReplicaMessage::Removed);
+                self.send_message(context, id, ReplicaMessage::Removed(self.membership().clone()));
             }
         }
     }
@@ -193,7 +184,6 @@ impl Replica {
     fn advance_membership(&mut self, context: &mut Context) {
         let membership = self.membership().clone();
         let change = self.get_change();
-        change.lost_members.retain(|id| !membership.has_removed(*id));
         let next = match change.requested_target.take().filter(|requested| requested.0 > membership.generation) {
             Some((generation, nodes)) => {
                 Some(membership.with_change(|next| (next.generation, next.target) = (generation, nodes.into())))
@@ -216,16 +206,12 @@ impl Replica {
     }
 
     fn plan_member_change(&self, context: &Context, membership: &Membership) -> Option<Membership> {
-        let lost_members = &self.leader.as_ref()?.change.lost_members;
         let is_in_target = |member: &Member| membership.target.contains(&member.id.node);
         let remove_member =
             |member: &Member| membership.with_change(|next| next.members.retain(|other| other != member));
 
-        let is_useless = |member: &&Member| {
-            context.peers.is_lost(member)
-                || lost_members.contains(&member.id)
-                || (!member.is_voter && !is_in_target(member))
-        };
+        let is_useless =
+            |member: &&Member| context.peers.is_lost(member) || (!member.is_voter && !is_in_target(member));
         if let Some(member) = self.other_members().find(is_useless) {
             return Some(remove_member(member));
         }

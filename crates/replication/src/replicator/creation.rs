@@ -191,7 +191,7 @@ impl Replicator {
     pub(super) fn can_host(&self, timeline: TimelineId, member: &Member, membership: &Membership) -> bool {
         member.id.node == self.context.config.node
             && member.incarnation == self.boot_history.get_current_boot().incarnation
-            && self.tombstones.get(&timeline).is_none_or(|serial| *serial < member.id.serial)
+            && self.tombstones.get(&timeline).is_none_or(|tombstone| tombstone.serial < member.id.serial)
             && self.replicas.get(&timeline).is_none_or(|replica| replica.member.id.serial <= member.id.serial)
             && !self.context.peers.is_any_awaited(membership)
     }

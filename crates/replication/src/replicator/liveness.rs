@@ -103,7 +103,7 @@ impl Replicator {
 
     /// Discards every replica, because the disk is old. Leaders add the node again under new replica ids. The rows
     /// stay in the state store until a snapshot replaces them.
-    fn replace_incarnation(&mut self) {
+    pub(super) fn replace_incarnation(&mut self) {
         let timelines: Vec<_> = self.replicas.keys().chain(self.tombstones.keys()).copied().collect();
         for timeline in timelines {
             self.detach_replica(timeline);

@@ -8,7 +8,7 @@ mod recovery;
 mod rows;
 mod snapshot;
 
-use std::{borrow::Cow, cmp::Reverse, mem, time::Duration};
+use std::{borrow::Cow, cmp::Reverse, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 pub use recovery::StartError;
@@ -17,11 +17,11 @@ use vatline_model::{Key, NodeId, Now, Row, TimelineEvent, TimelineId};
 use vatline_storage::{LogBatch, LogSequence};
 
 use crate::{
-    Message, ReplicaId, ReplicaStatus,
+    Membership, Message, ReplicaId, ReplicaStatus,
     context::Context,
     identity::BootHistory,
     message::{NodeMessage, ReplicaMessage, Route},
-    record::{Record, StoredReplica},
+    record::{Record, StoredReplica, Tombstone},
     replica::Replica,
 };
 
@@ -32,8 +32,8 @@ use crate::{
 pub struct Replicator {
     context: Context,
     replicas: FxHashMap<TimelineId, Box<Replica>>,
-    /// The serial of the last removed replica of each timeline that is not hosted.
-    tombstones: FxHashMap<TimelineId, u32>,
+    /// The last removed replica of each timeline that is not hosted.
+    tombstones: FxHashMap<TimelineId, Tombstone>,
     boot_history: BootHistory,
     /// The record of the current boot, which heartbeats wait for.
     boot_sequence: LogSequence,
@@ -90,7 +90,13 @@ impl Replicator {
     fn route_message(&mut self, sender: NodeId, route: Route, message: ReplicaMessage) {
         let replica = self.replicas.get_mut(&route.timeline);
         match (replica.filter(|replica| replica.member.id.serial == route.recipient_serial), message) {
-            (Some(_), ReplicaMessage::Removed) => self.delete_replica(route.timeline),
+            (Some(replica), ReplicaMessage::Removed(membership)) if membership.has_removed(replica.member.id) => {
+                self.delete_replica(route.timeline, membership);
+            }
+            (Some(replica), ReplicaMessage::Acknowledged { term, entry }) if replica.has_lost_entry(term, entry) => {
+                tracing::error!(peer = %sender, timeline = %route.timeline, ?entry, "the disk has lost an acknowledged entry");
+                self.replace_incarnation();
+            }
             (Some(replica), message) => {
                 replica.handle_message(
                     &mut self.context,
@@ -98,12 +104,20 @@ impl Replicator {
                     message,
                 );
             }
-            (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed) => {}
-            (None, _) => {
-                let reply = NodeMessage::Replica(route.reverse(), ReplicaMessage::Missing { is_hosted: false });
-                self.context.outbox.send_message(sender, reply);
-            }
+            (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed(_)) => {}
+            (None, _) => self.report_missing_replica(sender, route),
         }
+    }
+
+    fn report_missing_replica(&mut self, sender: NodeId, route: Route) {
+        let addressed = ReplicaId { node: self.context.config.node, serial: route.recipient_serial };
+        let hosted = self.replicas.get(&route.timeline).map(|replica| replica.membership());
+        let membership = hosted.or(self.tombstones.get(&route.timeline).map(|tombstone| &tombstone.membership));
+        let reply = match membership.filter(|membership| membership.has_removed(addressed)) {
+            Some(membership) => ReplicaMessage::Removed(membership.clone()),
+            None => ReplicaMessage::Missing { is_hosted: false },
+        };
+        self.context.outbox.send_message(sender, NodeMessage::Replica(route.reverse(), reply));
     }
 
     /// Reports that all log records up to `durable` are on disk.
@@ -219,9 +233,9 @@ impl Replicator {
     /// their removal from their peers.
     pub fn remove_replica(&mut self, timeline: TimelineId, generation: u64) {
         self.creations.cancel(timeline);
-        let replica = self.replicas.get(&timeline);
-        if replica.is_some_and(|replica| replica.member.generation < generation && replica.leader.is_none()) {
-            self.delete_replica(timeline);
+        let replica = self.replicas.get(&timeline).filter(|replica| replica.member.generation < generation);
+        if let Some(replica) = replica.filter(|replica| replica.leader.is_none()) {
+            self.delete_replica(timeline, replica.membership().clone());
         }
     }
 
@@ -234,11 +248,11 @@ impl Replicator {
         Some(replica)
     }
 
-    fn delete_replica(&mut self, timeline: TimelineId) {
+    fn delete_replica(&mut self, timeline: TimelineId, membership: Arc<Membership>) {
         let Some(replica) = self.detach_replica(timeline) else { return };
-        let serial = replica.member.id.serial;
-        self.tombstones.insert(timeline, serial);
-        self.context.outbox.append_record(&Record::Replica { timeline, stored: StoredReplica::Removed { serial } });
+        let tombstone = Tombstone { serial: replica.member.id.serial, membership };
+        self.tombstones.insert(timeline, tombstone.clone());
+        self.context.outbox.append_record(&Record::Replica { timeline, stored: StoredReplica::Removed(tombstone) });
         self.context.queues.dirty_replicas.push(timeline);
     }
 

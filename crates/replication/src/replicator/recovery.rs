@@ -156,7 +156,7 @@ impl Replicator {
         for (timeline, (stored, is_changed)) in replicas {
             context.queues.dirty_replicas.extend(is_changed.then_some(timeline));
             match stored {
-                StoredReplica::Removed { serial } => drop(replicator.tombstones.insert(timeline, serial)),
+                StoredReplica::Removed(tombstone) => drop(replicator.tombstones.insert(timeline, tombstone)),
                 StoredReplica::Hosted(image) => {
                     drop(replicator.replicas.insert(timeline, Replica::new(context, timeline, *image)))
                 }

@@ -17,7 +17,7 @@ use crate::{
     ReplicaId,
     context::Context,
     entry_log::EntryRun,
-    message::{NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotReply},
+    message::{LogPosition, NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotReply},
     record::{HardState, ReplicaImage},
     row_cache::expect_readable,
 };
@@ -189,9 +189,13 @@ impl Replicator {
                 }
             }
             SnapshotReply::Complete => self.end_outgoing_session(session_id, true),
-            SnapshotReply::Outdated | SnapshotReply::Refused => {
-                self.checkpoints.is_requested |= reply == SnapshotReply::Outdated;
+            SnapshotReply::Refused => self.end_outgoing_session(session_id, false),
+            SnapshotReply::Outdated(committed) => {
+                // A new leader may not know of that commit, and may need the recipient to commit anything itself.
+                let timeline = session.route.timeline;
                 self.end_outgoing_session(session_id, false);
+                self.with_replica(timeline, |replica, context| replica.learn_commit(context, committed));
+                self.checkpoints.is_requested = true;
             }
         }
     }
@@ -278,25 +282,20 @@ impl Replicator {
             return Err(SnapshotReply::Refused);
         }
         let mut hard_state = HardState { term: leader_term, vote: raft::INVALID_ID, commit_index: state.index };
-        let run = match self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
-            None => EntryRun::new(state),
-            Some(replica) => {
-                let old = replica.get_hard_state();
-                let has_entry =
-                    state.index <= old.commit_index || replica.log().get_term(state.index) == Some(state.term);
-                if replica.has_rows && has_entry {
-                    return Err(SnapshotReply::Complete);
-                } else if leader_term < old.term {
-                    return Err(SnapshotReply::Refused);
-                } else if state.index < old.commit_index {
-                    return Err(SnapshotReply::Outdated);
-                } else if leader_term == old.term {
-                    hard_state.vote = old.vote;
-                }
-                replica.log().copy_entries_after(state)
+        if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
+            let (old, applied) = (replica.get_hard_state(), &replica.log().applied);
+            let has_entry = state.index <= applied.index || replica.log().get_term(state.index) == Some(state.term);
+            if replica.has_rows && has_entry {
+                return Err(SnapshotReply::Complete);
+            } else if leader_term < old.term {
+                return Err(SnapshotReply::Refused);
+            } else if state.index < applied.index {
+                return Err(SnapshotReply::Outdated(LogPosition { term: applied.term, index: applied.index }));
+            } else if leader_term == old.term {
+                hard_state.vote = old.vote;
             }
-        };
-        self.install_replica(timeline, ReplicaImage { member, hard_state, has_rows: false, run });
+        }
+        self.install_replica(timeline, ReplicaImage { member, hard_state, has_rows: false, run: EntryRun::new(state) });
         self.with_replica(timeline, |replica, context| {
             replica.drive_raft(context, |raft| raft.become_follower(leader_term, sender.to_raft_id()));
         });

@@ -78,6 +78,16 @@ fn old_disk_does_not_pass_by_restarting_in_isolation() {
 }
 
 #[test]
+fn reordered_rejections_remove_no_member() {
+    let mut cluster = start_cluster(3, 10, |_| {});
+    cluster.message_fault_probability = 0.2;
+    cluster.run_for(ms(15_000));
+    cluster.heal_faults();
+    cluster.verify_replicas();
+    assert_eq!(cluster.sum_counter(|report| report.membership_changes_total), 0);
+}
+
+#[test]
 fn current_copies_of_all_disks_are_accepted() {
     let mut cluster = start_cluster(3, 3, |_| {});
     for node in [NODE_1, NODE_2, NODE_3] {

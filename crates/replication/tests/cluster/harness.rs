@@ -9,7 +9,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_model::{admin::replication::*, *};
-use vatline_replication::{CheckpointJob, Config, Replicator};
+use vatline_replication::{CheckpointJob, Config, ReplicaStatus, Replicator};
 use vatline_storage::{LogBatch, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log};
 
 use crate::workload::Model;
@@ -322,13 +322,20 @@ impl Cluster {
         }
     }
 
+    /// Describes the replicas of the timelines that are not settled.
     fn describe_replicas(&self) -> String {
-        let replicas =
-            self.replicators().flat_map(|(node, replicator)| replicator.replicas().map(move |status| (node, status)));
-        replicas
-            .take(40)
-            .map(|(node, status)| format!("\n{:?} {status:?}", self.describe_replica(node, status.timeline)))
-            .collect()
+        let mut text = String::new();
+        for &timeline in self.timelines.keys().filter(|timeline| !self.is_settled(**timeline)).take(3) {
+            for (node, replicator) in self.replicators() {
+                let Some(ReplicaStatus { membership, is_voter, .. }) = replicator.get_replica_status(timeline) else {
+                    continue;
+                };
+                let (replica, version, target) =
+                    (self.describe_replica(node, timeline), membership.version, &membership.target);
+                text += &format!("\n{replica:?} is_voter={is_voter} version={version} target={target:?}");
+            }
+        }
+        text
     }
 
     pub fn describe_replica(&self, node: NodeId, timeline: TimelineId) -> ReplicaDescription {

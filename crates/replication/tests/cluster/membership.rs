@@ -71,6 +71,18 @@ fn replica_that_was_removed_while_down_deletes_itself_for_good() {
 }
 
 #[test]
+fn replica_finds_its_removal_after_all_its_peers_were_removed() {
+    let mut cluster = start_cluster(8, 1, use_small_limits);
+    cluster.kill_node(NODE_3);
+    for (generation, ids) in (1..).zip([[4, 5, 6], [6, 7, 8]]) {
+        start_move(&mut cluster, generation, &ids);
+        cluster.wait_until_settled(ms(2_000));
+    }
+    cluster.start_node(NODE_3);
+    cluster.wait_until_settled(ms(2_000));
+}
+
+#[test]
 fn lagging_voter_gets_a_snapshot_when_it_is_needed_for_the_majority() {
     let mut cluster = start_cluster(3, 3, use_small_limits);
     cluster.kill_node(NODE_3);
