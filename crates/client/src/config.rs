@@ -6,7 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::{
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, pem::PemObject},
+};
 use serde::{Deserialize, Serialize};
 use vatline_model::NodeId;
 
@@ -64,7 +67,9 @@ impl ClientConfig {
             CertificateDer::from_pem_slice(self.ca_certificate.as_bytes()).map_err(|cause| create_error(&cause))?;
         let mut roots = rustls::RootCertStore::empty();
         roots.add(certificate).map_err(|cause| create_error(&cause))?;
-        Ok(rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        // Nodes accept only X25519, which is also the cheapest group. Offering another first costs a round trip.
+        let provider = CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() };
+        Ok(rustls::ClientConfig::builder_with_provider(Arc::new(provider))
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the ring provider supports TLS 1.3")
             .with_root_certificates(roots)
