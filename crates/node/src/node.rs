@@ -218,6 +218,9 @@ impl Node {
 
     fn deliver_timeline_events(&mut self, now: Now) {
         while let Some(event) = self.replicator.poll_event() {
+            if !matches!(event, TimelineEvent::Committed { .. }) {
+                tracing::debug!(?event, "leadership changed");
+            }
             self.directory.handle_timeline_event(now, event);
             let (TimelineEvent::LeadershipGained { timeline, .. }
             | TimelineEvent::LeadershipLost { timeline }

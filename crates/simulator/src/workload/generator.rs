@@ -67,6 +67,8 @@ pub struct Generator {
     pub timelines: Vec<TimelineId>,
     /// The handlers that were generated with a [`Step::Throw`].
     pub throwing_handlers: Vec<ProgramId>,
+    /// All fields that transfers use. An audit reads them.
+    pub accounts: Vec<Field>,
     all_timelines: Vec<TimelineId>,
     rng: SmallRng,
     weights: Vec<(StepKind, u32)>,
@@ -76,7 +78,6 @@ pub struct Generator {
     /// The probability that a step leaves the root timeline.
     remote_probability: f64,
     hot_fields: Vec<Field>,
-    accounts: Vec<Field>,
     bit_counts: BTreeMap<Field, u64>,
     last_program: ProgramId,
     last_element: u64,

@@ -37,6 +37,7 @@ pub fn start_cluster() -> Result<Simulation, Violation> {
 
 pub fn start_cluster_with(options: ClusterOptions) -> Result<Simulation, Violation> {
     let mut simulation = Simulation::start(1, options, 3)?;
+    simulation.generator.accounts = vec![get_field(A, 0), get_field(B, 0), get_field(B, 1)];
     simulation.run_for(Duration::from_millis(600))?;
     let leaders = [simulation.find_leader(A)?, simulation.find_leader(B)?, simulation.find_leader(C)?];
     assert!(leaders[0] != leaders[1] && leaders[1] != leaders[2] && leaders[0] != leaders[2], "leaders={leaders:?}");
