@@ -15,7 +15,7 @@ fn deploys_calls_and_observes() {
     let cluster = TestCluster::start(3);
     let root = cluster.deploy_bank();
     let upgrade_path = cluster.temporary_directory.path().join("upgrade.ts");
-    fs::write(&upgrade_path, fs::read_to_string(BANK_PATH).unwrap().replace("note:", "new note:")).unwrap();
+    fs::write(&upgrade_path, fs::read_to_string(BANK_PATH).unwrap().replace("\"note:", "\"new note:")).unwrap();
     assert_eq!(cluster.run_json(&["deploy", upgrade_path.to_str().unwrap()]), json!({"root": root, "version": 2}));
 
     let (payer, payee) = (cluster.open_account(100), cluster.open_account(0));
