@@ -3,7 +3,11 @@
 //!
 //! The hottest timeline always stays, because a transfer would pause it and only move the problem.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
 use vatline_replication::Replicator;
@@ -20,18 +24,29 @@ const LOAD_WINDOW: Duration = Duration::from_secs(2);
 const MIN_IMBALANCED_WINDOW_COUNT: u32 = 3;
 /// A peer receives leaderships only if this node's load is this many times its own.
 const IMBALANCE_RATIO: f64 = 1.3;
-/// A peer receives this fraction of the difference in load. It is below a half, because other nodes shed to it too.
-const SHED_FRACTION: f64 = 0.2;
+/// A dominant timeline has cooled when its load has fallen by this factor.
+const COOLING_FACTOR: u64 = 4;
+
+type Leaders = Vec<(TimelineId, NodeId)>;
 
 /// A timeline that this node leads.
-pub struct LedTimeline<'a> {
-    pub timeline: TimelineId,
-    pub load: u64,
-    pub replicas: &'a [NodeId],
+struct LedTimeline<'a> {
+    timeline: TimelineId,
+    load: u64,
+    replicas: &'a [NodeId],
+}
+
+/// The leaderships that this node gave up for one dominant timeline. It takes them back when that has cooled.
+struct Isolation {
+    timeline: TimelineId,
+    load: u64,
+    shed_timelines: BTreeSet<TimelineId>,
+    cool_window_count: u32,
 }
 
 #[derive(Default)]
 pub struct Shedder {
+    isolation: Option<Isolation>,
     window_start: Duration,
     /// Writes per second in the last window, for the timelines that had any.
     loads: BTreeMap<TimelineId, u64>,
@@ -62,12 +77,24 @@ impl Shedder {
         self.window_start = context.now;
         let get_rate = |write_count: u64| (write_count as f64 / elapsed.as_secs_f64()) as u64;
         self.loads = replicator.take_write_counts().into_iter().map(|(id, count)| (id, get_rate(count))).collect();
+        self.end_cooled_isolation(context, exchanges);
         if self.get_load() < context.settings.min_shedding_load.into() {
             self.imbalanced_window_count = 0;
         } else if self.survey.is_none() && self.call.is_none() {
             let mut peers = get_copyset_peers(&context.map, &[context.node_id]);
             peers.retain(|&node| node != context.node_id && context.map.get_state(node) == Some(MemberState::Active));
             self.survey = Some(exchanges.start_survey(context, peers, Question::Load, LOAD_WINDOW / 2));
+        }
+    }
+
+    fn end_cooled_isolation(&mut self, context: &Context, exchanges: &mut Exchanges) {
+        let Some(isolation) = &mut self.isolation else { return };
+        let is_cool = self.loads.get(&isolation.timeline).is_none_or(|load| load * COOLING_FACTOR < isolation.load);
+        isolation.cool_window_count = if is_cool { isolation.cool_window_count + 1 } else { 0 };
+        if isolation.cool_window_count >= MIN_IMBALANCED_WINDOW_COUNT && self.call.is_none() {
+            let leaders = isolation.shed_timelines.iter().map(|&timeline| (timeline, context.node_id)).collect();
+            self.call = Some(exchanges.start_call(context, Command::PreferLeaders(leaders), CALL_TIMEOUT));
+            self.isolation = None;
         }
     }
 
@@ -79,24 +106,36 @@ impl Shedder {
             let is_settled = assignment.hosts()[0] == context.node_id && assignment.destination().is_none();
             is_settled.then_some(LedTimeline { timeline, load, replicas: assignment.replicas() })
         };
-        let leaders = choose_leaders(context.led_timelines.iter().filter_map(describe_timeline).collect(), peer_loads);
+        let (leaders, dominant) =
+            choose_leaders(context.led_timelines.iter().filter_map(describe_timeline).collect(), peer_loads);
         self.imbalanced_window_count = if leaders.is_empty() { 0 } else { self.imbalanced_window_count + 1 };
-        if self.imbalanced_window_count >= MIN_IMBALANCED_WINDOW_COUNT {
+        if self.imbalanced_window_count >= MIN_IMBALANCED_WINDOW_COUNT && self.call.is_none() {
             tracing::info!(timeline_count = leaders.len(), load = self.get_load(), "shedding leaderships");
             self.imbalanced_window_count = 0;
+            if let Some((timeline, load)) = dominant {
+                let mut shed_timelines =
+                    self.isolation.take().map(|earlier| earlier.shed_timelines).unwrap_or_default();
+                shed_timelines.extend(leaders.iter().map(|&(timeline, _)| timeline));
+                self.isolation = Some(Isolation { timeline, load, shed_timelines, cool_window_count: 0 });
+            }
             self.call = Some(exchanges.start_call(context, Command::PreferLeaders(leaders), CALL_TIMEOUT));
         }
     }
 }
 
-/// Returns new preferred leaders for some of `timelines`.
-pub fn choose_leaders(mut timelines: Vec<LedTimeline>, peer_loads: BTreeMap<NodeId, u64>) -> Vec<(TimelineId, NodeId)> {
+/// Returns new preferred leaders for some of `timelines`, and the dominant timeline with its load, if there is one.
+fn choose_leaders(
+    mut timelines: Vec<LedTimeline>,
+    peer_loads: BTreeMap<NodeId, u64>,
+) -> (Leaders, Option<(TimelineId, u64)>) {
     timelines.sort_by_key(|led| Reverse(led.load));
-    let Some((hottest, others)) = timelines.split_first() else { return Vec::new() };
+    let Some((hottest, others)) = timelines.split_first() else { return Default::default() };
     let own_load = timelines.iter().map(|led| led.load).sum::<u64>() as f64;
     let mean_peer_load = peer_loads.values().sum::<u64>() as f64 / peer_loads.len().max(1) as f64;
     // A timeline that outweighs a whole peer gets the node to itself, even from idle timelines, which may wake up.
     let is_dominant = hottest.load as f64 > (IMBALANCE_RATIO * mean_peer_load).max(own_load / 2.0);
+    // A peer receives only this part of the difference in load, because its other peers shed to it too.
+    let shed_fraction = 1.0 / (peer_loads.len() + 1) as f64;
     // For each peer that can receive leaderships: its load, and the load and the number that it has received.
     let mut receivers: BTreeMap<NodeId, (u64, u64, usize)> = peer_loads
         .into_iter()
@@ -106,7 +145,7 @@ pub fn choose_leaders(mut timelines: Vec<LedTimeline>, peer_loads: BTreeMap<Node
     let mut leaders = Vec::new();
     for led in others.iter().filter(|led| is_dominant || led.load > 0) {
         let fits = |&(load, received_load, _): &(u64, u64, usize)| {
-            is_dominant || (received_load + led.load) as f64 <= (own_load - load as f64) * SHED_FRACTION
+            is_dominant || (received_load + led.load) as f64 <= (own_load - load as f64) * shed_fraction
         };
         let candidates = receivers.iter_mut().filter(|(node, state)| led.replicas.contains(node) && fits(state));
         let best = candidates.min_by_key(|(_, (load, received_load, count))| {
@@ -118,5 +157,5 @@ pub fn choose_leaders(mut timelines: Vec<LedTimeline>, peer_loads: BTreeMap<Node
             leaders.push((led.timeline, node));
         }
     }
-    leaders
+    (leaders, is_dominant.then_some((hottest.timeline, hottest.load)))
 }

@@ -25,17 +25,30 @@ use crate::{
 const SPARE_KEY_PREFIX: u8 = b's';
 const FREE: &[u8] = b"f";
 const GRANTED: &[u8] = b"g";
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_CHECKS_PER_INTERVAL: usize = 2048;
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// These keep a check from delaying the transactions of the nodes that take part in it.
+const MAX_HOSTS_PER_CHECK: usize = 16;
+const MAX_TIMELINES_PER_CHECK: usize = 512;
+
+struct Grant {
+    check_time: Duration,
+    /// Whether the check asks all hosts, and not only the preferred leader.
+    is_failure_suspected: bool,
+    /// The hosts that had no replica in the latest check.
+    absent_hosts: BTreeSet<NodeId>,
+}
+
+impl Grant {
+    fn new(check_time: Duration, is_failure_suspected: bool) -> Self {
+        Self { check_time, is_failure_suspected, absent_hosts: BTreeSet::new() }
+    }
+}
 
 #[derive(Default)]
 pub struct Spares {
     /// By requested replica count.
     free: BTreeMap<u8, BTreeSet<TimelineId>>,
-    /// Each granted timeline with the time at which its claim is checked.
-    granted: BTreeMap<TimelineId, Duration>,
-    /// For granted timelines, the founding nodes that had no replica in the latest check.
-    absent_founders: BTreeMap<TimelineId, BTreeSet<NodeId>>,
+    granted: BTreeMap<TimelineId, Grant>,
     /// Rows to write. `None` deletes.
     edits: BTreeMap<TimelineId, Option<&'static [u8]>>,
     next_check: Duration,
@@ -81,7 +94,7 @@ impl Spares {
     }
 
     pub fn record_grant(&mut self, context: &Context, timeline: TimelineId) {
-        self.granted.insert(timeline, context.now + 2 * context.settings.spare_lifetime);
+        self.granted.insert(timeline, Grant::new(context.now + 2 * context.settings.spare_lifetime, false));
         self.edits.insert(timeline, Some(GRANTED));
     }
 
@@ -90,11 +103,19 @@ impl Spares {
             return;
         }
         let mut timelines_by_host = BTreeMap::<NodeId, Vec<TimelineId>>::new();
-        let due = self.granted.iter_mut().filter(|(_, check_time)| **check_time <= context.now);
-        for (&timeline, check_time) in due.take(MAX_CHECKS_PER_INTERVAL) {
-            *check_time = context.now + context.settings.spare_lifetime;
-            self.absent_founders.remove(&timeline);
-            map.get_hosts(timeline).iter().for_each(|&host| timelines_by_host.entry(host).or_default().push(timeline));
+        let mut check_count = 0;
+        for (&timeline, grant) in self.granted.iter_mut().filter(|(_, grant)| grant.check_time <= context.now) {
+            let hosts = map.get_hosts(timeline);
+            let hosts = if grant.is_failure_suspected { hosts } else { &hosts[..1] };
+            if timelines_by_host.len() >= MAX_HOSTS_PER_CHECK && !timelines_by_host.contains_key(&hosts[0]) {
+                continue;
+            }
+            *grant = Grant::new(context.now + context.settings.spare_lifetime, true);
+            hosts.iter().for_each(|&host| timelines_by_host.entry(host).or_default().push(timeline));
+            check_count += 1;
+            if check_count == MAX_TIMELINES_PER_CHECK {
+                break;
+            }
         }
         for (host, timelines) in timelines_by_host {
             context.send(host, Body::CheckClaims(CheckPurpose::Reclaim, timelines));
@@ -105,10 +126,12 @@ impl Spares {
     pub fn check_spares_on(&mut self, context: &Context, map: &ClusterMap, node: NodeId) {
         let is_on_node = |timeline: &TimelineId| map.get_hosts(*timeline).contains(&node);
         for timeline in self.free.values_mut().flat_map(|free| free.extract_if(.., is_on_node)) {
-            self.granted.insert(timeline, context.now);
+            self.granted.insert(timeline, Grant::new(context.now, true));
             self.edits.insert(timeline, Some(GRANTED));
         }
-        self.granted.iter_mut().filter(|(timeline, _)| is_on_node(timeline)).for_each(|(_, time)| *time = context.now);
+        for (_, grant) in self.granted.iter_mut().filter(|(timeline, _)| is_on_node(timeline)) {
+            *grant = Grant::new(context.now, true);
+        }
     }
 
     pub fn handle_claims(&mut self, map: &mut ClusterMap, sender: NodeId, claims: &Claims) {
@@ -118,7 +141,6 @@ impl Spares {
                 if self.granted.remove(&timeline).is_none() {
                     continue;
                 }
-                self.absent_founders.remove(&timeline);
                 is_plan_due |= set_abandoned(map, timeline, false);
                 if is_claimed {
                     self.edits.insert(timeline, None);
@@ -130,17 +152,13 @@ impl Spares {
         if is_plan_due {
             plan_moves(map, Balancing::RepairOnly);
         }
-        for &timeline in claims.absent.iter().filter(|timeline| self.granted.contains_key(timeline)) {
+        for &timeline in &claims.absent {
+            let Some(grant) = self.granted.get_mut(&timeline) else { continue };
+            grant.absent_hosts.insert(sender);
             let founders = map.get_assignment(timeline).and_then(Assignment::founding_replicas).unwrap_or_default();
-            if founders.contains(&sender) {
-                self.absent_founders.entry(timeline).or_default().insert(sender);
-            }
-            let is_active = |node: &&NodeId| map.get_state(**node) == Some(MemberState::Active);
-            let active_founders: BTreeSet<NodeId> = founders.iter().filter(is_active).copied().collect();
-            if let Some(absent) = self.absent_founders.get(&timeline)
-                && absent.is_superset(&active_founders)
-                && active_founders.len() < founders.len()
-            {
+            let (active, others): (Vec<NodeId>, Vec<_>) =
+                founders.iter().partition(|&&node| map.get_state(node) == Some(MemberState::Active));
+            if !others.is_empty() && !active.is_empty() && active.iter().all(|node| grant.absent_hosts.contains(node)) {
                 set_abandoned(map, timeline, true);
             }
         }

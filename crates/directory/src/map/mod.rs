@@ -9,6 +9,8 @@
 
 mod assignment;
 mod record;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

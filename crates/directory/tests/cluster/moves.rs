@@ -177,13 +177,16 @@ fn run_load(cluster: &mut Cluster, second_count: u32, writes_per_round: &[(Timel
 }
 
 #[test]
-fn a_hot_leader_gets_its_node_to_itself() {
+fn a_hot_leader_gets_its_node_to_itself_until_it_cools() {
     let mut cluster = Cluster::start(9, 5);
     let vats = cluster.create_vats(NodeId(1), 90, None);
     let hot_leader = cluster.find_leader(vats[0]).unwrap();
+    let count_leaders = |cluster: &mut Cluster| cluster.get_status().nodes[hot_leader.0 as usize - 1].leader_count;
+    let leader_count = count_leaders(&mut cluster);
     run_load(&mut cluster, 15, &[(vats[0], 100)]);
     assert_eq!(cluster.find_leader(vats[0]), Some(hot_leader));
-    assert_eq!(cluster.get_status().nodes[hot_leader.0 as usize - 1].leader_count, Some(1));
+    assert_eq!(count_leaders(&mut cluster), Some(1));
+    cluster.wait_until(15 * SECOND, |cluster| count_leaders(cluster) == leader_count);
 }
 
 #[test]

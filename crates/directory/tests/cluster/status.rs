@@ -96,3 +96,26 @@ fn no_node_of_an_idle_cluster_hears_from_everybody() {
     let max_count = cluster.received_counts.values().max().unwrap();
     assert!(*max_count <= 2 * 30, "a node received message_count={max_count} in 30 s");
 }
+
+/// Run with `cargo test --release -p vatline-directory -- --ignored --nocapture`.
+#[test]
+#[ignore = "takes minutes and several gigabytes"]
+fn a_cluster_of_1000_nodes_and_120000_timelines_works() {
+    let mut cluster = Cluster::start(1000, 6);
+    let measure = |cluster: &mut Cluster, name: &str, action: &dyn Fn(&mut Cluster)| {
+        cluster.received_counts.clear();
+        let start = cluster.time;
+        action(cluster);
+        let (total, max) = (cluster.received_counts.values().sum::<u64>(), cluster.received_counts.values().max());
+        println!("{name}: simulated_time={:?}, message_count={total}, max_per_node={max:?}", cluster.time - start);
+    };
+    measure(&mut cluster, "create", &|cluster| drop(cluster.create_vats(NodeId(500), 120_000, None)));
+    measure(&mut cluster, "status", &|cluster| assert_eq!(cluster.get_status().under_replicated_timelines, []));
+    measure(&mut cluster, "reclaim", &|cluster| cluster.run_for(130 * SECOND));
+    measure(&mut cluster, "idle", &|cluster| cluster.run_for(10 * SECOND));
+    measure(&mut cluster, "repair", &|cluster| {
+        cluster.crash_node(NodeId(700));
+        cluster.run_for(65 * SECOND);
+    });
+    assert_eq!(cluster.get_status().under_replicated_timelines, []);
+}
