@@ -33,6 +33,8 @@ pub(crate) const MAX_CONSOLE_LINE_COUNT: usize = 1000;
 pub struct Limits {
     /// CPU time of the executing thread.
     pub cpu_time: Duration,
+    /// Added to `cpu_time` for each object that is loaded, so that an endless loop ends early and an audit does not.
+    pub cpu_time_per_object: Duration,
     /// Growth of the JavaScript heap plus the engine's own buffers, in bytes.
     pub heap_bytes: usize,
     /// The size of one string, array or buffer, in bytes. It bounds the built-in functions that take linear time.
@@ -52,6 +54,7 @@ impl Limits {
         match lane {
             Lane::Inline => Self {
                 cpu_time: Lane::INLINE_CPU_BUDGET,
+                cpu_time_per_object: Duration::ZERO,
                 heap_bytes: 4 << 20,
                 block_bytes: 512 << 10,
                 bigint_block_bytes: 20 << 10,
@@ -59,7 +62,8 @@ impl Limits {
                 builtin_step_count: 1 << 16,
             },
             Lane::Background => Self {
-                cpu_time: Duration::from_secs(10),
+                cpu_time: Duration::from_secs(3),
+                cpu_time_per_object: Duration::from_micros(100),
                 heap_bytes: 512 << 20,
                 block_bytes: 128 << 20,
                 bigint_block_bytes: 128 << 20,

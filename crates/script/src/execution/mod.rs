@@ -171,9 +171,9 @@ impl<'a> Runner<'a> {
     }
 
     fn describe_limit(&self, resource: Resource) -> String {
-        let Limits { cpu_time, heap_bytes, block_bytes, stack_bytes, builtin_step_count, .. } = self.settings.limits;
+        let Limits { heap_bytes, block_bytes, stack_bytes, builtin_step_count, .. } = self.settings.limits;
         match resource {
-            Resource::CpuTime => format!("CPU time exceeds cpu_time={cpu_time:?}"),
+            Resource::CpuTime => format!("CPU time exceeds cpu_time={:.1?}", self.context.budget().get_cpu_limit()),
             Resource::Heap => {
                 format!("memory exceeds heap_bytes={heap_bytes}, or one allocation exceeds block_bytes={block_bytes}")
             }

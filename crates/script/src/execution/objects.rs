@@ -85,6 +85,7 @@ impl Runner<'_> {
             self.fail_unless_outdated(ErrorCode::MethodNotAllowed, message)
         })?;
         let instance = self.add_instance(class_index, target.object, row, false)?;
+        self.context.budget().credit_object();
         let current = &self.get_class(&instance).header;
         if header.version < current.version || header.initializer_hash != current.initializer_hash {
             instance.upgrade.set(Upgrade::Needed { stored_version: header.version });

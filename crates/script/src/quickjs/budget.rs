@@ -43,8 +43,9 @@ pub struct Budget {
     max_block_bytes: Cell<usize>,
     stack_floor: Cell<usize>,
     next_clock_check: Cell<Instant>,
-    /// The thread's CPU time at which the execution is over its limit.
-    cpu_deadline: Cell<Option<Duration>>,
+    /// The thread's CPU time at the first reading in this execution.
+    first_cpu_time: Cell<Option<Duration>>,
+    loaded_object_count: Cell<u32>,
 }
 
 impl Budget {
@@ -60,7 +61,8 @@ impl Budget {
             max_block_bytes: Cell::new(0),
             stack_floor: Cell::new(0),
             next_clock_check: Cell::new(Instant::now()),
-            cpu_deadline: Cell::new(None),
+            first_cpu_time: Cell::new(None),
+            loaded_object_count: Cell::new(0),
         }
     }
 
@@ -78,7 +80,8 @@ impl Budget {
         self.max_block_bytes.set(limits.block_bytes);
         self.stack_floor.set(get_stack_address().saturating_sub(limits.stack_bytes));
         self.next_clock_check.set(start + UNMETERED_TIME);
-        self.cpu_deadline.set(None);
+        self.first_cpu_time.set(None);
+        self.loaded_object_count.set(0);
         self.schedule_poll(POLL_INTERVAL);
     }
 
@@ -136,16 +139,25 @@ impl Budget {
         self.max_block_bytes.set(self.limits.get().bigint_block_bytes);
     }
 
+    /// Extends the CPU limit by [`Limits::cpu_time_per_object`].
+    pub fn credit_object(&self) {
+        self.loaded_object_count.set(self.loaded_object_count.get() + 1);
+    }
+
+    pub fn get_cpu_limit(&self) -> Duration {
+        let limits = self.limits.get();
+        limits.cpu_time.saturating_add(limits.cpu_time_per_object.saturating_mul(self.loaded_object_count.get()))
+    }
+
     pub fn check_clock(&self) {
         let now = Instant::now();
         if now < self.next_clock_check.get() {
             return;
         }
         let cpu_time = read_thread_cpu_time();
-        let remaining_time = self.limits.get().cpu_time.saturating_sub(UNMETERED_TIME);
-        let deadline = self.cpu_deadline.get().unwrap_or(cpu_time.saturating_add(remaining_time));
-        self.cpu_deadline.set(Some(deadline));
-        match deadline.checked_sub(cpu_time) {
+        let first_cpu_time = self.first_cpu_time.get().unwrap_or(cpu_time);
+        self.first_cpu_time.set(Some(first_cpu_time));
+        match self.get_cpu_limit().checked_sub(UNMETERED_TIME + cpu_time.saturating_sub(first_cpu_time)) {
             Some(remaining_time) => self.next_clock_check.set(now + remaining_time.min(Duration::from_secs(1))),
             None => self.exhaust(Resource::CpuTime),
         }
