@@ -52,3 +52,10 @@ occupy the background thread for 10 s. It is now 3 s plus 100 µs per loaded obj
 
 A test walks everything that application code can reach and lists what is not frozen. It found one leak: the shared
 function behind `ref.method` accepted properties.
+
+## Unwinding
+
+QuickJS calls `abort()` if rejecting an async function's promise throws anything but the interrupt's own error. That
+happens if the error cannot be allocated, so each poll after an interrupt grants the 256 KiB again. I found this by
+reading the source; no test had reached it. A test now sweeps the heap, allocation and stack limits over one workload,
+and accepts only the right result or `OverBudget`.

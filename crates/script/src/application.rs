@@ -14,6 +14,8 @@ use crate::{
     stack_trace,
 };
 
+/// It fits a thread with the default stack of 2 MiB.
+const LOADING_STACK_BYTES: usize = 1 << 20;
 /// The sandbox's own modules. The compiler resolves no import to a name with a colon.
 const SANDBOX_MODULES: &[(&str, &str)] = &[
     (RUNTIME_MODULE, include_str!("js/api.js")),
@@ -133,7 +135,7 @@ impl Application {
     pub fn load(deploy: DeployNumber, bundle: Rc<Bundle>) -> Result<Self, Failure> {
         // Both lanes must agree on whether a bundle loads, so both use the same limits.
         let limits = Limits::for_lane(Lane::Background);
-        let limits = Limits { stack_bytes: Limits::for_lane(Lane::Inline).stack_bytes * 2, ..limits };
+        let limits = Limits { stack_bytes: LOADING_STACK_BYTES, ..limits };
         let context = Context::new(&limits);
         let mut application = context.enter(&LoadingHost(&context), &limits, Instant::now(), || {
             Self::evaluate(&context, deploy, &bundle).map_err(|Thrown| describe_load_failure(&context, &bundle))
@@ -211,7 +213,7 @@ fn describe_load_failure(context: &Context, bundle: &Bundle) -> Failure {
     let stack = exception.get_named("stack").and_then(|stack| stack.to_text()).unwrap_or_default();
     Failure {
         code: ErrorCode::ApplicationError,
-        message: stack_trace::truncate_text(format!("loading the application failed: {message}")),
+        message: stack_trace::sanitize_text(format!("loading the application failed: {message}")),
         stack: stack_trace::map_stack_trace(bundle, &stack),
     }
 }

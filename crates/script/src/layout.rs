@@ -164,14 +164,6 @@ pub fn is_field_column(column: &[u8]) -> bool {
     column.last().is_some_and(|&byte| byte != COUNTER_SUFFIX)
 }
 
-/// Returns the name of the field to which a column of an object's row belongs, for an operator.
-pub fn describe_column(column: &[u8]) -> String {
-    if column == HEADER_COLUMN {
-        return "(header)".into();
-    }
-    String::from_utf8_lossy(column.strip_suffix(&[COUNTER_SUFFIX]).unwrap_or(column)).into_owned()
-}
-
 /// The key of an entry within its collection. Numbers sort before strings, and each type sorts as `<` compares it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum EntryKey<'a> {

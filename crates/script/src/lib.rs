@@ -29,5 +29,4 @@ mod stack_trace;
 
 pub use console::{ConsoleLevel, ConsoleLine, ConsoleSink};
 pub use engine::ScriptEngine;
-pub use layout::describe_column;
 pub use limits::{Limits, REQUIRED_THREAD_STACK_BYTES};

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use vatline_model::Lane;
 
-/// The stack that a thread needs in order to run an engine with the default limits, in bytes.
-pub const REQUIRED_THREAD_STACK_BYTES: usize = 2 << 20;
+/// The stack that a thread needs for the default limits, in bytes. On a smaller one, the stack limit is lower.
+pub const REQUIRED_THREAD_STACK_BYTES: usize = 9 << 20;
 
 /// The encoded size of a field, a collection entry, a message's arguments or a call's result.
 pub(crate) const MAX_STORED_VALUE_BYTES: usize = 4 << 20;
@@ -42,7 +42,7 @@ pub struct Limits {
     /// Replaces `block_bytes` in an execution that can compute with `bigint`, whose operators take quadratic time and
     /// cannot be interrupted.
     pub bigint_block_bytes: usize,
-    /// The JavaScript stack, in bytes. The thread needs 512 KiB more.
+    /// The JavaScript stack, in bytes. It is reduced to what the thread has left, less 512 KiB.
     pub stack_bytes: usize,
     /// The number of elements that one call of a built-in function may visit without polling for an interrupt.
     pub builtin_step_count: u64,
@@ -67,7 +67,7 @@ impl Limits {
                 heap_bytes: 512 << 20,
                 block_bytes: 128 << 20,
                 bigint_block_bytes: 128 << 20,
-                stack_bytes: 1280 << 10,
+                stack_bytes: 8 << 20,
                 builtin_step_count: 1 << 24,
             },
         }

@@ -8,6 +8,7 @@ use crate::{
     quickjs::{JsResult, Value},
 };
 
+const TOKEN_PREFIX: &str = "vt1_";
 /// The messages with which QuickJS reports limits of its own.
 const LIMIT_MESSAGES: &[&str] = &[
     "Maximum call stack size exceeded",
@@ -23,7 +24,7 @@ const LIMIT_MESSAGES: &[&str] = &[
 pub fn describe_exception(bundle: &Bundle, exception: &Value, format_value: &Value) -> JsResult<Failure> {
     if !exception.is_error() {
         let message = format_value.apply(std::slice::from_ref(exception))?.to_text()?;
-        return Ok(Failure::new(ErrorCode::ApplicationError, truncate_text(message)));
+        return Ok(Failure::new(ErrorCode::ApplicationError, sanitize_text(message)));
     }
     let mut message = exception.get_named("message")?.to_text()?;
     let name = exception.get_named("name")?.to_text()?;
@@ -33,7 +34,7 @@ pub fn describe_exception(bundle: &Bundle, exception: &Value, format_value: &Val
     }
     Ok(Failure {
         code: if is_limit { ErrorCode::LimitExceeded } else { ErrorCode::ApplicationError },
-        message: truncate_text(message),
+        message: sanitize_text(message),
         stack: map_stack_trace(bundle, &exception.get_named("stack")?.to_text()?),
     })
 }
@@ -41,10 +42,16 @@ pub fn describe_exception(bundle: &Bundle, exception: &Value, format_value: &Val
 /// Returns the frames of `stack` that are in application code, with source positions.
 pub fn map_stack_trace(bundle: &Bundle, stack: &str) -> Option<String> {
     let mapped = vatline_bundle::map_stack_trace(&bundle.modules, stack);
-    (!mapped.is_empty()).then(|| truncate_text(mapped))
+    (!mapped.is_empty()).then(|| sanitize_text(mapped))
 }
 
-pub fn truncate_text(mut text: String) -> String {
+/// Prepares application text for an error or the console: removes tokens that arrived as plain strings, and truncates.
+pub fn sanitize_text(mut text: String) -> String {
+    if let Some((head, tail)) = text.split_once(TOKEN_PREFIX) {
+        let is_token_character = |character: char| character.is_ascii_alphanumeric() || matches!(character, '-' | '_');
+        let remainders = tail.split(TOKEN_PREFIX).map(|part| part.trim_start_matches(is_token_character));
+        text = std::iter::once(head).chain(remainders).collect::<Vec<_>>().join("[token]");
+    }
     if text.len() > MAX_TEXT_BYTES {
         text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
         text.push_str("...");

@@ -18,7 +18,7 @@ use crate::{
     limits::MAX_CONSOLE_LINE_COUNT,
     native::Native,
     quickjs::{Atom, Host, JsResult, Kind, OwnedAtom, Value},
-    stack_trace::truncate_text,
+    stack_trace::sanitize_text,
 };
 
 impl Host for Runner<'_> {
@@ -185,7 +185,7 @@ impl Runner<'_> {
         let instance = &self.get_current_frame()?.instance;
         let line = ConsoleLine {
             level,
-            text: truncate_text(text.to_text()?),
+            text: sanitize_text(text.to_text()?),
             timeline: instance.reference.timeline,
             object: instance.reference.object,
             class_name: self.get_class(instance).name.clone(),

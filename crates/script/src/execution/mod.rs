@@ -200,7 +200,7 @@ impl<'a> Runner<'a> {
     fn create_failure(&self, code: ErrorCode, message: String) -> Failure {
         let stack = self.context.new_error().and_then(|error| error.get_named("stack")?.to_text()).unwrap_or_default();
         let stack = stack_trace::map_stack_trace(&self.application.bundle, &stack);
-        self.add_call_trace(Failure { code, message: stack_trace::truncate_text(message), stack })
+        self.add_call_trace(Failure { code, message: stack_trace::sanitize_text(message), stack })
     }
 
     /// Appends the calls through references, which are not on the JavaScript stack.

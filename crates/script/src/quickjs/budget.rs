@@ -90,11 +90,10 @@ impl Budget {
         self.is_interrupted.set(false);
     }
 
-    /// Makes all JavaScript unwind.
+    /// Makes all JavaScript unwind, and grants it the memory for that.
     pub fn interrupt(&self) {
-        if !self.is_interrupted.replace(true) {
-            self.heap_ceiling.set(self.allocated_bytes.get() + UNWINDING_HEAP_BYTES);
-        }
+        self.is_interrupted.set(true);
+        self.heap_ceiling.set(self.allocated_bytes.get() + UNWINDING_HEAP_BYTES);
         self.schedule_poll(0);
     }
 
@@ -172,7 +171,12 @@ impl Budget {
             self.exhaust(Resource::Stack);
         }
         self.check_clock();
-        self.schedule_poll(if self.is_interrupted() { 0 } else { POLL_INTERVAL });
+        if self.is_interrupted() {
+            // QuickJS aborts the process if it cannot allocate the interrupt's error inside an async function.
+            self.interrupt();
+        } else {
+            self.schedule_poll(POLL_INTERVAL);
+        }
         self.is_interrupted()
     }
 

@@ -20,6 +20,8 @@ const QUICKJS_POLL_INTERVAL: c_int = 10_000;
 /// The distance between the budget's stack limit and QuickJS's own, whose error the application could catch. It holds
 /// the frames that are pushed between two polls.
 const STACK_MARGIN_BYTES: usize = 128 << 10;
+/// The stack that stays unused by JavaScript: the margin, and room for the host's own recursion over a value.
+const STACK_RESERVE_BYTES: usize = 512 << 10;
 /// Garbage cycles accumulate up to this size, which bounds the duration of a collection between executions.
 const MAX_GARBAGE_BYTES: usize = 512 << 10;
 
@@ -124,6 +126,8 @@ impl Context {
         }
 
         let _exit = Exit(self);
+        let available_bytes = stacker::remaining_stack().unwrap_or(usize::MAX).saturating_sub(STACK_RESERVE_BYTES);
+        let limits = &Limits { stack_bytes: limits.stack_bytes.min(available_bytes), ..*limits };
         // SAFETY: the runtime is live. The lifetime of `host` is erased, and `Exit` clears the pointer before it ends.
         unsafe {
             qjs::JS_UpdateStackTop(self.0.raw_runtime);

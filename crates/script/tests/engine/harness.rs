@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use vatline_bundle::Bundle;
 use vatline_model::{
     DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, KeySpace, Lane, ObjectId,
     Reference, TimelineId,
@@ -112,9 +113,13 @@ impl Harness {
     }
 }
 
-pub fn install_source(engine: &mut ScriptEngine, source: &str) -> vatline_model::ClassId {
+pub fn compile_source(source: &str) -> Bundle {
     let source = format!("{IMPORTS}{source}");
-    let bundle = vatline_compiler::compile_sources(&[("app.ts", &source)]).unwrap_or_else(|error| panic!("{error}"));
+    vatline_compiler::compile_sources(&[("app.ts", &source)]).unwrap_or_else(|error| panic!("{error}"))
+}
+
+pub fn install_source(engine: &mut ScriptEngine, source: &str) -> vatline_model::ClassId {
+    let bundle = compile_source(source);
     engine.install_deploy(DeployNumber(engine.get_deploy().0 + 1), &bundle.encode()).unwrap();
     bundle.root_class
 }

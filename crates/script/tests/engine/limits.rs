@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use vatline_model::{ErrorCode, Execution, InvocationKind, Lane};
-use vatline_script::{Limits, ScriptEngine};
+use vatline_model::{DeployNumber, Engine, ErrorCode, Execution, InvocationKind, Lane};
+use vatline_script::{Limits, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
 
 use crate::harness::*;
 
@@ -59,6 +59,54 @@ fn limits_of_the_inline_lane_are_never_reported_as_failures() {
         );
         background.expect_result(method, expected);
     }
+}
+
+#[test]
+fn exhaustion_at_any_point_ends_the_execution_and_nothing_else() {
+    let source = "export default class Root extends Persistent {
+          map = new PersistentMap<number, unknown>();
+          async work(index: number) {
+            const kept: unknown[] = [];
+            try {
+              this.map.set(index, { list: JSON.parse(`[${'[[]],'.repeat(40 * index)}0]`), set: new Set([new Date(0), 1n]) });
+              kept.push(await this.map.get(index), await facet(this, []), new Error('x').stack!.split(''));
+              await new Promise((resolve) => resolve(kept.push(...'ab'.repeat(200).matchAll(/(a)(b)/g))));
+              kept.push(Object.entries(new Uint8Array(200 * index)));
+            } finally { await null; }
+            return kept.length;
+          }
+          async run() { return (await Promise.all([1, 5, 20].map((index) => getRef(this).work(index)))).join(); }
+        }";
+    let mut harness = Harness::new(source);
+    let bundle = compile_source(source).encode();
+    let (generous, mut returned_count) = (Limits { cpu_time: Duration::MAX, ..Limits::for_lane(Lane::Inline) }, 0);
+    for step in 0..150 {
+        let limits = match step % 3 {
+            0 => Limits { heap_bytes: step * 20_000, bigint_block_bytes: 1 << 20, ..generous },
+            1 => Limits { bigint_block_bytes: step * 700, ..generous },
+            _ => Limits { stack_bytes: step * 100, bigint_block_bytes: 1 << 20, ..generous },
+        };
+        harness.engine = ScriptEngine::with_limits(Lane::Inline, limits);
+        harness.engine.install_deploy(DeployNumber(1), &bundle).unwrap();
+        for _ in 0..2 {
+            let execution = harness.execute(InvocationKind::Call, harness.root, "run", &[]);
+            if execution != Execution::OverBudget {
+                expect_json(decode_execution(execution), r#""204,204,204""#);
+                returned_count += 1;
+            }
+        }
+    }
+    assert!((1..300).contains(&returned_count), "returned_count={returned_count}");
+}
+
+#[test]
+fn deep_recursion_fits_the_required_stack() {
+    let run = || {
+        let source = "function recurse(depth: number): number { return depth === 0 ? 0 : recurse(depth - 1) + 1; }
+            export default class Root extends Persistent { descend() { return recurse(10000); } }";
+        Harness::new(source).expect_result("descend", "10000");
+    };
+    std::thread::Builder::new().stack_size(REQUIRED_THREAD_STACK_BYTES).spawn(run).unwrap().join().unwrap();
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use std::{cell::RefCell, rc::Rc};
 
-use vatline_model::{DeployNumber, Engine, ErrorCode, Lane};
+use vatline_model::{DeployNumber, Engine, ErrorCode, Lane, Token};
 use vatline_script::{ConsoleLevel, ScriptEngine};
 
 use crate::harness::*;
@@ -114,6 +114,16 @@ fn console_lines_reach_the_sink() {
     harness.expect_success("run");
     let text = r#"text { list: [1n, "a"], map: Map { 1 => Root(1/000000000000000000000000) } }"#;
     assert_eq!(*lines.borrow(), [(ConsoleLevel::Warn, "Root".into(), text.into())]);
+}
+
+#[test]
+fn token_passed_as_a_string_stays_out_of_errors() {
+    let mut harness = Harness::new(
+        "export default class Root extends Persistent { fail(text: string) { throw new Error(`(${text})`); } }",
+    );
+    let token = vatline_value::format_token(&Token { reference: harness.root, mac: [0xfb; 16] });
+    assert_eq!(harness.call("fail", &[token.as_str().into()]).unwrap_err().message, "([token])");
+    expect_failure(harness.call(&token, &[]), ErrorCode::MethodNotAllowed, "method \"[token]\"");
 }
 
 #[test]
