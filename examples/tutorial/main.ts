@@ -1,3 +1,4 @@
+/// <reference types="node" />
 import { readFileSync } from "node:fs";
 import { Client, loadClientConfig } from "vatline/client";
 

@@ -1,12 +1,10 @@
-// The client against three node processes. `VATLINE_BINARY` overrides the debug build of the workspace.
+// The client against three node processes.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { randomInt } from "node:crypto";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { createServer } from "node:net";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join, resolve } from "node:path";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { inspect } from "node:util";
 
@@ -14,34 +12,17 @@ import { Client, getToken, loadClientConfig, type Ref } from "vatline/client";
 
 import type Bank from "./application.js";
 import type { Account } from "./application.js";
+import { BINARY, findFreePorts } from "./local-cluster.js";
 
 const NODE_COUNT = 3;
-const binary =
-  process.env.VATLINE_BINARY ?? resolve("../..", process.env.CARGO_TARGET_DIR ?? "target", "debug/vatline");
 const clusterDirectory = mkdtempSync(join(tmpdir(), "vatline-client-"));
 let client: Client;
 let bank: Ref<Bank>;
 
 function runVatline(...args: string[]) {
   return JSON.parse(
-    execFileSync(binary, [...args, "--cluster", clusterDirectory, "--json"], { stdio: "pipe" }).toString(),
+    execFileSync(BINARY, [...args, "--cluster", clusterDirectory, "--json"], { stdio: "pipe" }).toString(),
   );
-}
-
-function isPortFree(port: number): Promise<boolean> {
-  const server = createServer();
-  return new Promise((resolve) => {
-    server.on("error", () => resolve(false)).listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
-  });
-}
-
-/** Returns the first of `portCount` free ports, below the range that the system assigns to outgoing connections. */
-async function findFreePorts(portCount: number): Promise<number> {
-  for (;;) {
-    const basePort = randomInt(15_000, 15_990);
-    const results = await Promise.all(Array.from({ length: portCount }, (_, index) => isPortFree(basePort + index)));
-    if (results.every(Boolean)) return basePort;
-  }
 }
 
 function getProcessId(nodeId: number): number {
@@ -99,6 +80,23 @@ test("references pass as arguments and results, and print no token", async () =>
   await assert.rejects(viewer.deposit(1), { name: "AbortedError", code: "method_not_allowed" });
   await payee.replaceViewer();
   await assert.rejects(viewer.getBalance(), { name: "AbortedError", code: "reference_revoked" });
+});
+
+test("client.json can have a byte order mark, and its errors name the file", async () => {
+  const [config, directory] = [await loadClientConfig(clusterDirectory), join(clusterDirectory, "copie éditée")];
+  await assert.rejects(loadClientConfig(directory), /copie éditée.client\.json: ENOENT/);
+  mkdirSync(directory);
+  writeFileSync(join(directory, "client.json"), `\ufeff${JSON.stringify(config)}\r\n`);
+  assert.deepEqual(await loadClientConfig(directory), config);
+  assert.throws(() => new Client({ ...config, seeds: [] }), /at least one node/);
+});
+
+test("a node with another node's certificate is not used", async () => {
+  const config = await loadClientConfig(clusterDirectory);
+  const other = new Client({ ...config, seeds: [{ id: 2, address: config.seeds[0]!.address }] });
+  const expected = { code: "timeline_unavailable", message: /node-2\.vatline/ };
+  await assert.rejects(other.getRef<Bank>(getToken(bank)).echo(1), expected);
+  await other.close();
 });
 
 test("errors name their cause", async () => {

@@ -2,47 +2,42 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { copyFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
 
 import { ERROR_CODES } from "../dist/protocol.js";
+import { BINARY, findFreePorts } from "./local-cluster.js";
 
-const PROGRAM = `
-import { Client, loadClientConfig } from "vatline/client";
-import Bank from "./application.js";
+const TSC = resolve("../../node_modules/.bin/tsc");
 
-export const getBalance = async (client: Client): Promise<number> =>
-  client.query(await client.getRef<Bank>("").openAccount("ada")).getBalance();
-console.log(Bank.name, JSON.stringify((await loadClientConfig(".")).seeds));
-`;
-
-test("the packed package works in a fresh project", (context) => {
+test("a new project passes tsc, and runs the tutorial's client with the packed package", async () => {
   const directory = mkdtempSync(join(tmpdir(), "vatline projet é "));
-  context.after(() => rmSync(directory, { recursive: true }));
-  const run = (command: string, ...args: string[]) => execFileSync(command, args, { cwd: directory, encoding: "utf8" });
-  const config = { seeds: [{ id: 1, address: "127.0.0.1:1" }], ca_certificate: "-----BEGIN CERTIFICATE-----" };
-  writeFileSync(join(directory, "client.json"), `\ufeff${JSON.stringify(config)}\r\n`);
-  writeFileSync(join(directory, "package.json"), '{ "type": "module" }');
-  writeFileSync(join(directory, "main.ts"), PROGRAM);
-  copyFileSync("test/application.ts", join(directory, "application.ts"));
+  const env = { ...process.env, VATLINE_CLUSTER: undefined };
+  const run = (command: string, ...args: string[]) =>
+    execFileSync(command, args, { cwd: directory, env, encoding: "utf8", stdio: "pipe" });
+  run(BINARY, "init");
+  run(TSC, "--strict");
 
   const archive = run("npm", "pack", "--silent", "--ignore-scripts", resolve(".")).trim();
+  // The project's only other dependency is TypeScript, which this workspace provides.
+  writeFileSync(join(directory, "package.json"), '{ "type": "module" }');
   run("npm", "install", "--offline", "--no-audit", "--prefix", directory, `./${archive}`);
-  const typeRoots = resolve("../../node_modules/@types");
-  run(
-    resolve("../../node_modules/.bin/tsc"),
-    "--strict",
-    "--module",
-    "nodenext",
-    "--types",
-    "node",
-    "--typeRoots",
-    typeRoots,
-    "main.ts",
-  );
-  assert.equal(run(process.execPath, "main.js"), `Bank ${JSON.stringify(config.seeds)}\n`);
+  symlinkSync(resolve("../../node_modules/@types"), join(directory, "node_modules/@types"));
+  cpSync("../../examples/tutorial", directory, { recursive: true });
+  run(TSC, "--noEmit", "false", "--rewriteRelativeImportExtensions", "--outDir", "build");
+
+  run(BINARY, "cluster", "start", "--nodes", "1", "--base-port", `${await findFreePorts(2)}`);
+  try {
+    run(BINARY, "deploy", "app.ts");
+    assert.equal(run(process.execPath, "build/main.js"), "films/nosferatu.mp4 2\n");
+    const importConstant = 'import { RENTAL_MS } from "./build/app.js"; console.log(`${RENTAL_MS}`)';
+    assert.equal(run(process.execPath, "--input-type=module", "--eval", importConstant), "172800000\n");
+  } finally {
+    run(BINARY, "cluster", "stop");
+    rmSync(directory, { recursive: true });
+  }
 });
 
 test("the error codes are those of the protocol, in its order", () => {
