@@ -102,6 +102,8 @@ pub(crate) struct SourceModule<'a> {
     pub scoping: Scoping,
     /// The index of the module that each specifier denotes. Modules that the runtime provides are absent.
     pub dependencies: BTreeMap<&'a str, usize>,
+    /// The declaration files of those dependencies that are JavaScript.
+    type_dependencies: BTreeMap<&'a str, usize>,
     bindings: BTreeMap<&'a str, Vec<Binding<'a>>>,
     exports: BTreeMap<&'a str, Binding<'a>>,
     star_exports: Vec<&'a str>,
@@ -129,6 +131,11 @@ impl<'a> SourceModule<'a> {
     pub fn is_module_level(&self, identifier: &IdentifierReference) -> bool {
         let symbol = identifier.reference_id.get().and_then(|id| self.scoping.get_reference(id).symbol_id());
         symbol.is_none_or(|symbol| self.scoping.symbol_scope_id(symbol) == self.scoping.root_scope_id())
+    }
+
+    fn get_dependency(&self, specifier: &str, meaning: Meaning) -> Option<usize> {
+        let declaration_file = self.type_dependencies.get(specifier).filter(|_| meaning == Meaning::Type);
+        declaration_file.or(self.dependencies.get(specifier)).copied()
     }
 
     fn bind(&mut self, name: &'a str, binding: Binding<'a>) {
@@ -257,24 +264,43 @@ impl<'a> Graph<'a> {
         while let Some(name) = names.get(modules.len()) {
             let file = SourceFile::read(allocator, sources, name)?;
             let parsed = file.parse(allocator);
-            report.add_diagnostics(&file, parsed.diagnostics.into_vec());
             let program = &*allocator.alloc(parsed.program);
             let analyzed =
                 SemanticBuilder::new_compiler().with_check_syntax_error(true).with_enum_eval(true).build(program);
-            report.add_diagnostics(&file, analyzed.diagnostics.into_vec());
+            // An error in a package's declaration file matters only if a guard needs that type, and is reported then.
+            let has_code = !file.source_type.is_typescript_definition();
+            if has_code {
+                report.add_diagnostics(
+                    &file,
+                    parsed.diagnostics.into_vec().into_iter().chain(analyzed.diagnostics.into_vec()),
+                );
+            }
 
-            let mut dependencies = BTreeMap::new();
-            for source in program.body.iter().filter_map(get_import_source) {
+            let mut find_module_index = |name: String| {
+                names.iter().position(|known| *known == name).unwrap_or_else(|| {
+                    names.push(name);
+                    names.len() - 1
+                })
+            };
+            let (mut dependencies, mut type_dependencies) = (BTreeMap::new(), BTreeMap::new());
+            for (source, kind) in program.body.iter().filter_map(get_import_source) {
                 let specifier = source.value.as_str();
-                if runtime_specifiers.contains(&specifier) {
+                let meaning = if has_code && kind.is_value() { Meaning::Value } else { Meaning::Type };
+                if runtime_specifiers.contains(&specifier)
+                    || (meaning == Meaning::Type && dependencies.contains_key(specifier))
+                {
                     continue;
                 }
-                match sources.resolve_import(&file.name, specifier) {
+                match sources.resolve_import(&file.name, specifier, meaning) {
                     Ok(name) => {
-                        let index = names.iter().position(|known| *known == name).unwrap_or(names.len());
-                        names.extend((index == names.len()).then_some(name));
-                        dependencies.insert(specifier, index);
+                        if name.ends_with("js")
+                            && let Ok(name) = sources.resolve_import(&file.name, specifier, Meaning::Type)
+                        {
+                            type_dependencies.insert(specifier, find_module_index(name));
+                        }
+                        dependencies.insert(specifier, find_module_index(name));
                     }
+                    Err(_) if !has_code => {}
                     Err(reason) => report.add_error(
                         &file,
                         source.span,
@@ -289,6 +315,7 @@ impl<'a> Graph<'a> {
                 program,
                 scoping: analyzed.semantic.into_scoping(),
                 dependencies,
+                type_dependencies,
                 bindings: BTreeMap::new(),
                 exports: BTreeMap::new(),
                 star_exports: Vec::new(),
@@ -312,9 +339,17 @@ impl<'a> Graph<'a> {
         for module in self.list_runtime_modules() {
             for &(specifier, name, span) in &module.imported_names {
                 let exists = match module.dependencies.get(specifier) {
-                    Some(&index) => [Meaning::Value, Meaning::Type]
-                        .iter()
-                        .any(|meaning| self.resolve_export(index, name, *meaning).is_some()),
+                    Some(_) => {
+                        let meanings: &[Meaning] = if module.is_used_as_value(span) {
+                            &[Meaning::Value]
+                        } else {
+                            &[Meaning::Value, Meaning::Type]
+                        };
+                        let binding = Binding::Imported { specifier, name: Some(name) };
+                        meanings.iter().any(|meaning| {
+                            self.resolve_binding(module.index, binding, *meaning, &mut VisitedExports::new()).is_some()
+                        })
+                    }
                     // The runtime's types are not listed here, and an import that is only used as a type is removed.
                     None => {
                         specifier != RUNTIME_MODULE || RUNTIME_EXPORTS.contains(&name) || !module.is_used_as_value(span)
@@ -452,7 +487,8 @@ impl<'a> Graph<'a> {
                 }
                 None => Some(Definition::Global(name)),
             },
-            Binding::Imported { specifier, name } => match (module.dependencies.get(specifier).copied(), name) {
+            Binding::Imported { specifier, name } => match (module.get_dependency(specifier, meaning), name) {
+                (None, _) if !module.has_code() && specifier != RUNTIME_MODULE => None,
                 (dependency, None) => Some(Definition::Namespace(dependency)),
                 (Some(dependency), Some(name)) => self.search_exports(dependency, name, meaning, visited),
                 (None, Some(name)) => {
@@ -498,11 +534,11 @@ impl SourceModule<'_> {
     }
 }
 
-fn get_import_source<'a>(statement: &'a Statement<'a>) -> Option<&'a StringLiteral<'a>> {
+fn get_import_source<'a>(statement: &'a Statement<'a>) -> Option<(&'a StringLiteral<'a>, ImportOrExportKind)> {
     match statement {
-        Statement::ImportDeclaration(import) => Some(&import.source),
-        Statement::ExportFromDeclaration(export) => Some(&export.source),
-        Statement::ExportAllDeclaration(export) => Some(&export.source),
+        Statement::ImportDeclaration(import) => Some((&import.source, import.import_kind)),
+        Statement::ExportFromDeclaration(export) => Some((&export.source, export.export_kind)),
+        Statement::ExportAllDeclaration(export) => Some((&export.source, export.export_kind)),
         _ => None,
     }
 }

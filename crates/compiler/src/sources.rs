@@ -7,15 +7,17 @@ use std::{
 
 use oxc_resolver::{ResolveOptions, Resolver};
 
-use crate::CompileError;
+use crate::{CompileError, graph::Meaning};
 
 const EXTENSIONS: [&str; 5] = [".ts", ".mts", ".js", ".mjs", ".d.ts"];
+const TYPE_EXTENSIONS: [&str; 6] = [".ts", ".mts", ".d.ts", ".d.mts", ".js", ".mjs"];
 
 pub(crate) trait Sources {
     fn get_entry_name(&self) -> String;
 
-    /// Returns the name of the module that `specifier` denotes in the module `importer`.
-    fn resolve_import(&self, importer: &str, specifier: &str) -> Result<String, String>;
+    /// Returns the name of the module that `specifier` denotes in the module `importer`. For types, it prefers
+    /// a declaration file to JavaScript.
+    fn resolve_import(&self, importer: &str, specifier: &str, meaning: Meaning) -> Result<String, String>;
 
     fn read_module(&mut self, name: &str) -> Result<String, String>;
 }
@@ -23,7 +25,8 @@ pub(crate) trait Sources {
 pub(crate) struct DiskSources {
     base_directory: PathBuf,
     entry_path: PathBuf,
-    resolver: Resolver,
+    value_resolver: Resolver,
+    type_resolver: Resolver,
     read_paths: Vec<PathBuf>,
 }
 
@@ -32,19 +35,11 @@ impl DiskSources {
         let entry_path = fs::canonicalize(entry_path).map_err(|error| {
             CompileError::for_file(entry_path.display().to_string(), format!("cannot read the file: {error}"))
         })?;
-        let to_strings = |names: &[&str]| names.iter().map(ToString::to_string).collect::<Vec<_>>();
-        let resolver = Resolver::new(ResolveOptions {
-            extensions: to_strings(&EXTENSIONS),
-            extension_alias: vec![
-                (".js".into(), to_strings(&[".ts", ".js", ".d.ts"])),
-                (".mjs".into(), to_strings(&[".mts", ".mjs"])),
-            ],
-            condition_names: to_strings(&["import"]),
-            main_fields: to_strings(&["module", "main", "types"]),
-            ..ResolveOptions::default()
-        });
+        let value_resolver = create_resolver(&EXTENSIONS, &["import"], &["module", "main", "types"]);
+        let type_resolver =
+            create_resolver(&TYPE_EXTENSIONS, &["types", "import"], &["types", "typings", "module", "main"]);
         let base_directory = entry_path.parent().unwrap_or(&entry_path).to_owned();
-        Ok(Self { base_directory, entry_path, resolver, read_paths: Vec::new() })
+        Ok(Self { base_directory, entry_path, value_resolver, type_resolver, read_paths: Vec::new() })
     }
 
     pub fn into_read_paths(self) -> Vec<PathBuf> {
@@ -62,10 +57,11 @@ impl Sources for DiskSources {
         self.get_module_name(&self.entry_path)
     }
 
-    fn resolve_import(&self, importer: &str, specifier: &str) -> Result<String, String> {
+    fn resolve_import(&self, importer: &str, specifier: &str, meaning: Meaning) -> Result<String, String> {
         let importer_path = fs::canonicalize(self.base_directory.join(importer)).map_err(|error| error.to_string())?;
         let directory = importer_path.parent().unwrap_or(&importer_path);
-        let resolution = self.resolver.resolve(directory, specifier).map_err(|error| error.to_string())?;
+        let resolver = if meaning == Meaning::Type { &self.type_resolver } else { &self.value_resolver };
+        let resolution = resolver.resolve(directory, specifier).map_err(|error| error.to_string())?;
         Ok(self.get_module_name(resolution.path()))
     }
 
@@ -74,6 +70,23 @@ impl Sources for DiskSources {
         self.read_paths.push(path.clone());
         fs::read_to_string(path).map_err(|error| error.to_string())
     }
+}
+
+fn create_resolver(extensions: &[&str], conditions: &[&str], main_fields: &[&str]) -> Resolver {
+    let to_strings = |names: &[&str]| names.iter().map(ToString::to_string).collect::<Vec<_>>();
+    // TypeScript files are imported by the name of their output.
+    let (module_extensions, plain_extensions): (Vec<&str>, Vec<&str>) =
+        extensions.iter().partition(|extension| extension.contains('m'));
+    Resolver::new(ResolveOptions {
+        extensions: to_strings(extensions),
+        extension_alias: vec![
+            (".js".into(), to_strings(&plain_extensions)),
+            (".mjs".into(), to_strings(&module_extensions)),
+        ],
+        condition_names: to_strings(conditions),
+        main_fields: to_strings(main_fields),
+        ..ResolveOptions::default()
+    })
 }
 
 pub(crate) struct MemorySources<'a> {
@@ -98,7 +111,7 @@ impl Sources for MemorySources<'_> {
         self.files[0].0.to_owned()
     }
 
-    fn resolve_import(&self, importer: &str, specifier: &str) -> Result<String, String> {
+    fn resolve_import(&self, importer: &str, specifier: &str, _: Meaning) -> Result<String, String> {
         let mut segments: Vec<&str> = importer.split('/').collect();
         segments.pop();
         for segment in specifier.split('/') {

@@ -292,3 +292,27 @@ fn files_saved_on_windows_give_the_same_bundle() {
     let error = compile_file(&directory.path().join("absent.ts")).unwrap_err();
     assert!(error.to_string().contains("absent.ts: cannot read the file"), "{error}");
 }
+
+#[test]
+fn packages_supply_code_and_types_from_separate_files() {
+    let entry = format!(
+        "{HEADER}import {{ round, type Money }} from 'money'; import type {{ Id }} from 'stateful';
+         export default class Root extends Persistent {{ run(price: Money, id: Id) {{ return round(price); }} }}"
+    );
+    let directory = tempfile::tempdir().unwrap();
+    for (name, text) in [
+        ("app.ts", entry.as_str()),
+        ("node_modules/money/package.json", r#"{"exports": {"types": "./types.d.ts", "import": "./code.js"}}"#),
+        ("node_modules/money/code.js", "export const round = (money) => money;"),
+        ("node_modules/money/types.d.ts", "import 'node:fs'; export interface Money { cents: number }"),
+        ("node_modules/stateful/index.js", "let count = 0;"),
+        ("node_modules/stateful/index.d.ts", "export type Id = string;"),
+    ] {
+        let path = directory.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap();
+    }
+    let bundle = compile_file(&directory.path().join("app.ts")).unwrap_or_else(|error| panic!("{error}"));
+    assert_eq!(describe_parameters(&bundle, "run"), "{ cents: number }, string");
+    let names: Vec<_> = bundle.modules.iter().map(|module| module.name.as_str()).collect();
+    assert_eq!(names, ["app.ts", "node_modules/money/code.js"]);
+}
