@@ -95,7 +95,9 @@ impl Claim {
             error: verdict.as_ref().err().map(|failure| failure.code),
         };
         for timeline in workspace.list_timelines() {
-            workspace.get_work(timeline).turns.push(turn.clone());
+            let work = workspace.get_work(timeline);
+            work.turns.push(turn.clone());
+            work.sends.iter_mut().for_each(|sending| sending.is_from_call = matches!(self, Self::Outcome { .. }));
         }
     }
 }

@@ -135,6 +135,7 @@ impl Transactions {
 
     fn dispatch_loopback(&mut self, host: &mut Host) {
         while let Some(body) = self.shared.loopback.pop_front() {
+            tracing::trace!(?body, "received from this node");
             self.dispatch(host, body);
         }
     }

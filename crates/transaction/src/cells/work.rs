@@ -239,6 +239,8 @@ pub(crate) struct Sending {
     pub message: Message,
     /// The wall time at which a timer is due, in milliseconds.
     pub due_ms: Option<u64>,
+    /// A full outbox refuses only calls. Two handlers that were refused would each block the other's channel forever.
+    pub is_from_call: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -356,7 +356,7 @@ impl Turn for WorkspaceTurn<'_> {
             let column = Key::from(&[0xff, 0xff][..]).with_suffix(&message.target.timeline.0.to_be_bytes());
             self.workspace.write_cell(&RowAddress { timeline, key: Key::from_object(sender) }, &column, Write::Lock);
         }
-        self.workspace.get_work(timeline).sends.push(Sending { message, due_ms });
+        self.workspace.get_work(timeline).sends.push(Sending { message, due_ms, is_from_call: false });
     }
 
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched> {

@@ -206,6 +206,13 @@ impl Transactions {
             && host.engine.get_busy_time() < time_limit
             && let Some(mut queued) = queue.members.pop_front()
         {
+            if host.now.monotonic > queued.queued_at + self.shared.settings.recovery_timeout {
+                // Its root gives up on it at twice this age. Executing such members would keep the queue too long for
+                // every later one.
+                let hot_row = self.describe_hot_row(host, &queue.address);
+                self.dequeue(&queued.member, MemberResult::Ejected, &hot_row);
+                continue;
+            }
             let Member { invocation, claim, inputs, .. } = &mut *queued.member;
             let choose_copy = &|address: &_, fetched| queue.copies.get(address).map(|(row, _)| row.clone()).or(fetched);
             let source =

@@ -78,7 +78,7 @@ impl Leader {
         sends: &[Sending],
         timestamp: Timestamp,
     ) {
-        for (index, Sending { message, due_ms }) in sends.iter().enumerate() {
+        for (index, Sending { message, due_ms, .. }) in sends.iter().enumerate() {
             let position = Position { timestamp, index: index as u32 };
             if let Some(due_ms) = *due_ms {
                 let key = append_position(Key::new(KeySpace::Timer).with_suffix(&due_ms.to_be_bytes()), position);
@@ -103,7 +103,7 @@ impl Leader {
         host: &mut Host,
         messages: impl Iterator<Item = Message>,
     ) {
-        let sends = messages.map(|message| Sending { message, due_ms: None }).collect();
+        let sends = messages.map(|message| Sending { message, due_ms: None, is_from_call: false }).collect();
         self.commit_directly(shared, host, &Work { sends, ..Work::default() });
     }
 

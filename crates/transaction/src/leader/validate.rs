@@ -27,9 +27,9 @@ impl Leader {
         priority: Priority,
         freshness: Freshness,
     ) -> Result<(), Refusal> {
-        if let Some(destination) =
-            work.iter_destinations().find(|&destination| self.is_outbox_full(shared, destination))
-        {
+        let refusable = work.sends.iter().filter(|sending| sending.is_from_call && sending.due_ms.is_none());
+        let mut destinations = refusable.map(|sending| sending.message.target.timeline);
+        if let Some(destination) = destinations.find(|&destination| self.is_outbox_full(shared, destination)) {
             return Err(Refusal::OutboxFull { destination });
         }
         if freshness == Freshness::Current && self.locks.is_empty() {
