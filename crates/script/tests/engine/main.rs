@@ -7,6 +7,7 @@ mod fetches;
 mod fields;
 mod harness;
 mod limits;
+mod modules;
 mod sandbox;
 mod upgrades;
 mod values;
