@@ -161,6 +161,8 @@ impl Node {
     /// It makes one pass. Work that the pass leaves puts [`Self::get_deadline`] in the past, so that the driver reads
     /// its sockets in between.
     pub fn flush(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) -> Result<(), StorageError> {
+        self.replicator.handle_queued_messages(now);
+        self.deliver_timeline_events(now);
         self.directory.flush(now, &mut self.replicator, || self.transactions.get_report(now));
         self.drain_directory(now, &mut perform);
         self.call_transactions(now, Transactions::run);

@@ -61,6 +61,7 @@ fn run_round(nodes: &mut [Node], now: Now, measurements: &mut Measurements) {
                 }
                 frame.clear();
             }
+            replicator.handle_queued_messages(now);
         });
         measurements.time("flush", || replicator.flush(now));
         if let Some(batch) = measurements.time("flush", || replicator.poll_log_batch()) {

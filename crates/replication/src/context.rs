@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub queues: Queues,
     /// Every reachable peer has had the chance to object to this node's disk.
     pub is_ready: bool,
+    /// The disk was a copy at this start or an earlier one, and some replica has not finished its survey since.
+    pub is_disk_copied: bool,
     pub is_disk_stalled: bool,
     pub is_stopping: bool,
     /// Leaders that have stepped down. They take reads and writes until their `LeadershipLost` has been delivered.
@@ -86,6 +88,7 @@ impl Context {
             cache_account: CacheAccount { byte_count: 0, max_bytes: config.cache_bytes, hit_count: 0, miss_count: 0 },
             queues: Queues::default(),
             is_ready: false,
+            is_disk_copied: config.is_disk_copied,
             is_disk_stalled: false,
             is_stopping: false,
             deposed_leaders: FxHashMap::default(),

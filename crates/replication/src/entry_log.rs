@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use vatline_model::{Timestamp, admin::replication::TurnDescription};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Membership, entry::Payload};
+use crate::{Membership, entry::Payload, prefetch::prefetch_bytes};
+
+const TYPICAL_ENTRY_BYTES: usize = 224;
 
 /// Everything except the rows that the entries up to `index` determine.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -161,7 +163,7 @@ pub(crate) struct EntryLog {
     first_index: u64,
     open: EntryRun,
     sealed: VecDeque<Arc<EntryRun>>,
-    /// The entry count and byte count of the last sealed run, which predict those of the open one.
+    /// The entry count and byte count to reserve for the open run, from those of the last sealed run.
     capacity_hint: (usize, usize),
 }
 
@@ -189,6 +191,13 @@ impl EntryLog {
     /// The entries that no checkpoint has taken.
     pub fn open_run(&self) -> &EntryRun {
         &self.open
+    }
+
+    /// Starts to load the memory that the next entry is written to, and that applying the last one reads.
+    pub fn prefetch_tail(&self) {
+        let (headers, data) = (self.open.headers.as_ptr_range().end, self.open.data.as_ptr_range().end);
+        prefetch_bytes(headers.wrapping_sub(2).cast(), 3 * size_of::<EntryHeader>());
+        prefetch_bytes(data.wrapping_sub(TYPICAL_ENTRY_BYTES), 2 * TYPICAL_ENTRY_BYTES);
     }
 
     pub fn get_unapplied_bytes(&self) -> usize {
@@ -249,7 +258,7 @@ impl EntryLog {
         }
         let mut run = mem::replace(&mut self.open, unapplied);
         run.truncate_after(self.applied.index);
-        self.capacity_hint = (run.headers.len(), run.data.len());
+        self.capacity_hint = (run.headers.len() * 5 / 4, run.data.len() * 5 / 4);
         let run = Arc::new(run);
         self.sealed.push_back(run.clone());
         Some(run)

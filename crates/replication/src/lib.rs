@@ -24,6 +24,7 @@ mod membership;
 mod message;
 mod outbox;
 mod peers;
+mod prefetch;
 mod record;
 mod replica;
 mod replicator;

@@ -132,6 +132,14 @@ pub(crate) enum ReplicaMessage {
         term: u64,
         entry: LogPosition,
     },
+    /// A restarted replica asks where the recipient's log ends.
+    SurveyRequest {
+        boot_id: u64,
+    },
+    SurveyReply {
+        boot_id: u64,
+        last: LogPosition,
+    },
 }
 
 impl ReplicaMessage {
@@ -200,11 +208,7 @@ impl ReplicaMessage {
                 )
             }
             Self::TimeoutNow { term } => (MessageType::MsgTimeoutNow, term),
-            Self::Resigned { .. }
-            | Self::Inquiry { .. }
-            | Self::Missing { .. }
-            | Self::Removed(_)
-            | Self::Acknowledged { .. } => return None,
+            _ => return None,
         };
         // `raft` takes term 0 for a local message, and skips its term checks.
         (message.term > 0).then_some(message)
@@ -224,6 +228,8 @@ pub(crate) struct Heartbeat {
     pub witnesses: SmallVec<[Witness; 1]>,
     /// The sender hears the recipient, has checked its own disk, and that disk is making progress.
     pub is_healthy: bool,
+    /// The sender is still checking its own disk.
+    pub is_starting: bool,
     pub is_stopping: bool,
     /// The sender watches the recipient, and needs its heartbeats.
     pub is_watching: bool,

@@ -36,6 +36,7 @@ pub(crate) struct Peer {
     pub silent_tick_count: u32,
     /// For how many more ticks the peer gets heartbeats because it watches this node.
     pub watcher_tick_count: u32,
+    is_starting: bool,
     reports_unhealthy: bool,
     heartbeat_number: u64,
 }
@@ -57,6 +58,7 @@ impl Peer {
         self.heartbeat_number = heartbeat.number;
         self.echo = heartbeat.challenge;
         self.reports_unhealthy = !heartbeat.is_healthy;
+        self.is_starting = heartbeat.is_starting;
         self.is_stopping = heartbeat.is_stopping;
         self.is_disconnected = false;
         self.silent_tick_count = 0;
@@ -156,6 +158,11 @@ impl Peers {
 
     pub fn is_suspected(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|peer| peer.is_suspected)
+    }
+
+    /// Returns true if `node` is running, and will take part as soon as it has checked its disk.
+    pub fn is_starting(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|peer| peer.is_starting && self.is_heard(peer))
     }
 
     pub fn is_stopping(&self, node: NodeId) -> bool {

@@ -54,6 +54,8 @@ pub(crate) enum Record<'a> {
         key: Key,
         row: Row,
     },
+    /// Sets [`StoredNode::is_disk_copied`].
+    DiskCopied(bool),
 }
 
 impl Record<'_> {
@@ -109,6 +111,7 @@ pub(crate) struct StoredNode {
     pub history: BootHistory,
     pub record_count: u64,
     pub peers: BTreeMap<NodeId, StoredPeer>,
+    pub is_disk_copied: bool,
 }
 
 pub(crate) fn encode_metadata(metadata: &impl Serialize) -> bytes::Bytes {

@@ -22,6 +22,8 @@ const MAX_BACKOFF_EXPONENT: u32 = 3;
 pub(super) struct ElectionTimer {
     deadline: Option<Duration>,
     attempt_count: u32,
+    /// This replica has just voted, or campaigned for the first time. The timer then is not moved forward.
+    is_running: bool,
 }
 
 impl Replica {
@@ -39,6 +41,7 @@ impl Replica {
             && !context.is_disk_stalled
             && !context.peers.is_any_awaited(membership)
             && context.has_quorum(membership)
+            && self.can_support_log(context, self.get_last_position())
     }
 
     /// Returns the number of available voters that campaign before `id`. The preferred leader is first. The order of
@@ -76,13 +79,9 @@ impl Replica {
             self.election = ElectionTimer::default();
             return;
         }
-        // An election is under way if this replica has just campaigned or voted. One that has failed twice is not.
-        let is_election_running = self.raft.leader_id == raft::INVALID_ID
-            && self.election.attempt_count == 1
-            && self.election.deadline.is_some();
-        if !is_election_running {
+        if !self.election.is_running || self.election.deadline.is_none() {
             let rank = self.get_rank(context, self.member.id);
-            self.election.attempt_count = 0;
+            self.election = ElectionTimer::default();
             self.set_election_deadline(context, context.config.election_delay * rank + extra_delay * rank.min(1));
         }
     }
@@ -92,6 +91,7 @@ impl Replica {
             self.election = ElectionTimer::default();
         } else if has_new_vote || self.election.deadline.is_none() {
             self.election.attempt_count = self.election.attempt_count.max(1);
+            self.election.is_running = true;
             self.schedule_retry(context);
         }
     }
@@ -113,13 +113,16 @@ impl Replica {
         if !is_due || !context.is_ready || !context.has_quorum(self.membership()) {
             return;
         }
+        let can_campaign = self.can_campaign(context);
         self.election.attempt_count += 1;
+        self.election.is_running = can_campaign && self.election.attempt_count == 1;
         self.schedule_retry(context);
-        if self.can_campaign(context) {
+        if can_campaign {
             context.counters.campaigns_total += 1;
             let message = eraftpb::Message { msg_type: eraftpb::MessageType::MsgHup, ..Default::default() };
             self.drive_raft(context, |raft| step_raft(raft, message));
         } else {
+            self.send_survey(context);
             self.send_inquiry(context);
         }
     }
@@ -176,7 +179,7 @@ impl Replica {
         if self.get_live_leader(context).is_some() {
             return false;
         }
-        let own_last = LogPosition { term: self.raft.raft_log.last_term(), index: self.log().last_index() };
+        let own_last = self.get_last_position();
         let delay = context.config.election_delay;
         match self.raft.state {
             // Of two simultaneous first campaigns with equal logs, only the one with the lower rank continues.

@@ -118,6 +118,7 @@ impl Replica {
             is_active: false,
             last_index_at_tick: 0,
         }));
+        self.survey = None;
         context.counters.elections_total += 1;
         context.queues.eviction_order.insert(self.timeline);
         self.activate_leader(context);

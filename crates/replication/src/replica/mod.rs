@@ -10,6 +10,7 @@
 mod election;
 mod leader;
 mod reconfiguration;
+mod survey;
 
 use std::{mem, sync::Arc};
 
@@ -27,6 +28,7 @@ use crate::{
     context::Context,
     entry_log::EntryLog,
     message::{LogPosition, NodeMessage, ReplicaMessage, Route},
+    prefetch::prefetch_value,
     record::{HardState, Record, ReplicaImage, StoredReplica},
 };
 
@@ -65,6 +67,7 @@ pub(crate) struct Replica {
     vote_sequence: LogSequence,
     logged_term_and_vote: (u64, u64),
     election: ElectionTimer,
+    survey: Option<Box<survey::Survey>>,
 }
 
 impl Replica {
@@ -103,6 +106,7 @@ impl Replica {
             vote_sequence: LogSequence::default(),
             logged_term_and_vote: (term, vote),
             election: ElectionTimer::default(),
+            survey: None,
         })
     }
 
@@ -112,6 +116,19 @@ impl Replica {
 
     pub fn membership(&self) -> &Arc<Membership> {
         &self.log().applied.membership
+    }
+
+    fn get_last_position(&self) -> LogPosition {
+        LogPosition { term: self.raft.raft_log.last_term(), index: self.log().last_index() }
+    }
+
+    /// Starts to load the memory that the replica points to, and that appending or committing an entry will use.
+    pub fn prefetch_parts(&self) {
+        self.log().prefetch_tail();
+        if let Some(leader) = &self.leader {
+            prefetch_value(&**leader);
+            self.raft.prs().iter().for_each(|(_, progress)| prefetch_value(progress));
+        }
     }
 
     pub fn get_hard_state(&self) -> HardState {
@@ -151,16 +168,19 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: ReplicaId, message: ReplicaMessage) {
-        if context.peers.is_any_awaited(self.membership()) {
+        if context.peers.is_any_awaited(self.membership()) && !matches!(message, ReplicaMessage::SurveyRequest { .. }) {
             return;
         }
         let is_for_raft = match &message {
-            ReplicaMessage::Append { entries, .. } => {
+            &ReplicaMessage::Append { term, commit_index, ref entries, .. } => {
+                // The leader retransmits what a backlogged follower drops.
                 if !self.has_rows {
                     self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });
+                } else if entries.is_empty() || !context.is_disk_backlogged(2) {
+                    self.step_message(context, sender, message);
+                    self.review_survey(term, commit_index);
                 }
-                // The leader retransmits what a backlogged follower drops.
-                self.has_rows && (entries.is_empty() || !context.is_disk_backlogged(2))
+                return;
             }
             ReplicaMessage::AppendAccepted { .. } | ReplicaMessage::AppendRejected { .. } => {
                 return self.handle_append_reply(context, sender, message);
@@ -174,10 +194,25 @@ impl Replica {
                 false
             }
             &ReplicaMessage::VoteRequest { is_pre_vote, term, last, .. } => {
-                !is_pre_vote || self.admit_pre_vote(context, sender, term, last)
+                (!is_pre_vote || self.admit_pre_vote(context, sender, term, last))
+                    && (term < self.raft.term || self.can_support_log(context, last))
             }
             ReplicaMessage::VoteReply { .. } => true,
             ReplicaMessage::Acknowledged { .. } => false,
+            &ReplicaMessage::SurveyRequest { boot_id } => {
+                self.send_message(
+                    context,
+                    sender,
+                    ReplicaMessage::SurveyReply { boot_id, last: self.get_last_position() },
+                );
+                false
+            }
+            &ReplicaMessage::SurveyReply { boot_id, last } => {
+                if boot_id == context.outbox.boot_id {
+                    self.handle_survey_reply(context, sender, last);
+                }
+                false
+            }
             ReplicaMessage::TimeoutNow { .. } => self.can_campaign(context),
             &ReplicaMessage::Resigned { term } => {
                 if term >= self.raft.term {
@@ -202,7 +237,13 @@ impl Replica {
                 false
             }
         };
-        if is_for_raft && let Some(message) = message.into_raft(sender.to_raft_id()) {
+        if is_for_raft {
+            self.step_message(context, sender, message);
+        }
+    }
+
+    fn step_message(&mut self, context: &mut Context, sender: ReplicaId, message: ReplicaMessage) {
+        if let Some(message) = message.into_raft(sender.to_raft_id()) {
             self.drive_raft(context, |raft| step_raft(raft, message));
         }
     }
@@ -366,6 +407,7 @@ impl Replica {
         if !is_affected && self.membership().nodes().all(|other| other != node) {
             return;
         }
+        self.send_survey(context);
         if self.leader.is_some() {
             self.review_leadership(context, node);
         } else if has_restarted && node == leader.node {

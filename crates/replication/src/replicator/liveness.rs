@@ -38,7 +38,7 @@ impl Replicator {
 
     /// Reports that the connection to `node` was reset or refused. The node is suspected at once.
     pub fn handle_disconnect(&mut self, now: Now, node: NodeId) {
-        self.begin_input(now);
+        self.handle_queued_messages(now);
         if let Some(peer) = self.context.peers.get_mut(node).filter(|peer| peer.is_watched) {
             peer.is_disconnected = true;
             self.update_peer_health(node, false);
@@ -58,6 +58,7 @@ impl Replicator {
             record_count: context.outbox.durable_record_count,
             witnesses: peer.stored.witnesses.clone(),
             is_healthy: context.is_ready && !context.is_disk_stalled && context.peers.is_heard(peer),
+            is_starting: !context.is_ready,
             is_stopping: context.is_stopping,
             is_watching: peer.is_watched,
         };
@@ -190,6 +191,10 @@ impl Replicator {
                 self.send_heartbeat(node, None);
             }
             self.update_peer_health(node, false);
+        }
+        if self.context.is_disk_copied && !self.replicas.values().any(|replica| replica.is_surveying()) {
+            self.context.is_disk_copied = false;
+            self.context.outbox.append_record(&Record::DiskCopied(false));
         }
         self.log_peers();
         for timeline in mem::take(&mut self.context.queues.active_leaders) {

@@ -21,9 +21,12 @@ use crate::{
     context::Context,
     identity::BootHistory,
     message::{NodeMessage, ReplicaMessage, Route},
+    prefetch::prefetch_value,
     record::{Record, StoredReplica, Tombstone},
     replica::Replica,
 };
+
+const PREFETCH_GROUP_SIZE: usize = 16;
 
 /// All replicas of one node.
 ///
@@ -34,6 +37,7 @@ pub struct Replicator {
     replicas: FxHashMap<TimelineId, Box<Replica>>,
     /// The last removed replica of each timeline that is not hosted.
     tombstones: FxHashMap<TimelineId, Tombstone>,
+    inbox: Vec<(NodeId, Route, ReplicaMessage)>,
     boot_history: BootHistory,
     /// The record of the current boot, which heartbeats wait for.
     boot_sequence: LogSequence,
@@ -62,8 +66,12 @@ impl Replicator {
         }
     }
 
+    /// Takes a message from a peer. Messages between replicas wait for [`Self::handle_queued_messages`].
     pub fn handle_message(&mut self, now: Now, sender: NodeId, message: Message) {
         self.begin_input(now);
+        if !matches!(message.0, NodeMessage::Replica(..) | NodeMessage::Durability { .. }) {
+            self.drain_inbox();
+        }
         if let NodeMessage::Heartbeat(heartbeat) = &message.0 {
             return self.handle_heartbeat(sender, heartbeat);
         }
@@ -76,7 +84,7 @@ impl Replicator {
             NodeMessage::Durability { boot_id, record_count } => peer.witness_record_count(boot_id, record_count),
             NodeMessage::Heartbeat(_) => {}
             _ if !self.context.is_ready => {}
-            NodeMessage::Replica(route, message) => self.route_message(sender, route, message),
+            NodeMessage::Replica(route, message) => self.inbox.push((sender, route, message)),
             NodeMessage::CreationProbe { probe, timelines } => self.handle_creation_probe(sender, probe, timelines),
             NodeMessage::CreationReply { probe, incarnation, absent, existing } => {
                 self.handle_creation_reply(sender, probe, incarnation, &absent, &existing);
@@ -84,6 +92,42 @@ impl Replicator {
             NodeMessage::Genesis { timeline, membership } => self.create_initial_replica(timeline, membership),
             NodeMessage::SnapshotChunk(route, chunk) => self.handle_snapshot_chunk(sender, route, *chunk),
             NodeMessage::SnapshotReply { session_id, reply } => self.handle_snapshot_reply(session_id, reply),
+        }
+    }
+
+    /// Handles the waiting messages as a batch. [`Self::flush`] does that too, but if the driver calls this first, what
+    /// the upper layers write in response to the events goes out with the same flush.
+    pub fn handle_queued_messages(&mut self, now: Now) {
+        self.begin_input(now);
+        self.drain_inbox();
+    }
+
+    fn drain_inbox(&mut self) {
+        let mut inbox = mem::take(&mut self.inbox);
+        self.drain_with_prefetch(
+            &mut inbox,
+            |item| item.1.timeline,
+            |replicator, (sender, route, message)| {
+                replicator.route_message(sender, route, message);
+            },
+        );
+        self.inbox = inbox;
+    }
+
+    /// Passes each of `items` to `action`, after the memory of its replica has been requested.
+    fn drain_with_prefetch<T>(
+        &mut self,
+        items: &mut Vec<T>,
+        get_timeline: impl Fn(&T) -> TimelineId,
+        mut action: impl FnMut(&mut Self, T),
+    ) {
+        let mut remaining = items.drain(..);
+        while remaining.len() > 0 {
+            let group = &remaining.as_slice()[..remaining.len().min(PREFETCH_GROUP_SIZE)];
+            let replicas = || group.iter().filter_map(|item| self.replicas.get(&get_timeline(item)));
+            replicas().for_each(|replica| prefetch_value(&**replica));
+            replicas().for_each(|replica| replica.prefetch_parts());
+            remaining.by_ref().take(PREFETCH_GROUP_SIZE).for_each(|item| action(self, item));
         }
     }
 
@@ -105,6 +149,10 @@ impl Replicator {
                 );
             }
             (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed(_)) => {}
+            (None, ReplicaMessage::SurveyRequest { boot_id }) => {
+                let reply = ReplicaMessage::SurveyReply { boot_id, last: Default::default() };
+                self.context.outbox.send_message(sender, NodeMessage::Replica(route.reverse(), reply));
+            }
             (None, _) => self.report_missing_replica(sender, route),
         }
     }
@@ -136,7 +184,7 @@ impl Replicator {
 
     /// Handles timeouts and proposes the open batches. It is an input: it can raise events.
     pub fn flush(&mut self, now: Now) {
-        self.begin_input(now);
+        self.handle_queued_messages(now);
         self.flush_liveness();
         self.flush_creations();
         let now = now.monotonic;
@@ -172,16 +220,21 @@ impl Replicator {
             }
             queues.deferred_batches.pop_front();
         }
-        for timeline in timelines.drain(..) {
-            self.with_replica(timeline, Replica::propose_batch);
-        }
+        self.drain_with_prefetch(
+            &mut timelines,
+            |timeline| *timeline,
+            |replicator, timeline| {
+                replicator.with_replica(timeline, Replica::propose_batch);
+            },
+        );
         self.context.queues.immediate_batches = timelines;
     }
 
     /// Returns the monotonic time at which [`Self::flush`] is next due. It can be in the past.
     pub fn get_next_timeout(&self) -> Duration {
         let Context { queues, peers, outbox, .. } = &self.context;
-        let has_work = !queues.immediate_batches.is_empty()
+        let has_work = !self.inbox.is_empty()
+            || !queues.immediate_batches.is_empty()
             || !queues.changing_leaders.is_empty()
             || !peers.newly_watched.is_empty()
             || outbox.has_open_batch()

@@ -61,6 +61,7 @@ struct Recovered {
     /// The replicas of earlier incarnations, whose metadata must be deleted.
     discarded: BTreeSet<TimelineId>,
     node_values: BTreeMap<Key, Row>,
+    is_disk_copied: bool,
     replayed_bytes: usize,
 }
 
@@ -68,8 +69,8 @@ impl Recovered {
     fn load(store: &dyn StateStore, log: &LogHandle) -> Result<Self, StartError> {
         let mut recovered = Self::default();
         if let Some(encoded) = store.get_node_metadata()? {
-            let StoredNode { history, record_count, peers } = decode_metadata(&encoded)?;
-            recovered = Self { history: Some(history), record_count, peers, ..recovered };
+            let StoredNode { history, record_count, peers, is_disk_copied } = decode_metadata(&encoded)?;
+            recovered = Self { history: Some(history), record_count, peers, is_disk_copied, ..recovered };
         }
         for (timeline, encoded) in store.list_replica_metadata()? {
             recovered.replicas.insert(timeline, (decode_metadata(&encoded)?, false));
@@ -103,6 +104,7 @@ impl Recovered {
             Record::HardState { timeline, state } => self.modify_image(sequence, timeline)?.hard_state = state,
             Record::Replica { timeline, stored } => drop(self.replicas.insert(timeline, (stored, true))),
             Record::Peer { node, stored } => drop(self.peers.insert(node, stored.into_owned())),
+            Record::DiskCopied(is_disk_copied) => self.is_disk_copied = is_disk_copied,
             Record::NodeValue { key, row } => drop(self.node_values.insert(key, row)),
         }
         Ok(())
@@ -123,8 +125,16 @@ impl Replicator {
         if let Some(reason) = config.find_invalid_setting() {
             return Err(StartError::InvalidConfig { reason });
         }
-        let Recovered { history, record_count, peers, replicas, discarded, node_values, replayed_bytes } =
-            Recovered::load(&*store, log)?;
+        let Recovered {
+            history,
+            record_count,
+            peers,
+            replicas,
+            discarded,
+            node_values,
+            is_disk_copied,
+            replayed_bytes,
+        } = Recovered::load(&*store, log)?;
         let stored_values = store.scan_rows(NODE_VALUE_TIMELINE, &Scan::forward(get_full_range(), u32::MAX))?;
         let all_values: BTreeMap<_, _> = stored_values.into_iter().chain(node_values.clone()).collect();
         let checkpoints = Checkpoints::new(store.get_log_start()?, node_values);
@@ -141,6 +151,7 @@ impl Replicator {
             context,
             replicas: FxHashMap::default(),
             tombstones: FxHashMap::default(),
+            inbox: Vec::new(),
             boot_sequence: LogSequence::default(),
             liveness: Default::default(),
             creations: Default::default(),
@@ -158,11 +169,15 @@ impl Replicator {
             match stored {
                 StoredReplica::Removed(tombstone) => drop(replicator.tombstones.insert(timeline, tombstone)),
                 StoredReplica::Hosted(image) => {
-                    drop(replicator.replicas.insert(timeline, Replica::new(context, timeline, *image)))
+                    let mut replica = Replica::new(context, timeline, *image);
+                    replica.begin_survey();
+                    replicator.replicas.insert(timeline, replica);
                 }
             }
         }
+        context.is_disk_copied |= is_disk_copied;
         if context.config.is_disk_copied {
+            context.outbox.append_record(&Record::DiskCopied(true));
             for node in context.peers.newly_watched.clone() {
                 context.peers.set_awaited(node, true);
             }

@@ -1,4 +1,4 @@
-use vatline_model::{LeaderStatus, Timelines};
+use vatline_model::{LeaderStatus, Timelines, Urgency};
 
 use crate::{harness::Disk, *};
 
@@ -57,6 +57,44 @@ fn copied_disk_waits_for_every_witness() {
     cluster.cut_node(NODE_3);
     let old_disk = cluster.get_machine(NODE_2).disk.duplicate();
     check_rejoin(cluster, old_disk, true);
+}
+
+#[test]
+fn leader_that_lost_its_last_sync_does_not_elect_a_shorter_log() {
+    for is_disk_copied in [false, true] {
+        let mut cluster = start_cluster(3, 1, |_| {});
+        cluster.step_probability = 0.0;
+        cluster.run_for(ms(1_100));
+        let old_disk = cluster.get_machine(NODE_1).disk.duplicate();
+        // Node 3 misses the step, and no message of node 1 after its sync arrives.
+        cluster.cut_links.insert((NODE_1, NODE_3));
+        let step_count = cluster.timelines[&TIMELINE].acknowledged_step_count;
+        cluster.run_step(NODE_1, TIMELINE, Urgency::Immediate);
+        cluster.run_for(ms(2));
+        cluster.cut_links.insert((NODE_1, NODE_2));
+        cluster.run_until(ms(20), |cluster| cluster.timelines[&TIMELINE].acknowledged_step_count > step_count);
+
+        // Only node 2 has the step, and it does not campaign.
+        cluster.get_replicator(NODE_2).begin_shutdown();
+        cluster.crash_node(NODE_1);
+        (cluster.get_machine(NODE_1).disk, cluster.get_machine(NODE_1).is_disk_copied) = (old_disk, is_disk_copied);
+        cluster.run_for(ms(2));
+        cluster.heal_faults();
+        cluster.run_for(ms(3_000));
+        cluster.crash_node(NODE_2);
+        if is_disk_copied {
+            cluster.crash_node(NODE_1);
+            cluster.start_node(NODE_1);
+            cluster.run_for(ms(3_000));
+        }
+        assert_eq!(
+            (cluster.find_leader(TIMELINE), cluster.sum_counter(|report| report.old_disk_detections_total)),
+            (None, 0)
+        );
+        cluster.heal_faults();
+        cluster.step_probability = 0.05;
+        cluster.verify_replicas();
+    }
 }
 
 #[test]

@@ -272,17 +272,20 @@ impl Cluster {
     }
 
     fn run_workload(&mut self, node: NodeId) {
-        let process = self.machines.get_mut(&node).unwrap().process.as_mut().unwrap();
-        for (&timeline, Leadership { model, pending }) in &mut process.leaderships {
+        let leaderships = &self.machines[&node].process.as_ref().unwrap().leaderships;
+        for timeline in leaderships.keys().copied().collect::<Vec<_>>() {
             while self.rng.random_bool(self.step_probability) {
-                model.run_step(&mut process.replicator, timeline, &mut self.rng);
                 let urgency = if self.rng.random_bool(0.2) { Urgency::Deferred } else { Urgency::Immediate };
-                pending.insert(
-                    process.replicator.request_commit(timeline, Timestamp(model.step_count), urgency),
-                    model.step_count,
-                );
+                self.run_step(node, timeline, urgency);
             }
         }
+    }
+
+    pub fn run_step(&mut self, node: NodeId, timeline: TimelineId, urgency: Urgency) {
+        let Process { replicator, leaderships, .. } = self.machines.get_mut(&node).unwrap().process.as_mut().unwrap();
+        let Leadership { model, pending } = leaderships.get_mut(&timeline).unwrap();
+        model.run_step(replicator, timeline, &mut self.rng);
+        pending.insert(replicator.request_commit(timeline, Timestamp(model.step_count), urgency), model.step_count);
     }
 
     fn drain_outputs(&mut self, node: NodeId) {

@@ -1,0 +1,66 @@
+//! The check that a restarted replica makes before it votes.
+//!
+//! Witnesses miss the loss of a disk's very last records: a leader counts its own sync before it has announced it, and
+//! stores what it witnesses only after it has counted the acknowledgement. So a restarted replica asks the other voters
+//! where their logs end, and supports only a log that is at least as recent as all of those. It waits for the voters
+//! that are available or starting, and for all of them if its disk is a copy. The survey ends when it has caught up with a leader.
+
+use smallvec::SmallVec;
+
+use super::Replica;
+use crate::{
+    Member, ReplicaId,
+    context::Context,
+    message::{LogPosition, ReplicaMessage},
+};
+
+/// The answers so far.
+pub(super) type Survey = SmallVec<[(ReplicaId, LogPosition); 4]>;
+
+impl Replica {
+    pub fn begin_survey(&mut self) {
+        self.survey = Some(Box::default());
+    }
+
+    pub fn is_surveying(&self) -> bool {
+        self.survey.is_some()
+    }
+
+    /// Iterates over the voters whose answer matters, each with its answer.
+    fn surveyed_voters<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (&'a Member, Option<LogPosition>)> {
+        self.survey.iter().flat_map(move |survey| {
+            let matters = move |member: &&Member| {
+                let is_expected = context.is_available(member) || context.peers.is_starting(member.id.node);
+                member.is_voter && !context.peers.is_lost(member) && (is_expected || context.is_disk_copied)
+            };
+            let get_answer = |id| survey.iter().find(|answer| answer.0 == id).map(|answer| answer.1);
+            self.other_members().filter(matters).map(move |member| (member, get_answer(member.id)))
+        })
+    }
+
+    /// Returns true if this replica may help to elect a log that ends at `last`.
+    pub(super) fn can_support_log(&self, context: &Context, last: LogPosition) -> bool {
+        self.surveyed_voters(context).all(|(_, answer)| answer.is_some_and(|answer| answer <= last))
+    }
+
+    pub(super) fn send_survey(&self, context: &mut Context) {
+        let silent = self.surveyed_voters(context).filter(|(_, answer)| answer.is_none());
+        for id in silent.map(|(member, _)| member.id).collect::<SmallVec<[_; 4]>>() {
+            self.send_message(context, id, ReplicaMessage::SurveyRequest { boot_id: context.outbox.boot_id });
+        }
+    }
+
+    pub(super) fn handle_survey_reply(&mut self, context: &mut Context, sender: ReplicaId, last: LogPosition) {
+        let Some(survey) = self.survey.as_mut().filter(|survey| survey.iter().all(|answer| answer.0 != sender)) else {
+            return;
+        };
+        survey.push((sender, last));
+        self.schedule_ranked_campaign(context, Default::default());
+    }
+
+    /// Follows an `Append` of `term`. Ends the survey if this replica now has every committed entry.
+    pub(super) fn review_survey(&mut self, term: u64, commit_index: u64) {
+        let applied = &self.raft.store().applied;
+        self.survey.take_if(|_| applied.term == term && applied.index >= commit_index);
+    }
+}
