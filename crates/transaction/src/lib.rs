@@ -170,6 +170,7 @@ impl Transactions {
     fn serve_request(&mut self, host: &mut Host, routed: Routed) {
         let shared = &mut self.shared;
         let Some(leader) = self.leaders.get_mut(&routed.timeline) else { return shared.redirect_request(host, routed) };
+        shared.router.learn_sender(&routed);
         match routed.request {
             Request::Fetch(fetch) => leader.handle_fetch(shared, host, routed.origin, fetch),
             Request::Prepare(prepare) => leader.handle_prepare(shared, host, prepare),

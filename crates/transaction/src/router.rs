@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use vatline_commit::CommitMessage;
 use vatline_model::{LeaderStatus, NodeId, TimelineId};
 
 use crate::{
@@ -70,6 +71,27 @@ impl Router {
         self.silent_nodes.contains(&node)
     }
 
+    /// Notes the leader that sent `routed`, if the answer goes to its timeline. Nothing waits for such an answer here,
+    /// so nothing would probe that timeline, and every repetition would be answered to a leader that has failed.
+    pub fn learn_sender(&mut self, routed: &Routed) {
+        let timeline = match routed.request {
+            Request::Commit(CommitMessage::Phase1a { ballot, .. } | CommitMessage::Phase2a { ballot, .. }) => {
+                ballot.timeline
+            }
+            Request::Commit(CommitMessage::Inquire { acceptor, .. }) => acceptor,
+            Request::Deliver { source, .. } => source,
+            _ => return,
+        };
+        self.set_silent(routed.origin, false);
+        self.suggest_leader(timeline, routed.origin);
+    }
+
+    fn suggest_leader(&mut self, timeline: TimelineId, leader: NodeId) {
+        if self.hints.get(&timeline).is_none_or(|hint| hint.leader != leader) {
+            self.hints.insert(timeline, Hint { leader, confirmed_at: None });
+        }
+    }
+
     pub fn get_health(&self, timeline: TimelineId) -> Health {
         self.probes.get(&timeline).map_or(Health::Healthy, |probe| probe.health)
     }
@@ -82,7 +104,9 @@ impl Router {
         let replicas = host.placement.get_replicas(timeline);
         let mut candidates =
             self.hints.get(&timeline).map(|hint| hint.leader).into_iter().chain(replicas.iter().copied());
-        candidates.find(|&node| !self.is_silent(node)).or(replicas.first().copied())
+        candidates
+            .find(|&node| !self.is_silent(node) && !host.timelines.is_suspected(node))
+            .or(replicas.first().copied())
     }
 }
 
@@ -171,11 +195,7 @@ impl Shared {
             return probe.parked.into_iter().for_each(|routed| self.send(reporter, Body::Request(routed), false));
         }
         match status {
-            LeaderStatus::Known(leader) => {
-                if self.router.hints.get(&timeline).is_none_or(|hint| hint.leader != leader) {
-                    self.router.hints.insert(timeline, Hint { leader, confirmed_at: None });
-                }
-            }
+            LeaderStatus::Known(leader) => self.router.suggest_leader(timeline, leader),
             LeaderStatus::NotHosted => host.placement.request_refresh(),
             LeaderStatus::Electing | LeaderStatus::NoQuorum => {}
         }
