@@ -46,7 +46,7 @@ The thread's CPU clock is a system call, so it is first read after 1 ms of elaps
 time could have used up the budget. Being descheduled therefore costs at most 1 ms of it.
 
 The background limit was a flat 10 s, because an audit of 200,000 accounts takes up to 3 s. That let one endless loop
-occupy the background thread for 10 s. It is now 3 s plus 100 µs per loaded object.
+occupy the background thread for 10 s. It is now 3 s plus 100 µs per loaded object, up to 20 s.
 
 ## Leaks between executions
 

@@ -35,6 +35,8 @@ pub struct Limits {
     pub cpu_time: Duration,
     /// Added to `cpu_time` for each object that is loaded, so that an endless loop ends early and an audit does not.
     pub cpu_time_per_object: Duration,
+    /// The most that loaded objects can add to `cpu_time`.
+    pub max_added_cpu_time: Duration,
     /// Growth of the JavaScript heap plus the engine's own buffers, in bytes.
     pub heap_bytes: usize,
     /// The size of one string, array or buffer, in bytes. It bounds the built-in functions that take linear time.
@@ -49,12 +51,18 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Returns the CPU time above which an execution is stuck, however many objects it has loaded.
+    pub fn get_max_cpu_time(&self) -> Duration {
+        self.cpu_time.saturating_add(self.max_added_cpu_time)
+    }
+
     /// Returns the defaults of `lane`.
     pub fn for_lane(lane: Lane) -> Self {
         match lane {
             Lane::Inline => Self {
                 cpu_time: Lane::INLINE_CPU_BUDGET,
                 cpu_time_per_object: Duration::ZERO,
+                max_added_cpu_time: Duration::ZERO,
                 heap_bytes: 4 << 20,
                 block_bytes: 512 << 10,
                 bigint_block_bytes: 20 << 10,
@@ -64,6 +72,7 @@ impl Limits {
             Lane::Background => Self {
                 cpu_time: Duration::from_secs(3),
                 cpu_time_per_object: Duration::from_micros(100),
+                max_added_cpu_time: Duration::from_secs(17),
                 heap_bytes: 512 << 20,
                 block_bytes: 128 << 20,
                 bigint_block_bytes: 128 << 20,

@@ -62,7 +62,7 @@ impl Default for ServerOptions {
         Self {
             create_engine: Arc::new(create_engine),
             settings: vatline_node::Settings::default(),
-            stuck_timeout: Limits::for_lane(Lane::Background).cpu_time * 3 / 2,
+            stuck_timeout: Limits::for_lane(Lane::Background).get_max_cpu_time() * 3 / 2,
         }
     }
 }

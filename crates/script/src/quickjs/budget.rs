@@ -145,7 +145,8 @@ impl Budget {
 
     pub fn get_cpu_limit(&self) -> Duration {
         let limits = self.limits.get();
-        limits.cpu_time.saturating_add(limits.cpu_time_per_object.saturating_mul(self.loaded_object_count.get()))
+        let added_time = limits.cpu_time_per_object.saturating_mul(self.loaded_object_count.get());
+        limits.cpu_time.saturating_add(added_time).min(limits.get_max_cpu_time())
     }
 
     pub fn check_clock(&self) {
