@@ -316,6 +316,8 @@ impl Directory {
         }
         if timeline == TimelineId::DIRECTORY {
             self.leader = None;
+        }
+        if timeline == TimelineId::DIRECTORY || self.context.map.moving_timelines().contains(&timeline) {
             self.context.wake_now();
         }
         self.hosting.handle_leadership(&self.context, timeline);

@@ -4,3 +4,4 @@ mod commands;
 mod harness;
 mod http_api;
 mod lifecycle;
+mod membership;

@@ -1,0 +1,63 @@
+//! `timeline move`, `node add` and `node drain`.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{TestCluster, find_free_ports, wait_until};
+
+fn add_node(cluster: &TestCluster) -> u64 {
+    cluster.run_json(&["node", "add", "--port", &find_free_ports(2).to_string()])["id"].as_u64().unwrap()
+}
+
+fn wait_for_full_replication(cluster: &TestCluster) {
+    wait_until(|| cluster.run_json(&["status"])["under_replicated_timelines"] == json!([]));
+}
+
+#[test]
+fn a_timeline_moves_although_a_destination_restarts() {
+    let cluster = TestCluster::start(6);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let location = cluster.run_json(&["locate", &account]);
+    let timeline = location["timeline"].to_string();
+    let nodes: Vec<u64> =
+        (1..=6).filter(|&id| !location["replicas"].as_array().unwrap().contains(&json!(id))).collect();
+    cluster.assert_failure(&["timeline", "move", &timeline, "--to", "1,2,7"], "node=7 is not a member");
+
+    cluster.signal_node(nodes[1], Signal::KILL);
+    let destination = format!("{},{},{}", nodes[0], nodes[1], nodes[2]);
+    let mut command = cluster.build_command(&["timeline", "move", &timeline, "--to", &destination]).spawn().unwrap();
+    wait_until(|| cluster.run_json(&["locate", &account])["moving_to"] == json!(nodes));
+    cluster.run(&["call", &account, "deposit", "7"]);
+    assert!(command.try_wait().unwrap().is_none(), "the move cannot be complete without its destination");
+    cluster.run(&["cluster", "start", "--node", &nodes[1].to_string()]);
+    assert!(command.wait().unwrap().success());
+    assert_eq!(cluster.run_json(&["locate", &account])["replicas"], json!(nodes));
+    assert_eq!(cluster.run(&["query", &account, "getBalance"]), "77");
+}
+
+#[test]
+fn a_cluster_grows_from_one_node_and_outlives_its_founder() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    assert_eq!([(); 2].map(|()| add_node(&cluster)), [2, 3]);
+    cluster.assert_failure(&["node", "add", "--id", "2", "--no-start"], "node=2 is or was a member");
+    cluster.assert_failure(&["node", "drain", "1"], "add a node first");
+
+    // With an empty disk, the founder must join the cluster, and not found it again.
+    cluster.run(&["cluster", "stop", "--node", "1"]);
+    std::fs::remove_dir_all(cluster.read_node(1)["data_directory"].as_str().unwrap()).unwrap();
+    cluster.run(&["cluster", "start", "--node", "1"]);
+    assert_eq!(cluster.call(1, &account, "getBalance", json!([])).1["result"], 70);
+    wait_for_full_replication(&cluster);
+
+    assert_eq!(add_node(&cluster), 4);
+    cluster.run(&["node", "drain", "1"]);
+    cluster.run(&["cluster", "stop"]);
+    cluster.run(&["cluster", "start"]);
+    let status = cluster.run_json(&["status"]);
+    assert_eq!(status["nodes"].as_array().unwrap().iter().map(|node| &node["id"]).collect::<Vec<_>>(), [2, 3, 4]);
+    assert_eq!(cluster.run(&["query", &account, "getBalance"]), "70");
+    assert_eq!(cluster.run(&["query", &cluster.open_account(5), "getBalance"]), "5");
+}
