@@ -27,7 +27,7 @@ use crate::{
 
 /// A leader that has not answered for this long may have been replaced without knowing it.
 const SLOW_RESPONSE_DELAY: Duration = Duration::from_millis(250);
-/// The interval at which a slow request checks its route.
+/// The interval at which a slow request checks its route. It grows with the age of the request, so that a backlog is cheap.
 const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(80);
 /// The interval of searches on behalf of a slow request whose leader commits other calls.
 const BUSY_LEADER_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -153,7 +153,7 @@ impl<'a> Delivery<'a> {
             self.action_time = now;
             self.search = Some(self.router.join_search(self.timeline));
         }
-        self.check_time = now + ROUTE_CHECK_INTERVAL;
+        self.check_time = now + ROUTE_CHECK_INTERVAL.max((now - self.start_time) / 8).min(BUSY_LEADER_SEARCH_INTERVAL);
         self.check_time
     }
 

@@ -9,7 +9,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicU32, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -38,6 +38,9 @@ const TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(5);
 const TOPOLOGY_REFRESH_INTERVAL: Duration = Duration::from_millis(400);
 /// The minimum time between the starts of two searches for one timeline.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(40);
+/// With many concurrent searches, each adds this to the interval. That limits a client to 20,000 searches per second,
+/// so that it overloads neither itself nor a recovering cluster.
+const SEARCH_SPACING: Duration = Duration::from_micros(50);
 /// The time that a search waits for each of its steps. A later answer still updates the route.
 const SEARCH_STEP_TIMEOUT: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -62,7 +65,7 @@ struct Route {
     leader: Option<Arc<Connection>>,
     fetch_time: Option<Instant>,
     search: Option<Search>,
-    next_search_time: Option<Instant>,
+    last_search_start: Option<Instant>,
     outage: Option<Outage>,
 }
 
@@ -85,6 +88,8 @@ pub(crate) struct Router {
     /// Held during a fetch, so that concurrent requests fetch each page once.
     fetch_lock: tokio::sync::Mutex<()>,
     next_node_index: AtomicUsize,
+    /// The searches that are running or waiting for their start.
+    search_count: AtomicU32,
 }
 
 impl Router {
@@ -97,6 +102,7 @@ impl Router {
             connector,
             session,
             fetch_lock: tokio::sync::Mutex::default(),
+            search_count: AtomicU32::new(0),
             // Clients start at different seeds.
             next_node_index: AtomicUsize::new(u16::from_le_bytes([session.0[0], session.0[1]]).into()),
         })
@@ -177,14 +183,17 @@ impl Router {
         if let Some(search) = &route.search {
             return search.clone();
         }
+        let interval = SEARCH_INTERVAL.max(SEARCH_SPACING * self.search_count.load(Ordering::Relaxed));
         let (sender, search) = watch::channel(());
-        let (router, start_time) = (self.clone(), route.next_search_time);
+        let (router, start_time) = (self.clone(), route.last_search_start.map(|time| time + interval));
+        self.search_count.fetch_add(1, Ordering::Relaxed);
         tokio::spawn(async move {
             if let Some(start_time) = start_time.filter(|&time| time > Instant::now()) {
                 sleep_until(start_time).await;
             }
             router.search_leader(timeline).await;
             router.update_route(timeline, |route| route.search = None);
+            router.search_count.fetch_sub(1, Ordering::Relaxed);
             drop(sender);
         });
         route.search.insert(search).clone()
@@ -249,7 +258,7 @@ impl Router {
         let has_found_leader = self.probe_replicas(timeline).await;
         let now = Instant::now();
         self.update_route(timeline, |route| {
-            route.next_search_time = Some(start_time + SEARCH_INTERVAL);
+            route.last_search_start = Some(start_time);
             let is_leader_only_slow = had_ready_leader && route.leader.as_ref().is_some_and(|leader| leader.is_ready());
             if !has_found_leader && !is_leader_only_slow {
                 let outage = route.outage.filter(|outage| now - outage.last_search_time < OUTAGE_EXPIRY);

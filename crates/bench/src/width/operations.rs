@@ -60,7 +60,7 @@ pub async fn time_messages(cluster: &Cluster, recorder: &mut Recorder) -> Result
 pub async fn time_values(cluster: &Cluster, recorder: &mut Recorder) -> Result<()> {
     let shard = Shards::create(cluster, 1, 0).await?.shards[0];
     let mut random = SmallRng::seed_from_u64(1);
-    for kibibytes in [1, 1024, 4096] {
+    for kibibytes in [1, 100, 4000] {
         let mut blob = vec![0; kibibytes << 10];
         random.fill_bytes(&mut blob);
         let write_blob = async || {
