@@ -5,5 +5,5 @@ cd "$(dirname "$0")/.."
 
 scripts/install-tools.sh
 # This also builds the `vatline` binary, on which the TypeScript client's tests start their cluster.
-cargo test --workspace --locked
+cargo test --workspace --locked --no-fail-fast
 npm test

@@ -63,6 +63,10 @@ export class Connection {
     return this.#status === "ready";
   }
 
+  get outstandingCount(): number {
+    return this.#handlers.size;
+  }
+
   /** Connects unless the last attempt has just failed, and returns whether the node is ready. */
   async connect(): Promise<boolean> {
     if (this.#status === "disconnected" && performance.now() >= this.#failureTime + RECONNECT_DELAY_MS) this.#open();

@@ -12,6 +12,8 @@ import type { Route, Router } from "./router.js";
 const SLOW_RESPONSE_DELAY_MS = 250;
 /** The interval at which a slow request checks its route. */
 const ROUTE_CHECK_INTERVAL_MS = 80;
+/** Lengthens that interval when many requests wait for one node, whose checks would saturate the event loop. */
+const MAX_ROUTE_CHECKS_PER_MS = 10;
 /** The interval of searches on behalf of a slow request whose leader commits other calls. */
 const BUSY_LEADER_SEARCH_INTERVAL_MS = 1000;
 /** The number of copies that follow hints without a delay. */
@@ -93,6 +95,7 @@ class Delivery {
 
   #finish(result: Response | Error): undefined {
     this.#isFinished = true;
+    this.#route.observers.delete(this);
     clearTimeout(this.#timer);
     if (this.#outstanding.size > 0 || !(result instanceof Error)) this.#markProposed();
     if (result instanceof Error) this.reject(result);
@@ -125,13 +128,15 @@ class Delivery {
 
   /** Searches often if the leader commits nothing, as when it is cut off, and rarely if it is only busy. */
   #checkSlowLeader(leader: Connection, now: number): number {
+    this.#route.observers.add(this);
     if (now < this.#checkTime) return this.#checkTime;
     const isSearchDue = now >= this.#actionTime + BUSY_LEADER_SEARCH_INTERVAL_MS;
     if (isSearchDue || now >= leader.lastCommitTime + SLOW_RESPONSE_DELAY_MS) {
       this.#actionTime = now;
       this.#joinSearch();
     }
-    return (this.#checkTime = now + ROUTE_CHECK_INTERVAL_MS);
+    return (this.#checkTime =
+      now + Math.max(ROUTE_CHECK_INTERVAL_MS, leader.outstandingCount / MAX_ROUTE_CHECKS_PER_MS));
   }
 
   #joinSearch(): void {

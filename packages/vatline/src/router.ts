@@ -29,15 +29,30 @@ const OUTAGE_EXPIRY_MS = 60_000;
 export class Route {
   readonly timeline: number;
   replicas: Connection[] = [];
-  leader: Connection | undefined;
+  /** Slow requests, which check their route rarely. They are notified once, when another node becomes the leader. */
+  readonly observers = new Set<{ advance(): void }>();
   fetchTime = -Infinity;
   search: Promise<void> | undefined;
   nextSearchTime = -Infinity;
   /** Consecutive searches that found no leader. */
   outage: { startTime: number; lastSearchTime: number } | undefined;
 
+  #leader: Connection | undefined;
+
   constructor(timeline: number) {
     this.timeline = timeline;
+  }
+
+  get leader(): Connection | undefined {
+    return this.#leader;
+  }
+
+  set leader(leader: Connection | undefined) {
+    if (leader !== undefined && leader !== this.#leader) {
+      for (const observer of this.observers) queueMicrotask(() => observer.advance());
+      this.observers.clear();
+    }
+    this.#leader = leader;
   }
 
   confirmLeader(leader: Connection): void {

@@ -51,7 +51,7 @@ export class Savings extends Account {
 
 export default class Bank extends Persistent {
   openAccount(owner: string) {
-    return create(Account, [owner], { newVat: true });
+    return create(Account, [owner], { newVat: true, replicaCount: 3 });
   }
 
   echo<Value>(value: Value) {

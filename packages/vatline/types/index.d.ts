@@ -20,7 +20,7 @@ export interface NotAMethod {
 }
 
 /** `Name`, unless a member of that name is never callable through a reference. */
-export type CallableName<Name> = Name extends `_${string}` | "migrate" | "then" ? never : Name;
+export type CallableName<Name> = Name extends `_${string}` | "migrate" | "then" | "toJSON" ? never : Name;
 
 /** A method as it is called through a reference: with the same arguments, and asynchronously. */
 export type RemoteMethod<Method> = Method extends (...args: infer Args) => infer Result
@@ -42,7 +42,7 @@ type SentMethod<Method> = Method extends (...args: infer Args) => void ? (...arg
 export type Sender<Target> = { readonly [Name in keyof Target as CallableName<Name>]-?: SentMethod<Target[Name]> };
 
 /** Where `create` puts an object. The default is the creator's vat. */
-export type Placement = { near: Ref } | { newVat: true; replicas?: 3 | 5 };
+export type Placement = { near: Ref } | { newVat: true; replicaCount?: 3 | 5 };
 
 /** Creates an object, which is callable at once. `args` are the arguments of its constructor. */
 export function create<Args extends unknown[], Target extends Persistent>(
