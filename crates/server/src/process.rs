@@ -15,6 +15,12 @@ pub fn raise_file_descriptor_limit() {
     }
 }
 
+/// Returns a quarter of the file descriptor limit. Binary clients, peers with handshakes, and HTTP may each use that
+/// many, so that no number of connections keeps the node from opening a file, which would stop it.
+pub fn get_connection_quota() -> usize {
+    (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4).min(1 << 22) as usize
+}
+
 pub fn get_process_cpu_seconds() -> f64 {
     read_clock_seconds(ClockId::ProcessCPUTime)
 }

@@ -135,6 +135,29 @@ fn copied_node_directories_form_a_cluster_with_host_names_and_https() {
     assert_eq!(serde_json::from_str::<serde_json::Value>(log.lines().last().unwrap()).unwrap()["message"], "stopped");
 }
 
+#[test]
+fn connections_cannot_use_up_the_file_descriptors() {
+    let cluster = TestCluster::new();
+    let base_port = find_free_ports(2);
+    cluster.run(&["cluster", "init", "--hosts", &format!("127.0.0.1:{base_port}")]);
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -n 200; exec "$0" node --config "$1""#, BINARY]).arg(cluster.path.join("nodes/1"));
+    let mut process = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let root = cluster.deploy_bank();
+
+    let connect = |port| TcpStream::connect(("127.0.0.1", port)).unwrap();
+    let early_connection = connect(base_port + 1);
+    let idle_connections: Vec<_> = (0..400).map(|index| connect(base_port + index % 2)).collect();
+    assert_eq!(exchange_http(early_connection, "GET", "/health", b"").unwrap().0, 200);
+    drop(idle_connections);
+    assert_eq!(cluster.call(1, &root, "echo", json!([1])).0, 200);
+
+    send_signal(process.0.id(), Signal::TERM);
+    let mut log = String::new();
+    process.0.stderr.take().unwrap().read_to_string(&mut log).unwrap();
+    assert!(process.0.wait().unwrap().success() && !log.contains("Too many open files"), "{log}");
+}
+
 /// The file size limit makes every later write fail, as a full disk does.
 #[cfg(target_os = "linux")]
 #[test]

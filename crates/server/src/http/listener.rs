@@ -16,6 +16,8 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
+use crate::process::get_connection_quota;
+
 const MAX_CONNECTION_COUNT: usize = 10_000;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may wait for the head of its next request.
@@ -29,12 +31,13 @@ pub async fn serve_http(
     router: Router,
     is_stopping: watch::Receiver<bool>,
 ) {
+    let max_connection_count = MAX_CONNECTION_COUNT.min(get_connection_quota());
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             () = wait_for_stop(is_stopping.clone()) => break,
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match accepted {
+            accepted = listener.accept(), if connections.len() < max_connection_count => match accepted {
                 Ok((socket, _)) => {
                     connections.spawn(serve_socket(socket, tls.clone(), router.clone(), is_stopping.clone()));
                 }

@@ -39,7 +39,9 @@ use self::{
     resolver::Resolver,
     stream::{FramedStream, StreamError},
 };
-use crate::{certificates::NodeTls, config::NetworkConfig, credential::CredentialDigest};
+use crate::{
+    certificates::NodeTls, config::NetworkConfig, credential::CredentialDigest, process::get_connection_quota,
+};
 
 const LISTENER_TOKEN: Token = Token(usize::MAX);
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
@@ -108,9 +110,11 @@ pub struct Transport {
     waker: Arc<Waker>,
     listener: TcpListener,
     is_listener_ready: bool,
-    /// Set after a failed `accept`, such as one without a free file descriptor. The next sweep retries.
+    /// Set at `max_connection_count` and after a failed `accept`. The next sweep retries.
     is_accept_suspended: bool,
     connections: Slab<Connection>,
+    /// At this size of `connections`, new ones wait in the listener's backlog.
+    max_connection_count: usize,
     connection_sequence: u64,
     peers: PeerTable,
     resolver: Resolver,
@@ -137,8 +141,10 @@ impl Transport {
         listener: std::net::TcpListener,
         tls: NodeTls,
         operator_digest: CredentialDigest,
-        config: NetworkConfig,
+        mut config: NetworkConfig,
     ) -> io::Result<Self> {
+        let quota = get_connection_quota();
+        config.max_client_connections = config.max_client_connections.min(quota as u64);
         listener.set_nonblocking(true)?;
         let mut listener = TcpListener::from_std(listener);
         let poll = Poll::new()?;
@@ -158,6 +164,7 @@ impl Transport {
             is_listener_ready: false,
             is_accept_suspended: false,
             connections: Slab::new(),
+            max_connection_count: 2 * quota,
             connection_sequence: 0,
             peers: PeerTable::new(node),
             readable_peers: VecDeque::new(),
@@ -293,6 +300,7 @@ impl Transport {
 
     fn accept_connections(&mut self) {
         for _ in 0..MAX_ACCEPTS_PER_ITERATION {
+            self.is_accept_suspended |= self.connections.len() >= self.max_connection_count;
             if !self.is_listener_ready || self.is_accept_suspended {
                 return;
             }
