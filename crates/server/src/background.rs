@@ -161,13 +161,12 @@ impl BackgroundPool {
         }
         let (commands, receiver) = mpsc::channel();
         let (create_engine, inbox) = (self.create_engine.clone(), self.inbox.clone());
-        let thread = thread::Builder::new()
-            .name("background".into())
-            .stack_size(2 * REQUIRED_THREAD_STACK_BYTES)
-            .spawn(move || {
+        let thread = thread::Builder::new().name("background".into()).stack_size(REQUIRED_THREAD_STACK_BYTES).spawn(
+            move || {
                 process::lower_thread_priority();
                 run_worker(&mut *create_engine(Lane::Background), &receiver, &inbox);
-            })?;
+            },
+        )?;
         let idle_since = Instant::now();
         self.workers.push(Worker {
             commands,

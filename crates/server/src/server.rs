@@ -132,7 +132,7 @@ impl Server {
             Startup { config: config.clone(), options, cluster_key, tls, node_socket, console: console.clone() };
         let protocol_thread = thread::Builder::new()
             .name("protocol".into())
-            .stack_size(4 * REQUIRED_THREAD_STACK_BYTES)
+            .stack_size(REQUIRED_THREAD_STACK_BYTES)
             .spawn(move || {
                 let protocol = startup.recover_node()?;
                 inbox_sender.send(protocol.inbox.clone()).expect("`start` waits for the inbox");
