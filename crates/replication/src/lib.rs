@@ -19,6 +19,8 @@ mod config;
 mod context;
 mod entry;
 mod entry_log;
+#[cfg(test)]
+mod format_tests;
 mod identity;
 mod membership;
 mod message;

@@ -199,6 +199,10 @@ impl Replica {
         }
         self.drive_raft(context, |raft| {
             step_raft(raft, message);
+            if let Some(progress) = raft.mut_prs().get_mut(raft_id) {
+                // A new allocation is in the CPU cache, which this buffer will not be at the timeline's next entry.
+                progress.ins.maybe_free_buffer();
+            }
             if is_at_matched {
                 // `raft` ends probing only for an acknowledgement that advances `matched`.
                 raft.mut_prs().get_mut(raft_id).expect("the progress was just found").become_replicate();

@@ -128,6 +128,8 @@ impl Replica {
         if let Some(leader) = &self.leader {
             prefetch_value(&**leader);
             self.raft.prs().iter().for_each(|(_, progress)| prefetch_value(progress));
+            // The set of voters has no address to prefetch, but an early lookup overlaps with the other misses.
+            std::hint::black_box(self.raft.prs().conf().voters().contains(self.raft.id));
         }
     }
 

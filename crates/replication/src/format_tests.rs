@@ -1,0 +1,208 @@
+//! Byte-level fixtures of the entry, record and message formats. A change here needs a new format version.
+
+use std::{borrow::Cow, fmt::Write, sync::Arc};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use smallvec::smallvec;
+use vatline_model::{ErrorCode, Key, NodeId, ObjectId, Row, TimelineId, Timestamp, TurnRecord};
+
+use crate::{
+    Incarnation, Member, Membership, Message, ReplicaId,
+    entry::{Batch, encode_membership},
+    entry_log::{AppliedState, EntryLog, EntryRun, format_digest},
+    identity::{Boot, Witness},
+    message::{ReplicaMessage::*, *},
+    record::*,
+};
+
+const TIMELINE: TimelineId = TimelineId(300);
+const MEMBER: Member =
+    Member { id: ReplicaId { node: NodeId(2), serial: 3 }, incarnation: Incarnation(4), is_voter: true, generation: 5 };
+const BOOT: Boot = Boot { incarnation: Incarnation(4), number: 2, id: 9 };
+const WITNESS: Witness = Witness { boot: BOOT, record_count: 70 };
+const ROUTE: Route = Route { timeline: TIMELINE, sender_serial: 1, recipient_serial: 3 };
+
+fn build_membership() -> Arc<Membership> {
+    Arc::new(Membership {
+        version: 6,
+        members: smallvec![MEMBER],
+        target: smallvec![NodeId(2), NodeId(1)],
+        generation: 7,
+    })
+}
+
+fn get_key(name: &str) -> Key {
+    name.as_bytes().into()
+}
+
+fn encode_batch() -> Vec<u8> {
+    let mut batch = Batch::default();
+    batch.clock = Timestamp(0x0102);
+    let (method, error) = (get_key("buy"), Some(ErrorCode::Cancelled));
+    batch.push_turn(&TurnRecord { timestamp: Timestamp(8), root: TIMELINE, object: ObjectId([1; 12]), method, error });
+    batch.push_write(get_key("put"), Row::from_value(b"a"), None);
+    batch.push_write(get_key("insert"), Row::from_value(b"b"), Some(Row::default()));
+    batch.push_write(get_key("delete"), Row::default(), None);
+    let large_row = Row::from_value(&[0; 2000]);
+    let set_column = |name: &[u8]| large_row.with_changes([(name, Some(&b"c"[..]))]);
+    batch.push_write(get_key("patch"), set_column(b"new"), Some(set_column(b"old")));
+    let mut encoded = Vec::new();
+    batch.encode_and_clear(&mut encoded);
+    encoded
+}
+
+fn build_messages() -> Vec<NodeMessage> {
+    let (first, second) = (LogPosition { term: 1, index: 2 }, LogPosition { term: 3, index: 4 });
+    let probe = ProbeId { boot_id: 9, number: 1 };
+    let replica_messages = [
+        Append {
+            term: 5,
+            previous: first,
+            commit_index: 6,
+            entries: smallvec![WireEntry { term: 7, data: "e".into() }],
+        },
+        AppendAccepted { term: 5, index: 7, commit_index: 6 },
+        AppendRejected { term: 5, index: 7, commit_index: 6, hint: first },
+        VoteRequest { is_pre_vote: true, term: 5, last: first, commit: second },
+        VoteReply { is_pre_vote: false, term: 5, is_granted: true, commit: second },
+        TimeoutNow { term: 5 },
+        Resigned { term: 5 },
+        Inquiry { term: 5, is_leaderless: true },
+        Missing { is_hosted: true },
+        Removed(build_membership()),
+        Acknowledged { term: 5, entry: first },
+        SurveyRequest { boot_id: 9 },
+        SurveyReply { boot_id: 9, last: first },
+    ];
+    let heartbeat = Heartbeat {
+        boot: BOOT,
+        number: 1,
+        challenge: 2,
+        echo: 3,
+        record_count: 4,
+        witnesses: smallvec![WITNESS],
+        is_healthy: true,
+        is_starting: false,
+        is_stopping: false,
+        is_watching: true,
+    };
+    let header =
+        Some(SnapshotHeader { leader_term: 5, recipient: MEMBER, state: AppliedState::new(build_membership()) });
+    let chunk = SnapshotChunk {
+        session_id: 8,
+        number: 0,
+        header,
+        rows: vec![(get_key("k"), Row::from_value(b"v"))],
+        is_last: true,
+    };
+    let node_messages = [
+        NodeMessage::Heartbeat(Box::new(heartbeat)),
+        NodeMessage::Durability { boot_id: 9, record_count: 70 },
+        NodeMessage::CreationProbe { probe, timelines: vec![TIMELINE] },
+        NodeMessage::CreationReply { probe, incarnation: Incarnation(4), absent: vec![TIMELINE], existing: vec![] },
+        NodeMessage::Genesis { timeline: TIMELINE, membership: build_membership() },
+        NodeMessage::SnapshotChunk(ROUTE, Box::new(chunk)),
+    ];
+    let replies = [
+        SnapshotReply::Stored { number: 1 },
+        SnapshotReply::Complete,
+        SnapshotReply::Outdated(first),
+        SnapshotReply::Refused,
+    ];
+    let replica_messages = replica_messages.into_iter().map(|message| NodeMessage::Replica(ROUTE, message));
+    replica_messages
+        .chain(node_messages)
+        .chain(replies.map(|reply| NodeMessage::SnapshotReply { session_id: 8, reply }))
+        .collect()
+}
+
+/// Regenerate the fixture with `UPDATE_FIXTURES=1`.
+#[test]
+fn formats_match_the_fixture() {
+    let mut actual = String::new();
+    let mut add_line = |name: &str, bytes: &[u8]| {
+        writeln!(actual, "{name} {}", bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>()).unwrap();
+    };
+    add_line("batch", &encode_batch());
+    add_line("membership", &encode_membership(&build_membership()));
+
+    let mut log = EntryLog::new(EntryRun::new(AppliedState::new(build_membership())));
+    log.put_entry(1, 1, &encode_batch());
+    log.put_entry(2, 1, &[]);
+    log.apply_next_entry();
+    log.seal_applied_entries();
+    let hard_state = HardState { term: 5, vote: MEMBER.id.to_raft_id(), commit_index: 1 };
+    let hosted = StoredReplica::Hosted(Box::new(ReplicaImage {
+        member: MEMBER,
+        hard_state,
+        has_rows: true,
+        run: log.open_run().clone(),
+    }));
+    let history = postcard::from_bytes(&postcard::to_stdvec(&vec![WITNESS]).unwrap()).unwrap();
+    let peer = StoredPeer { witnesses: smallvec![WITNESS], is_awaited: true };
+    let node =
+        StoredNode { history, record_count: 71, peers: [(NodeId(1), peer.clone())].into(), is_disk_copied: true };
+    add_line("replica_metadata", &encode_metadata(&hosted));
+    add_line("node_metadata", &encode_metadata(&node));
+    for record in [
+        Record::Boot { format_version: FORMAT_VERSION, history: Cow::Borrowed(&node.history) },
+        Record::Entry { timeline: TIMELINE, index: 2, term: 3, commit_index: 1, data: b"e" },
+        Record::HardState { timeline: TIMELINE, state: hard_state },
+        Record::Replica {
+            timeline: TIMELINE,
+            stored: StoredReplica::Removed(Tombstone { serial: 3, membership: build_membership() }),
+        },
+        Record::Peer { node: NodeId(1), stored: Cow::Borrowed(&peer) },
+        Record::NodeValue { key: get_key("k"), row: Row::from_value(b"v") },
+        Record::DiskCopied(true),
+    ] {
+        add_line("record", &postcard::to_stdvec(&record).unwrap());
+    }
+    build_messages()
+        .into_iter()
+        .for_each(|message| add_line("message", &postcard::to_stdvec(&Message(message)).unwrap()));
+    writeln!(actual, "timeline_digest {}", format_digest(log.applied.digest)).unwrap();
+    writeln!(actual, "turn_digest {}", log.turns(1).next().unwrap().digest).unwrap();
+
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.txt");
+    if std::env::var_os("UPDATE_FIXTURES").is_some() {
+        std::fs::write(path, &actual).unwrap();
+    }
+    assert_eq!(actual, std::fs::read_to_string(path).unwrap());
+}
+
+#[test]
+fn raft_messages_survive_conversion() {
+    let mut converted_count = 0;
+    for message in build_messages() {
+        if let NodeMessage::Replica(
+            _,
+            message @ (Append { .. }
+            | AppendAccepted { .. }
+            | AppendRejected { .. }
+            | VoteRequest { .. }
+            | VoteReply { .. }),
+        ) = message
+        {
+            assert_eq!(ReplicaMessage::from_raft(message.clone().into_raft(1).unwrap()), message);
+            converted_count += 1;
+        }
+    }
+    assert_eq!(converted_count, 5);
+}
+
+#[test]
+fn mutated_messages_are_refused_or_decode_stably() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    for message in build_messages() {
+        let encoded = postcard::to_stdvec(&Message(message)).unwrap();
+        assert!((0..encoded.len()).all(|length| postcard::from_bytes::<Message>(&encoded[..length]).is_err()));
+        for _ in 0..1_000 {
+            let mut mutated = encoded.clone();
+            mutated[rng.random_range(0..encoded.len())] = rng.random();
+            if let Ok(decoded) = postcard::from_bytes::<Message>(&mutated) {
+                assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&decoded).unwrap()), Ok(decoded));
+            }
+        }
+    }
+}
