@@ -231,6 +231,6 @@ fn run_worker(engine: &mut dyn Engine, commands: &mpsc::Receiver<Command>, inbox
             }),
             Err(failure) => JobResult::from_failure(id, failure),
         };
-        inbox.send_input(Input::JobFinished(id, result));
+        inbox.send_input(Input::JobFinished(id, Box::new(result)));
     }
 }

@@ -21,7 +21,7 @@ pub enum Input {
         duration: Duration,
     },
     JobFetch(JobId, Needs),
-    JobFinished(JobId, JobResult),
+    JobFinished(JobId, Box<JobResult>),
     GetReport(oneshot::Sender<serde_json::Value>),
     BeginShutdown,
     /// The HTTP server has answered its last request.

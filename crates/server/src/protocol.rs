@@ -177,7 +177,7 @@ impl ProtocolThread {
             }
             Input::JobFetch(job, needs) if self.background.record_fetch(job) => node.handle_job_fetch(now, job, needs),
             Input::JobFinished(job, result) if self.background.record_result(job) => {
-                node.handle_job_result(now, result)
+                node.handle_job_result(now, *result)
             }
             Input::JobFetch(..) | Input::JobFinished(..) => {}
             Input::GetReport(sender) => drop(sender.send(self.build_report())),
