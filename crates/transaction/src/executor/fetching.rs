@@ -47,6 +47,13 @@ impl Transactions {
             fetch.scans.push(scan);
             *is_fetch_needed = true;
         }
+        // A query or a job also fetches from its root. That is no sign that it will follow references elsewhere.
+        let root = transaction.get_root();
+        if fetches.get(&root).is_some_and(|(_, is_needed)| *is_needed)
+            && fetches.values().filter(|(_, is_needed)| *is_needed).count() == 1
+        {
+            fetches.retain(|&timeline, _| timeline == root);
+        }
         let is_lost = |timeline| self.shared.router.get_health(timeline) == Health::Unavailable;
         if let Some((&timeline, _)) =
             fetches.iter().find(|(timeline, (_, is_needed))| *is_needed && is_lost(**timeline))
