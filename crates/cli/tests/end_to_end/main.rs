@@ -1,5 +1,6 @@
 //! Tests of the `vatline` binary on real processes, sockets and disks.
 
+mod bench;
 mod commands;
 mod harness;
 mod http_api;
