@@ -66,6 +66,8 @@ pub struct Clients {
     pub can_results_expire: bool,
     /// The probability of giving up a call when each of its transmissions has been refused.
     pub abandon_probability: f64,
+    /// The probability of sending a request to a random replica although a leader is known.
+    pub stale_route_probability: f64,
     rng: SmallRng,
     tasks: Vec<Task>,
     pending_task_count: usize,
@@ -87,6 +89,7 @@ impl Clients {
             placement: Vec::new(),
             can_results_expire: false,
             abandon_probability: 0.0,
+            stale_route_probability: 0.0,
             rng,
             tasks: Vec::new(),
             pending_task_count: 0,
@@ -284,8 +287,12 @@ impl Clients {
     }
 
     fn record_answer(&mut self, task: TaskId, program: ProgramId, body: &ResponseBody) -> Result<(), Violation> {
-        let is_program_error =
-            |failure: &Failure| matches!(failure.code, ErrorCode::ApplicationError | ErrorCode::CounterOutOfBounds);
+        let is_program_error = |failure: &Failure| {
+            matches!(
+                failure.code,
+                ErrorCode::ApplicationError | ErrorCode::CounterOutOfBounds | ErrorCode::MethodNotAllowed
+            )
+        };
         let (is_committed, observations, is_retained) = match (&self.tasks[task.0].body, body) {
             (RequestBody::Outcome { .. }, &ResponseBody::Outcome { is_committed }) => (is_committed, None, false),
             (RequestBody::Query { .. }, ResponseBody::QueryResult(result)) => (true, decode_payload(result), false),
@@ -400,7 +407,10 @@ impl Clients {
             Route::Leader(timeline) => {
                 let replica = self.placement.get(timeline.0 as usize).and_then(|nodes| nodes.choose(&mut self.rng));
                 let replica = replica.copied().filter(|_| self.rng.random_bool(0.8));
-                self.get_leader_hint(timeline).or(replica).unwrap_or(random_node)
+                // Some clients have not heard of the latest leader.
+                let hint =
+                    self.get_leader_hint(timeline).filter(|_| !self.rng.random_bool(self.stale_route_probability));
+                hint.or(replica).unwrap_or(random_node)
             }
         }
     }

@@ -146,6 +146,21 @@ impl FaultInjector {
         simulation.run_for(end_time.saturating_sub(simulation.time()))
     }
 
+    /// Crashes nodes while they found the cluster, and may give one an empty disk.
+    pub fn disturb_founding(&mut self, simulation: &mut Simulation) -> Result<(), Violation> {
+        let nodes: Vec<NodeId> = simulation.cluster.list_nodes().collect();
+        for _ in 0..self.rng.random_range(1..=4) {
+            simulation.run_for(draw_duration(&mut self.rng, Duration::from_micros(500), Duration::from_millis(100)))?;
+            let node = *nodes.choose(&mut self.rng).expect("a cluster has a node");
+            simulation.cluster.crash_node(node, Crash::PowerLoss);
+            if nodes.len() >= 3 && self.rng.random() && *self.data_loss_node.get_or_insert(node) == node {
+                simulation.cluster.get_machine(node).data_directory = DataDirectory::new(self.rng.random());
+            }
+            simulation.cluster.start_node(node);
+        }
+        Ok(())
+    }
+
     fn inject_fault(&mut self, simulation: &mut Simulation, kind: FaultKind) {
         let time = simulation.time();
         let nodes: Vec<NodeId> = simulation.cluster.list_nodes().collect();
@@ -233,7 +248,10 @@ impl FaultInjector {
             }
             Move => {
                 let timeline = if rng.random_bool(0.15) { TimelineId::DIRECTORY } else { timeline };
-                let replica_count = simulation.clients.placement[timeline.0 as usize].len();
+                let replica_count = match simulation.clients.placement[timeline.0 as usize].len() {
+                    3 if nodes.len() >= 5 && rng.random_bool(0.2) => 5,
+                    replica_count => replica_count,
+                };
                 let replicas = nodes.choose_multiple(rng, replica_count).copied().collect();
                 return submit_directory_request(simulation, DirectoryRequest::MoveTimeline { timeline, replicas });
             }

@@ -37,27 +37,28 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Starts a cluster, deploys, and chooses up to `timeline_count` timelines for the workload.
-    pub fn start(seed: u64, options: ClusterOptions, timeline_count: u32) -> Result<Self, Violation> {
+    /// Starts the nodes. Call [`Self::deploy`] before submitting a program.
+    pub fn new(seed: u64, options: ClusterOptions) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut simulation = Self {
+        let mut clients = Clients::new(SmallRng::from_rng(&mut rng));
+        clients.can_results_expire = options.settings.transaction.result_retention < Duration::from_secs(24 * 3600);
+        Self {
             cluster: Cluster::new(SmallRng::from_rng(&mut rng), options),
-            clients: Clients::new(SmallRng::from_rng(&mut rng)),
+            clients,
             generator: Generator::new(SmallRng::from_rng(&mut rng), vec![TimelineId(1)]),
             rng,
             digests: ReplicaDigests::default(),
             max_wall_clock_origin: WALL_CLOCK_ORIGIN,
-        };
-        let _: DeployReply = simulation.request_admin(Route::AnyNode, &get_deploy_request(0))?;
-        simulation.read_placement()?;
-        let timelines = (1..simulation.clients.placement.len() as u32).take(timeline_count as usize).map(TimelineId);
-        simulation.set_timelines(timelines.collect());
-        Ok(simulation)
+        }
     }
 
-    /// Replaces the generator. Call it before the first program is submitted.
-    pub fn set_timelines(&mut self, timelines: Vec<TimelineId>) {
-        self.generator = Generator::new(SmallRng::from_rng(&mut self.rng), timelines);
+    /// Deploys, and chooses up to `timeline_count` timelines for the workload.
+    pub fn deploy(&mut self, timeline_count: u32) -> Result<(), Violation> {
+        let _: DeployReply = self.request_admin(Route::AnyNode, &get_deploy_request(0))?;
+        self.read_placement()?;
+        let timelines = (1..self.clients.placement.len() as u32).take(timeline_count as usize).map(TimelineId);
+        self.generator = Generator::new(SmallRng::from_rng(&mut self.rng), timelines.collect());
+        Ok(())
     }
 
     pub fn time(&self) -> Duration {

@@ -30,10 +30,15 @@ pub fn run_fault_scenario(seed: u64) -> Result<Statistics, Violation> {
     let (options, fault_kinds) = (settings::draw_options(&mut rng), draw_fault_kinds(&mut rng));
     tracing::info!(?options, ?fault_kinds, "scenario");
     let round_trip = options.network_latency * 2 + options.max_sync_time;
-    let mut simulation = Simulation::start(rng.random(), options, rng.random_range(2..=6))?;
+    let mut simulation = Simulation::new(rng.random(), options);
     simulation.clients.abandon_probability = 0.1;
-
+    simulation.clients.stale_route_probability = 0.2;
     let mut injector = FaultInjector::new(SmallRng::from_rng(&mut rng));
+    if rng.random_bool(0.1) {
+        injector.disturb_founding(&mut simulation)?;
+    }
+    simulation.deploy(rng.random_range(2..=6))?;
+
     let mut time = simulation.time();
     for _ in 0..rng.random_range(4..=12) {
         let request_count = rng.random_range(2..=30);

@@ -26,7 +26,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run_outage_scenario(seed: u64) -> Result<Statistics, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let mut simulation = Simulation::start(rng.random(), ClusterOptions::new(9), rng.random_range(3..=6))?;
+    let mut simulation = Simulation::new(rng.random(), ClusterOptions::new(9));
+    simulation.deploy(rng.random_range(3..=6))?;
     let lost_timeline = simulation.generator.draw_timeline();
     let lost_nodes = simulation.move_to_exclusive_majority(lost_timeline)?;
 
@@ -53,9 +54,12 @@ pub fn run_outage_scenario(seed: u64) -> Result<Statistics, Violation> {
         let mut program = simulation.generator.draw_call(root);
         let is_touching_lost_timeline = rng.random_bool(0.3);
         if is_touching_lost_timeline {
-            program
-                .steps
-                .retain(|step| !matches!(step, Step::Throw | Step::Transfer { .. } | Step::TransferCounters { .. }));
+            program.steps.retain(|step| {
+                !matches!(
+                    step,
+                    Step::Throw | Step::CallMissingMethod | Step::Transfer { .. } | Step::TransferCounters { .. }
+                )
+            });
             program
                 .steps
                 .push(Step::Append(Field { object: ObjectAddress { timeline: lost_timeline, index: 0 }, index: 0 }));

@@ -25,7 +25,8 @@ const MAX_IDLE_FRAMES_PER_NODE_AND_SECOND: u64 = 80;
 
 /// Creates 120 vats per node, sends traffic while 1% of the nodes crash, and then measures the idle cluster.
 pub fn run_scale_scenario(seed: u64, node_count: u32) -> Result<Statistics, Violation> {
-    let mut simulation = Simulation::start(seed, ClusterOptions::new(node_count), MAX_ROOT_COUNT)?;
+    let mut simulation = Simulation::new(seed, ClusterOptions::new(node_count));
+    simulation.deploy(MAX_ROOT_COUNT)?;
     let vats = create_vats(&mut simulation, node_count * VATS_PER_NODE)?;
     let creation_time = simulation.time();
     tracing::warn!(?creation_time, vat_count = vats.len(), "created the vats");
@@ -73,7 +74,9 @@ fn create_vats(simulation: &mut Simulation, vat_count: u32) -> Result<Vec<Timeli
     let (roots, mut vats) = (simulation.generator.list_all_timelines(), Vec::new());
     while vats.len() < vat_count as usize {
         let call_count = (vat_count as usize - vats.len()).div_ceil(VATS_PER_CALL as usize);
-        let submit_call = |&root| simulation.submit_call(root, vec![Step::CreateVat; VATS_PER_CALL as usize]).1;
+        let submit_call = |&root| {
+            simulation.submit_call(root, vec![Step::CreateVat { replica_count: None }; VATS_PER_CALL as usize]).1
+        };
         let tasks: Vec<_> = roots.iter().chain(&roots).take(call_count).map(submit_call).collect();
         for task in tasks {
             let body = simulation.wait_for_task(task, PROGRESS_TIMEOUT)?;

@@ -67,6 +67,8 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(transaction.hot_conflict_count, [1, 2, u32::MAX]);
     vary!(transaction.max_batch_members, [1, 2, 4]);
     vary!(transaction.max_queued_members, [2, 8]);
+    vary!(transaction.min_relay_destinations, [1, 3]);
+    vary!(transaction.result_retention, to_durations([1000, 3_600_000]));
     vary!(transaction.max_inline_rounds, [1, 2]);
     vary!(transaction.max_outbox_messages, [4, 16]);
     vary!(transaction.max_delivery_messages, [1, 2]);

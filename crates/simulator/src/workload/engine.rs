@@ -58,7 +58,12 @@ impl Engine for ProgramEngine {
             Err(Stop::OverBudget) => Execution::OverBudget,
             Err(Stop::Failed(code)) => {
                 let message = serde_json::to_string(&interpreter.observations).expect("observations are serializable");
-                Execution::Failed(Failure::new(code, message))
+                let failure = Failure::new(code, message);
+                if code == ErrorCode::MethodNotAllowed {
+                    Execution::MethodMissing(failure)
+                } else {
+                    Execution::Failed(failure)
+                }
             }
         }
     }
@@ -189,8 +194,8 @@ impl Interpreter<'_> {
                 self.turn.send_message(sender.timeline, ObjectId([sender.index; 12]), message, delay_ms);
                 self.observations.push(Observation::Sent { sender, destination, delay_ms, handler: handler.id });
             }
-            Step::CreateVat => {
-                let timeline = self.fetch(|turn| turn.claim_vat(None))?;
+            Step::CreateVat { replica_count } => {
+                let timeline = self.fetch(|turn| turn.claim_vat(replica_count))?;
                 let row = get_entry_row(timeline, VAT_TABLE, self.id.0.into());
                 self.turn.create_row(&row);
                 self.turn.write_cell(&row, b"", Some(Bytes::from_static(b"created")));
@@ -220,6 +225,7 @@ impl Interpreter<'_> {
             }
             Step::ExceedBudget if self.engine.lane == Lane::Inline => return Err(Stop::OverBudget),
             Step::ExceedBudget => {}
+            Step::CallMissingMethod => return Err(Stop::Failed(ErrorCode::MethodNotAllowed)),
             Step::Throw => return Err(Stop::Failed(ErrorCode::ApplicationError)),
         }
         Ok(())

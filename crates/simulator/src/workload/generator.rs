@@ -222,9 +222,12 @@ impl Generator {
                 let handler = self.draw_handler(timeline, destination);
                 Step::Send { sender: field.object, destination, delay_ms, handler }
             }
-            CreateVat => is_unrestricted.then_some(Step::CreateVat)?,
+            CreateVat => {
+                is_unrestricted.then_some(Step::CreateVat { replica_count: self.rng.random_bool(0.2).then_some(5) })?
+            }
             Purge => Step::Purge(timeline),
             ExceedBudget => Step::ExceedBudget,
+            Throw if self.rng.random_bool(0.2) => Step::CallMissingMethod,
             Throw => Step::Throw,
         })
     }

@@ -63,7 +63,8 @@ impl Program {
         use Step::*;
         self.steps.iter().any(|step| {
             let is_transfer = matches!(step, Transfer { .. } | TransferCounters { .. });
-            is_transfer || matches!(step, Append(_) | TakeSerial { .. } | Insert { .. } | Send { .. } | CreateVat)
+            is_transfer
+                || matches!(step, Append(_) | TakeSerial { .. } | Insert { .. } | Send { .. } | CreateVat { .. })
         })
     }
 }
@@ -117,7 +118,9 @@ pub enum Step {
         handler: Program,
     },
     /// Claims a vat and creates an object in it.
-    CreateVat,
+    CreateVat {
+        replica_count: Option<u8>,
+    },
     /// Reads the object that `CreateVat` created.
     ReadVat(TimelineId),
     /// Creates rows and has them deleted in the background.
@@ -127,6 +130,8 @@ pub enum Step {
     /// Ends an inline execution, so that the program runs in the background lane.
     ExceedBudget,
     Throw,
+    /// Like `Throw`, but the node first checks for a newer deploy.
+    CallMissingMethod,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

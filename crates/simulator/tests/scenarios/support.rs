@@ -32,11 +32,8 @@ pub fn read(timeline: TimelineId, object_index: u8) -> Step {
 
 /// Returns a quiet cluster of 9 nodes in which `A`, `B` and `C` have different leaders.
 pub fn start_cluster() -> Result<Simulation, Violation> {
-    start_cluster_with(ClusterOptions::new(9))
-}
-
-pub fn start_cluster_with(options: ClusterOptions) -> Result<Simulation, Violation> {
-    let mut simulation = Simulation::start(1, options, 3)?;
+    let mut simulation = Simulation::new(1, ClusterOptions::new(9));
+    simulation.deploy(3)?;
     simulation.generator.accounts = vec![get_field(A, 0), get_field(B, 0), get_field(B, 1)];
     simulation.run_for(Duration::from_millis(600))?;
     let leaders = [simulation.find_leader(A)?, simulation.find_leader(B)?, simulation.find_leader(C)?];
