@@ -44,6 +44,8 @@ pub struct Task {
     /// The only transmission whose failure causes a retry.
     latest_request_id: Option<u64>,
     retry_count: u32,
+    /// The nodes that let a transmission time out. The last two are avoided.
+    silent_nodes: Vec<NodeId>,
 }
 
 #[derive(Debug)]
@@ -213,8 +215,9 @@ impl Clients {
     pub(crate) fn handle_timeouts(&mut self, cluster: &mut Cluster) {
         while let Some((_, (task, request_id))) = self.timers.pop_until(cluster.time()) {
             if self.tasks[task.0].result.is_none() && self.tasks[task.0].latest_request_id == request_id {
-                if let (Some(_), Route::Leader(timeline)) = (request_id, self.tasks[task.0].route) {
+                if let (Some(request_id), Route::Leader(timeline)) = (request_id, self.tasks[task.0].route) {
                     self.leaders.remove(&timeline);
+                    self.tasks[task.0].silent_nodes.push(self.transmissions[request_id as usize].1);
                 }
                 self.transmit(cluster, task);
             }
@@ -365,6 +368,7 @@ impl Clients {
             program,
             latest_request_id: None,
             retry_count: 0,
+            silent_nodes: Vec::new(),
         });
         self.pending_task_count += 1;
         self.timers.push(time, (task, None));
@@ -373,7 +377,12 @@ impl Clients {
 
     fn transmit(&mut self, cluster: &mut Cluster, task_id: TaskId) {
         let (time, event_index) = (cluster.time(), self.take_event_index());
-        let node = self.choose_node(cluster, self.tasks[task_id.0].route);
+        let mut node = self.choose_node(cluster, self.tasks[task_id.0].route);
+        for _ in 0..8 {
+            if self.tasks[task_id.0].silent_nodes.iter().rev().take(2).any(|&silent_node| silent_node == node) {
+                node = self.choose_node(cluster, self.tasks[task_id.0].route);
+            }
+        }
         let task = &mut self.tasks[task_id.0];
         let request = Request { request_id: self.transmissions.len() as u64, body: task.body.clone() };
         task.latest_request_id = Some(request.request_id);
