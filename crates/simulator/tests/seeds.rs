@@ -38,5 +38,5 @@ fn one_seed_gives_one_trace() {
 #[test]
 fn large_cluster_keeps_every_promise_and_idles_cheaply() {
     let statistics = run_scale_scenario(1, 50).unwrap();
-    assert!(statistics.counters["scale.timelines"] > 6000);
+    assert!(statistics.counters["scale.timelines"] >= 6000);
 }

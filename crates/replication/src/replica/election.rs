@@ -40,7 +40,7 @@ impl Replica {
             && !context.is_stopping
             && !context.is_disk_stalled
             && !context.peers.is_any_awaited(membership)
-            && context.has_quorum(membership)
+            && self.has_quorum(context)
             && self.can_support_log(context, self.get_last_position())
     }
 
@@ -110,7 +110,7 @@ impl Replica {
         }
         let is_due = self.election.deadline.take_if(|deadline| *deadline <= context.now).is_some();
         // Without a quorum the timer stops, until the health of a member changes.
-        if !is_due || !context.is_ready || !context.has_quorum(self.membership()) {
+        if !is_due || !context.is_ready || !self.has_quorum(context) {
             return;
         }
         let can_campaign = self.can_campaign(context);
@@ -121,6 +121,7 @@ impl Replica {
             context.counters.campaigns_total += 1;
             let message = eraftpb::Message { msg_type: eraftpb::MessageType::MsgHup, ..Default::default() };
             self.drive_raft(context, |raft| step_raft(raft, message));
+            self.vote_for_lost_partner(context);
         } else {
             self.send_survey(context);
             self.send_inquiry(context);

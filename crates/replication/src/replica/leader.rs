@@ -29,7 +29,7 @@ pub(crate) struct Leader {
     pub is_serving: bool,
     pub(super) change: Change,
     term: u64,
-    first_index: u64,
+    pub(super) first_index: u64,
     /// The highest index that was reported as committed.
     reported_index: u64,
     /// The queue that the open batch is in.
@@ -80,6 +80,9 @@ impl Replica {
         }
         if self.leader.is_none() {
             self.create_leader(context);
+        }
+        if self.leader.as_ref().is_some_and(|leader| !leader.is_serving) && self.is_sole_survivor(context) {
+            return self.request_change_step(context);
         }
         let (timeline, log) = (self.timeline, self.raft.store());
         let leader = self.leader.as_deref_mut().expect("the leader was just created");
@@ -281,7 +284,7 @@ impl Replica {
     }
 
     pub(super) fn review_leadership(&mut self, context: &mut Context, changed_node: NodeId) {
-        if context.is_disk_stalled || !context.has_quorum(self.membership()) {
+        if context.is_disk_stalled || !self.has_quorum(context) {
             self.step_down(context);
             for member in
                 self.other_members().filter(|member| context.is_available(member)).copied().collect::<Vec<_>>()

@@ -11,6 +11,7 @@ mod election;
 mod leader;
 mod reconfiguration;
 mod survey;
+mod survivor;
 
 use std::{mem, sync::Arc};
 
@@ -164,7 +165,7 @@ impl Replica {
     pub fn get_leader_status(&self, context: &Context) -> LeaderStatus {
         match self.get_live_leader(context) {
             Some(leader) => LeaderStatus::Known(leader.node),
-            None if context.has_quorum(self.membership()) => LeaderStatus::Electing,
+            None if self.has_quorum(context) => LeaderStatus::Electing,
             None => LeaderStatus::NoQuorum,
         }
     }

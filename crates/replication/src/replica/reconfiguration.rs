@@ -122,13 +122,14 @@ impl Replica {
 
     /// Takes the next step of a transfer or a membership change. It runs only in a flush, because it closes the batch.
     pub fn take_change_step(&mut self, context: &mut Context) {
+        self.acknowledge_for_lost_partner(context);
         let Some(leader) = self.leader.as_deref_mut() else { return };
         leader.change.is_queued = false;
-        if !leader.is_serving {
+        if self.raft.store().applied.index < leader.first_index {
             return;
         }
         leader.change.is_unfinished = true;
-        if !context.has_quorum(self.membership()) {
+        if !self.has_quorum(context) {
             // The membership has changed to one whose majority is suspected.
             return self.review_leadership(context, self.member.id.node);
         }

@@ -14,7 +14,7 @@ use crate::workload::ProgramEngine;
 
 pub(super) enum JobProgress {
     Fetching(JobId, Needs),
-    Finished(JobResult),
+    Finished(Box<JobResult>),
 }
 
 #[derive(Default)]
@@ -29,7 +29,7 @@ impl Jobs {
         let mut engine = ProgramEngine::new(Lane::Background);
         engine.install_deploy(self.deploy, &Bytes::new()).expect("the program engine accepts every bundle");
         if !is_blocking {
-            return JobProgress::Finished(job.run(&mut engine, &mut |_| None));
+            return JobProgress::Finished(Box::new(job.run(&mut engine, &mut |_| None)));
         }
         let id = job.id();
         let ((fetched_sender, fetched_receiver), (progress_sender, progress_receiver)) = (channel(), channel());
@@ -39,7 +39,7 @@ impl Jobs {
                 fetched_receiver.recv().ok()?
             });
             // The receiver is gone if the node has crashed.
-            progress_sender.send(JobProgress::Finished(result)).ok();
+            progress_sender.send(JobProgress::Finished(Box::new(result))).ok();
         });
         self.blocked.insert(id, (fetched_sender, progress_receiver));
         self.wait_for_progress(id)

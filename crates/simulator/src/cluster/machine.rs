@@ -71,7 +71,7 @@ pub struct Machine {
 pub(super) enum Input {
     Frame { sender: NodeId, frame: Bytes },
     PeerDisconnect(NodeId),
-    Request { is_operator: bool, request: Request },
+    Request { is_operator: bool, request: Box<Request> },
     LogSync(LogSequence),
     CheckpointDone,
     Job(JobProgress),
@@ -104,12 +104,12 @@ impl Process {
                 }
                 Input::PeerDisconnect(peer) => self.node.handle_peer_disconnect(now, peer),
                 Input::Request { is_operator, request } => {
-                    self.node.handle_request(now, ConnectionId(request.request_id), is_operator, request);
+                    self.node.handle_request(now, ConnectionId(request.request_id), is_operator, *request);
                 }
                 Input::LogSync(sequence) => self.node.handle_log_sync(now, sequence),
                 Input::CheckpointDone => self.node.handle_checkpoint_done(now),
                 Input::Job(JobProgress::Fetching(job, needs)) => self.node.handle_job_fetch(now, job, needs),
-                Input::Job(JobProgress::Finished(result)) => self.node.handle_job_result(now, result),
+                Input::Job(JobProgress::Finished(result)) => self.node.handle_job_result(now, *result),
                 Input::Shutdown => self.node.begin_shutdown(now),
             }
         }

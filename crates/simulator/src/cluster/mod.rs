@@ -167,7 +167,7 @@ impl Cluster {
     /// Returns false, as for a refused connection, if the node is not running.
     pub fn send_request(&mut self, node: NodeId, is_operator: bool, request: Request) -> bool {
         let latency = self.network.draw_latency(&mut self.rng);
-        self.schedule(node, latency, ProcessEvent::Input(Input::Request { is_operator, request }));
+        self.schedule(node, latency, ProcessEvent::Input(Input::Request { is_operator, request: Box::new(request) }));
         self.get_machine(node).is_running()
     }
 

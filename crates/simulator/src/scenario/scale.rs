@@ -15,19 +15,19 @@ use crate::{
     workload::{Observation, Step, decode_payload},
 };
 
-const VATS_PER_NODE: u32 = 120;
-const VATS_PER_CALL: u32 = 6;
+const TIMELINES_PER_NODE: u32 = 120;
+const VATS_PER_CALL: usize = 4;
 const MAX_ROOT_COUNT: u32 = 200;
 const REQUESTS_PER_NODE: u32 = 10;
 const IDLE_PERIOD: Duration = Duration::from_secs(10);
 /// Heartbeats to about a dozen peers. Any work per timeline or per cluster member exceeds it.
 const MAX_IDLE_FRAMES_PER_NODE_AND_SECOND: u64 = 80;
 
-/// Creates 120 vats per node, sends traffic while 1% of the nodes crash, and then measures the idle cluster.
+/// Creates vats until there are 120 timelines per node, sends traffic while 1% of the nodes crash, and then measures the idle cluster.
 pub fn run_scale_scenario(seed: u64, node_count: u32) -> Result<Statistics, Violation> {
     let mut simulation = Simulation::new(seed, ClusterOptions::new(node_count));
     simulation.deploy(MAX_ROOT_COUNT)?;
-    let vats = create_vats(&mut simulation, node_count * VATS_PER_NODE)?;
+    let vats = create_vats(&mut simulation, node_count * TIMELINES_PER_NODE)?;
     let creation_time = simulation.time();
     tracing::warn!(?creation_time, vat_count = vats.len(), "created the vats");
     simulation.read_placement()?;
@@ -69,15 +69,17 @@ pub fn run_scale_scenario(seed: u64, node_count: u32) -> Result<Statistics, Viol
     Ok(statistics)
 }
 
-/// Keeps two calls in flight per root timeline.
-fn create_vats(simulation: &mut Simulation, vat_count: u32) -> Result<Vec<TimelineId>, Violation> {
+/// Returns the new vats. `timeline_count` includes the spares that the directory creates ahead of demand.
+fn create_vats(simulation: &mut Simulation, timeline_count: u32) -> Result<Vec<TimelineId>, Violation> {
     let (roots, mut vats) = (simulation.generator.list_all_timelines(), Vec::new());
-    while vats.len() < vat_count as usize {
-        let call_count = (vat_count as usize - vats.len()).div_ceil(VATS_PER_CALL as usize);
-        let submit_call = |&root| {
-            simulation.submit_call(root, vec![Step::CreateVat { replica_count: None }; VATS_PER_CALL as usize]).1
-        };
-        let tasks: Vec<_> = roots.iter().chain(&roots).take(call_count).map(submit_call).collect();
+    while simulation
+        .cluster
+        .get_report(NodeId(1))
+        .is_some_and(|report| report.directory.timeline_count < timeline_count.into())
+    {
+        let submit_call =
+            |&root| simulation.submit_call(root, vec![Step::CreateVat { replica_count: None }; VATS_PER_CALL]).1;
+        let tasks: Vec<_> = roots.iter().map(submit_call).collect();
         for task in tasks {
             let body = simulation.wait_for_task(task, PROGRESS_TIMEOUT)?;
             let ResponseBody::Committed { result: Some(result), .. } = &body else {

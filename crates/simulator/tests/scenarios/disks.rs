@@ -10,7 +10,8 @@ use vatline_simulator::{
     Simulation,
     checker::Violation,
     clients::Route,
-    cluster::{Crash, DataDirectory},
+    cluster::{ClusterOptions, Crash, DataDirectory},
+    workload::Step,
 };
 
 use crate::support::*;
@@ -127,4 +128,18 @@ fn list_replicas_with_leader_first(simulation: &mut Simulation) -> Result<[NodeI
     let mut replicas = simulation.clients.placement[B.0 as usize].clone();
     replicas.sort_by_key(|&node| node != leader);
     Ok(replicas.try_into().expect("a vat has three replicas"))
+}
+
+#[test]
+fn vat_that_was_founded_on_two_nodes_survives_the_loss_of_one_disk() -> TestResult {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(3));
+    simulation.deploy(3)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.cluster.crash_node(NodeId(3), Crash::Process);
+    // More vats than the cluster was founded with.
+    let (_, task) = simulation.submit_call(A, vec![Step::CreateVat { replica_count: None }; 20]);
+    expect_commit(&mut simulation, task)?;
+    simulation.cluster.crash_node(NodeId(2), Crash::PowerLoss);
+    simulation.cluster.get_machine(NodeId(2)).data_directory = DataDirectory::new(1);
+    simulation.verify()
 }

@@ -1,0 +1,71 @@
+//! Recovery of a timeline that has two voters, one of which has lost its disk.
+//!
+//! A timeline has two voters while it is repaired, and when it was founded while a node was down. Every commit and every
+//! election needed both, so the survivor has all committed entries and no other leader can exist. It therefore votes
+//! and acknowledges in place of the lost voter until it has removed it. It does not serve before a second voter has
+//! joined, so nothing is reported as committed with one copy.
+
+use super::Replica;
+use crate::{
+    Membership, ReplicaId,
+    context::Context,
+    entry::Payload,
+    message::{LogPosition, ReplicaMessage},
+};
+
+impl Replica {
+    /// Returns the other of two voters if it is lost, unless a later membership could have committed without this one.
+    pub(super) fn find_lost_partner(&self, context: &Context) -> Option<ReplicaId> {
+        let (membership, own_id) = (self.membership(), self.member.id);
+        let partner = self.other_members().find(|member| member.is_voter && context.peers.is_lost(member))?.id;
+        let has_no_other_voter = |membership: &Membership| {
+            let mut others = membership.members.iter().filter(|member| member.id != own_id && member.id != partner);
+            membership.is_voter(own_id) && others.all(|member| !member.is_voter)
+        };
+        let mut unapplied = self.log().entries(self.log().applied.index + 1..=self.log().last_index());
+        let is_survivor = has_no_other_voter(membership)
+            && !context.is_disk_copied
+            && unapplied.all(|(_, data)| match Payload::decode(data) {
+                Payload::Membership(next) => has_no_other_voter(&next),
+                _ => true,
+            });
+        is_survivor.then_some(partner)
+    }
+
+    /// Returns true if this replica can win an election, or remain a leader.
+    pub(super) fn has_quorum(&self, context: &Context) -> bool {
+        let is_serving = self.leader.as_ref().is_some_and(|leader| leader.is_serving);
+        context.has_quorum(self.membership()) || (!is_serving && self.find_lost_partner(context).is_some())
+    }
+
+    /// Returns true if a commit would have one copy although the timeline should have more.
+    pub(super) fn is_sole_survivor(&self, context: &Context) -> bool {
+        let membership = self.membership();
+        let voters = membership.members.iter().filter(|member| member.is_voter && !context.peers.is_lost(member));
+        membership.target.len() > 1 && voters.count() == 1
+    }
+
+    /// Follows the start of a campaign.
+    pub(super) fn vote_for_lost_partner(&mut self, context: &mut Context) {
+        let Some(partner) = self.find_lost_partner(context) else { return };
+        let (term, commit) = (self.raft.term + 1, LogPosition::default());
+        for is_pre_vote in [true, false] {
+            self.step_message(
+                context,
+                partner,
+                ReplicaMessage::VoteReply { is_pre_vote, term, is_granted: true, commit },
+            );
+        }
+        self.acknowledge_for_lost_partner(context);
+    }
+
+    /// Precedes each step of a membership change.
+    pub(super) fn acknowledge_for_lost_partner(&mut self, context: &mut Context) {
+        if self.leader.as_ref().is_some_and(|leader| !leader.is_serving)
+            && let Some(partner) = self.find_lost_partner(context)
+        {
+            let (term, index) = (self.raft.term, self.log().last_index());
+            self.step_message(context, partner, ReplicaMessage::AppendAccepted { term, index, commit_index: 0 });
+        }
+    }
+}
