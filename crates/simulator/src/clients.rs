@@ -44,7 +44,7 @@ pub struct Task {
     /// The only transmission whose failure causes a retry.
     latest_request_id: Option<u64>,
     retry_count: u32,
-    /// The nodes that let a transmission time out. The last two are avoided.
+    /// The nodes that let a transmission time out. The last two are avoided, until one is named as the leader.
     silent_nodes: Vec<NodeId>,
 }
 
@@ -243,6 +243,7 @@ impl Clients {
             ResponseBody::Aborted { .. } => (is_transient && !matches!(task.body, RequestBody::Call(_)), Some(node)),
             _ => (false, Some(node)),
         };
+        task.silent_nodes.retain(|&silent_node| Some(silent_node) != leader);
         if let Route::Leader(timeline) = task.route {
             match leader {
                 Some(leader) => self.leaders.insert(timeline, leader),
