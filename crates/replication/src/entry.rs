@@ -143,6 +143,8 @@ struct PendingWrite {
 pub(crate) struct Batch {
     pub clock: Timestamp,
     writes: Vec<PendingWrite>,
+    /// The size of the keys and rows of `writes`.
+    write_bytes: usize,
     turn_count: usize,
     turns: Vec<u8>,
 }
@@ -152,17 +154,23 @@ impl Batch {
     pub fn push_write(&mut self, key: Key, row: Row, old_row: Option<Row>) -> usize {
         let was_absent = old_row.as_ref().is_some_and(Row::is_empty);
         let large_old_row = old_row.filter(|old_row| old_row.as_bytes().len() >= MIN_PATCHED_ROW_BYTES);
+        self.write_bytes += key.len() + row.as_bytes().len();
         self.writes.push(PendingWrite { key, row, was_absent, large_old_row });
         self.writes.len() - 1
     }
 
     pub fn replace_write(&mut self, position: usize, row: Row) {
-        self.writes[position].row = row;
+        self.write_bytes += row.as_bytes().len();
+        self.write_bytes -= std::mem::replace(&mut self.writes[position].row, row).as_bytes().len();
     }
 
     pub fn push_turn(&mut self, record: &TurnRecord) {
         self.turn_count += 1;
         postcard::to_io(record, &mut self.turns).expect("a turn record is serializable");
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.write_bytes + self.turns.len()
     }
 
     pub fn get_write_count(&self) -> usize {
@@ -176,6 +184,7 @@ impl Batch {
         push_length(output, std::mem::take(&mut self.turn_count));
         push_bytes(output, &self.turns);
         self.turns.clear();
+        self.write_bytes = 0;
         for PendingWrite { key, row, was_absent, large_old_row } in self.writes.drain(..) {
             if was_absent && row.is_empty() {
                 continue;

@@ -144,6 +144,12 @@ impl Replica {
         self.drive_raft(context, |raft| raft.become_follower(term, raft::INVALID_ID));
     }
 
+    /// Includes the open batch, so that one flush cannot build an entry that is too large to send.
+    pub fn get_uncommitted_bytes(&self) -> usize {
+        let batch = self.leader.as_ref().and_then(|leader| leader.batch.as_ref());
+        self.log().get_unapplied_bytes() + batch.map_or(0, Batch::get_byte_count)
+    }
+
     /// Proposes the open batch, unless a leadership transfer holds it back.
     pub fn propose_batch(&mut self, context: &mut Context) {
         let Some(leader) = self.leader.as_deref_mut() else { return };

@@ -87,7 +87,7 @@ impl Timelines for Replicator {
     fn is_backlogged(&self, timeline: TimelineId) -> bool {
         let max_bytes = self.context.config.max_uncommitted_bytes;
         self.context.is_disk_backlogged(1)
-            || self.replicas.get(&timeline).is_some_and(|replica| replica.log().get_unapplied_bytes() > max_bytes)
+            || self.replicas.get(&timeline).is_some_and(|replica| replica.get_uncommitted_bytes() > max_bytes)
     }
 
     /// A node suspects itself while its disk is stalled.

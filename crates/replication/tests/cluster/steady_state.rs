@@ -108,6 +108,16 @@ fn node_values_survive_restarts_and_checkpoints() {
 }
 
 #[test]
+fn open_batch_causes_a_backlog() {
+    let mut cluster = start_cluster(3, 1, |config| config.max_uncommitted_bytes = 10_000);
+    let leader = cluster.get_replicator(NODE_1);
+    for (row_bytes, is_backlogged) in [(10_001, true), (1, false)] {
+        leader.write_row(TIMELINE, Key::from(&[0xfe][..]), Row::from_value(&vec![0; row_bytes]));
+        assert_eq!(leader.is_backlogged(TIMELINE), is_backlogged);
+    }
+}
+
+#[test]
 fn uncommitted_entries_cause_a_backlog() {
     let mut cluster = start_cluster(3, 1, |config| config.max_uncommitted_bytes = 1_000);
     cluster.cut_node(NODE_1);
