@@ -68,7 +68,8 @@ impl Client {
     /// Installs `application` on every reachable node, and creates the root object unless it exists. An unavailable
     /// timeline, as in a cluster that has just started, is retried until the client's timeout.
     pub async fn deploy(&self, application: Application) -> Result<DeployReply, Error> {
-        let request = AdminRequest::Directory(DirectoryRequest::Deploy(application));
+        let id = getrandom::u64().expect("the operating system provides random bytes");
+        let request = AdminRequest::Directory(DirectoryRequest::Deploy { id, application });
         let start_time = Instant::now();
         loop {
             match self.attempt_deploy(&request).await {

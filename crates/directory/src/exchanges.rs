@@ -19,6 +19,8 @@ use crate::{
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RESEND_INTERVAL: Duration = Duration::from_millis(200);
+/// Many silent nodes suggest overload, which repeated questions would make worse.
+const RESEND_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// A survey waits this long even for nodes that are suspected.
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -188,7 +190,8 @@ impl Exchanges {
             context.wake_at(call.next_send.min(call.deadline));
         }
         for (&id, survey) in &mut self.surveys {
-            if context.poll_timer(&mut survey.next_send, RESEND_INTERVAL) {
+            let interval = RESEND_INTERVAL + RESEND_INTERVAL_PER_NODE * survey.silent_nodes.len() as u32;
+            if context.poll_timer(&mut survey.next_send, interval) {
                 let version = survey.asked_version;
                 for &node in &survey.silent_nodes {
                     context.send(node, Body::Question { id, version, question: survey.question.clone() });

@@ -196,9 +196,10 @@ pub(crate) fn decode_admin_reply<Reply: DeserializeOwned>(response: &ResponseBod
 
 /// Returns a deploy whose bundle differs for each `revision`.
 pub(crate) fn get_deploy_request(revision: u32) -> AdminRequest {
-    AdminRequest::Directory(DirectoryRequest::Deploy(Application {
+    let application = Application {
         bundle: Bytes::copy_from_slice(&revision.to_le_bytes()),
         classes: vec![Class { name: "Program".into(), id: ClassId(1) }],
         root_class: "Program".into(),
-    }))
+    };
+    AdminRequest::Directory(DirectoryRequest::Deploy { id: revision.into(), application })
 }

@@ -84,7 +84,9 @@ impl<'a, 'b> Session<'a, 'b> {
     /// Deploys the application at `entry_path`, and returns its root.
     pub fn deploy_application(&mut self, entry_path: &Path) -> anyhow::Result<Token> {
         let application: Application = (self.load_application)(entry_path)?;
-        let DeployReply { root, .. } = self.ask_directory(DirectoryRequest::Deploy(application))?;
+        // Each deploy needs an id that differs from that of the one before.
+        let id = self.ask_directory::<ClusterStatus>(DirectoryRequest::GetStatus)?.deploy.0.into();
+        let DeployReply { root, .. } = self.ask_directory(DirectoryRequest::Deploy { id, application })?;
         let call = self.create_call(CallKind::CreateRoot, root, String::new(), Value::Array(Vec::new()).encode()?);
         convert_response(self.requests.perform_request(None, call)?)?;
         Ok(root)

@@ -24,7 +24,7 @@ pub struct Version(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deploy {
     pub number: DeployNumber,
-    /// Lets a repeated command recognize its own effect.
+    /// The id of the request, by which a repeat is recognized.
     pub nonce: u64,
     pub root: Reference,
     pub application: Application,

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rand::Rng;
 use vatline_model::{
     ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
     admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
@@ -16,9 +15,10 @@ use crate::{
     message::{Answer, Command, ExchangeId, Question, Reply},
 };
 
-/// A node that has not answered within this time, plus [`TIMEOUT_PER_MIB`], counts as unreachable.
+/// A node that has not answered within this time, plus the next two for an installation, counts as unreachable.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_PER_MIB: Duration = Duration::from_secs(2);
+const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 /// How long timelines without a leader can delay the search for objects of dropped classes.
 const CLASS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -73,13 +73,13 @@ pub fn check_application(application: &Application, previous: Option<&Deploy>) -
 
 impl Deployment {
     pub fn start(
-        context: &mut Context,
+        context: &Context,
         exchanges: &mut Exchanges,
+        nonce: u64,
         application: Application,
         root_object: ObjectId,
     ) -> Self {
         let step = Step::Synchronize(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT));
-        let nonce = context.rng.random();
         Self { application, root_object, nonce, previous: DeployNumber(0), dropped_classes: Vec::new(), step }
     }
 
@@ -149,12 +149,7 @@ impl Deployment {
             Step::Store(id) => match exchanges.take_reply(context, *id) {
                 None => {}
                 Some(Ok(Reply::DeployConflict)) => self.compare_with_previous(context, exchanges)?,
-                Some(Ok(_)) => {
-                    let question = Question::Installation(self.get_number());
-                    let timeout = SURVEY_TIMEOUT + self.get_transfer_time();
-                    self.step =
-                        Step::Install(exchanges.start_survey(context, context.map.get_nodes(), question, timeout));
-                }
+                Some(Ok(_)) => self.start_installation(context, exchanges),
                 Some(Err(Failure { code: ErrorCode::TimelineUnavailable, message, .. })) => {
                     let message = format!("{message}; the deploy may take effect, and it is safe to repeat");
                     return Err(Failure::new(ErrorCode::Timeout, message));
@@ -182,6 +177,10 @@ impl Deployment {
     }
 
     fn compare_with_previous(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> Result<(), Failure> {
+        if context.map.deploy().is_some_and(|deploy| deploy.nonce == self.nonce) {
+            self.start_installation(context, exchanges);
+            return Ok(());
+        }
         check_application(&self.application, context.map.deploy())?;
         self.previous = context.map.deploy_number();
         let deployed_classes = context.map.deploy().into_iter().flat_map(|deploy| &deploy.application.classes);
@@ -196,6 +195,17 @@ impl Deployment {
             context.wake_now();
         }
         Ok(())
+    }
+
+    fn start_installation(&mut self, context: &Context, exchanges: &mut Exchanges) {
+        // A copy of this request on another node may have been the one that was stored.
+        if let Some(deploy) = context.map.deploy().filter(|deploy| deploy.nonce == self.nonce) {
+            self.previous = DeployNumber(deploy.number.0 - 1);
+        }
+        let nodes = context.map.get_nodes();
+        let timeout = SURVEY_TIMEOUT + self.get_transfer_time() + TIMEOUT_PER_NODE * nodes.len() as u32;
+        self.step =
+            Step::Install(exchanges.start_survey(context, nodes, Question::Installation(self.get_number()), timeout));
     }
 
     fn start_storing(&mut self, context: &Context, exchanges: &mut Exchanges) {

@@ -72,8 +72,8 @@ impl Operations {
                 let nodes = context.map.get_nodes();
                 Operation::Status(exchanges.start_survey(context, nodes, Question::Status, STATUS_TIMEOUT))
             }
-            DirectoryRequest::Deploy(application) => {
-                Operation::Deploy(Box::new(Deployment::start(context, exchanges, application, self.root_object)))
+            DirectoryRequest::Deploy { id, application } => {
+                Operation::Deploy(Box::new(Deployment::start(context, exchanges, id, application, self.root_object)))
             }
             DirectoryRequest::ListMembers => {
                 let members = encode_json(&context.map.members().collect::<Vec<_>>());

@@ -1,18 +1,21 @@
 //! Deploys, and life without the directory.
 
 use bytes::Bytes;
+use rand::Rng;
 use vatline_model::{admin::directory::*, *};
 
 use crate::harness::{Cluster, SECOND};
 
 /// The first of `class_names` is the root class.
-fn build_request(bundle: &'static str, class_names: &[&str]) -> DirectoryRequest {
+fn build_request(id: u64, bundle: &'static str, class_names: &[&str]) -> DirectoryRequest {
     let classes = class_names.iter().map(|&name| Class { name: name.into(), id: ClassId(name.len() as u32) }).collect();
-    DirectoryRequest::Deploy(Application { bundle: bundle.into(), classes, root_class: class_names[0].into() })
+    let application = Application { bundle: bundle.into(), classes, root_class: class_names[0].into() };
+    DirectoryRequest::Deploy { id, application }
 }
 
 fn deploy(cluster: &mut Cluster, bundle: &'static str, class_names: &[&str]) -> Result<DeployReply, Failure> {
-    cluster.ask(build_request(bundle, class_names))
+    let id = cluster.rng.random();
+    cluster.ask(build_request(id, bundle, class_names))
 }
 
 fn assert_installed(cluster: &mut Cluster, number: u32, bundle: &'static str) {
@@ -49,13 +52,27 @@ fn concurrent_deploys_get_distinct_versions_and_one_root() {
     let mut cluster = Cluster::start(5, 2);
     cluster.fault_ratio = 0.1;
     let requests: Vec<_> =
-        (1..=5).map(|id| cluster.send_request(NodeId(id), build_request("code", &["Root"]))).collect();
+        (1..=5).map(|id| cluster.send_request(NodeId(id), build_request(id.into(), "code", &["Root"]))).collect();
     let mut replies: Vec<DeployReply> = requests.into_iter().map(|id| cluster.wait_for_reply(id).unwrap()).collect();
     replies.sort_by_key(|reply| reply.version);
     assert!(replies.iter().all(|reply| reply.root == replies[0].root));
     assert!(replies.windows(2).all(|pair| pair[0].version < pair[1].version));
     cluster.run_for(10 * SECOND);
     assert_installed(&mut cluster, replies[4].version.0, "code");
+}
+
+#[test]
+fn a_repeated_request_is_one_deploy() {
+    let mut cluster = Cluster::start(5, 7);
+    for version in [1, 2] {
+        let request = build_request(version.into(), "code", &["Root"]);
+        let request_ids: Vec<_> = (1..=5).map(|id| cluster.send_request(NodeId(id), request.clone())).collect();
+        for request_id in request_ids {
+            assert_eq!(cluster.wait_for_reply::<DeployReply>(request_id).unwrap().version, DeployNumber(version));
+        }
+        assert_eq!(cluster.ask::<DeployReply>(request).unwrap().version, DeployNumber(version));
+        assert_installed(&mut cluster, version, "code");
+    }
 }
 
 #[test]

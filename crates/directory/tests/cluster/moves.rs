@@ -43,6 +43,27 @@ fn a_vat_and_the_directory_move_to_other_nodes() {
 }
 
 #[test]
+fn founders_with_empty_disks_do_not_found_a_moved_timeline_again() {
+    let mut cluster = Cluster::start(9, 7);
+    let timeline = TimelineId(1);
+    let (founders, replicas) = (cluster.get_replicas(timeline), choose_other_nodes(&mut cluster, timeline));
+    wait_for_completion(&mut cluster, DirectoryRequest::MoveTimeline { timeline, replicas });
+    for node in founders {
+        cluster.crash_node(node);
+        cluster.erase_disk(node);
+        // Replication works while the node's map stays at the founding version.
+        cluster.fault_ratio = 1.0;
+        cluster.start_node(node);
+        for _ in 0..2000 {
+            cluster.run_for(SECOND / 1000);
+            assert!(cluster.get_process(node).replicator.get_replica_status(timeline).is_none(), "node={node}");
+        }
+        cluster.fault_ratio = 0.0;
+        cluster.wait_until_healthy(20 * SECOND);
+    }
+}
+
+#[test]
 fn invalid_requests_are_refused_with_their_cause() {
     let mut cluster = Cluster::start(3, 2);
     let move_root = |nodes: &[u32]| DirectoryRequest::MoveTimeline {

@@ -16,8 +16,9 @@ pub enum DirectoryRequest {
     Locate { timeline: TimelineId },
     /// Answered with a [`ClusterStatus`].
     GetStatus,
-    /// Answered with a [`DeployReply`] when every reachable node has the code.
-    Deploy(Application),
+    /// Answered with a [`DeployReply`] when every reachable node has the code. A request with the `id` of the latest
+    /// deploy is a repeat, and creates no version; so each deploy needs a new `id`, best a random one.
+    Deploy { id: u64, application: Application },
     /// Starts to move `timeline` to `replicas`, the first of which is its preferred leader, unless it is there or on
     /// its way. Answered with a [`Progress`]; repeat the request until that is complete.
     MoveTimeline { timeline: TimelineId, replicas: Vec<NodeId> },
