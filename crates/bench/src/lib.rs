@@ -13,6 +13,7 @@ mod cluster;
 mod driver;
 pub mod furlong;
 pub mod hot_object;
+pub mod long_timeline;
 mod metrics;
 mod options;
 mod plot;

@@ -2,11 +2,14 @@
 
 use std::{fmt::Display, path::PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde::Serialize;
-use vatline_bench::{LoadOptions, Report, furlong, hot_object, width};
+use vatline_bench::{LoadOptions, Report, furlong, hot_object, long_timeline, width};
+use vatline_model::NodeId;
+use vatline_server::ClusterDirectory;
 
 use crate::{
+    local_cluster::LocalCluster,
     options::ClusterOptions,
     output::{print_json, print_line},
 };
@@ -20,6 +23,9 @@ pub enum Command {
     /// Time HTTP, queries, messages, large values, wide transactions, bulk creation and deploys. It can share a cluster
     /// with hot-object.
     Width(Arguments<width::Options>),
+    /// Compare restart time, move time, memory and disk use of one timeline at two ages. It restarts every node of a
+    /// local cluster, which needs at least 4. It can share a cluster with hot-object.
+    LongTimeline(Arguments<long_timeline::Options>),
 }
 
 #[derive(clap::Args)]
@@ -40,13 +46,39 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             let report = hot_object::run(&cluster.load_client_config()?, &options)?;
             finish_load(&cluster, &options.load, "hot-object.svg", &report)
         }
+        Command::LongTimeline(Arguments { cluster, options }) => {
+            let control = LocalNodes(ClusterDirectory::open(&cluster.directory)?);
+            let report = long_timeline::run(&cluster.load_client_config()?, &control, &options)?;
+            print_report(&cluster, &report, report.violation_count)
+        }
         Command::Width(Arguments { cluster, options }) => {
             let config = cluster.load_client_config()?;
-            let manifest = vatline_server::ClusterDirectory::open(&cluster.directory)?.read_manifest()?;
+            let manifest = ClusterDirectory::open(&cluster.directory)?.read_manifest()?;
             let addresses = manifest.nodes.iter().map(|node| node.http_address.to_string());
             let report = width::run(&config, &addresses.collect::<Vec<_>>(), &options)?;
             print_report(&cluster, &report, report.violation_count)
         }
+    }
+}
+
+struct LocalNodes(ClusterDirectory);
+
+impl long_timeline::NodeControl for LocalNodes {
+    async fn stop_nodes(&self) -> anyhow::Result<()> {
+        LocalCluster::new(self.0.clone()).stop_nodes(None).await.map(drop)
+    }
+
+    async fn start_nodes(&self) -> anyhow::Result<()> {
+        LocalCluster::new(self.0.clone()).start_nodes(None).await
+    }
+
+    fn measure_disk_bytes(&self, node: NodeId) -> anyhow::Result<u64> {
+        let listed = self.0.read_manifest()?.nodes.into_iter().find(|listed| listed.id == node);
+        let path = listed.with_context(|| format!("cluster.json has no node_id={node}"))?.data_directory;
+        ensure!(path.is_dir(), "data_directory={} of node_id={node} is not on this machine", path.display());
+        // The node deletes files during the walk.
+        let entries = walkdir::WalkDir::new(path).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+        Ok(entries.map(|metadata| metadata.len()).sum())
     }
 }
 
