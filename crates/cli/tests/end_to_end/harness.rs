@@ -126,6 +126,13 @@ impl TestCluster {
         send_signal(self.read_node(node)["pid"].as_u64().unwrap() as u32, signal);
     }
 
+    /// Returns when the process has stopped. After `kill` returns, its threads run until one of them takes the signal.
+    pub fn pause_node(&self, node: u64) {
+        self.signal_node(node, Signal::STOP);
+        let pid = self.read_node(node)["pid"].to_string();
+        wait_until(|| Command::new("ps").args(["-o", "stat=", "-p", &pid]).output().unwrap().stdout.contains(&b'T'));
+    }
+
     pub fn find_leader(&self, token: &str) -> u64 {
         let mut leader = None;
         wait_until(|| {

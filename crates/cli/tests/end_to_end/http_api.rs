@@ -144,7 +144,7 @@ fn a_lost_majority_is_never_answered_as_final() {
     let followers: Vec<_> = (1..=3).filter(|&node| node != leader).collect();
     assert_eq!(cluster.call(leader, &account, "deposit", json!([0])).0, 200);
 
-    followers.iter().for_each(|&node| cluster.signal_node(node, Signal::STOP));
+    followers.iter().for_each(|&node| cluster.pause_node(node));
     let deposit = json!({"ref": account, "method": "deposit", "args": [5], "id": "in doubt", "timeout_ms": 200});
     let (status, body) = cluster.post(leader, "/v1/call", deposit.clone());
     assert!(status == 503 || (status == 504 && body["id"] == "in doubt"), "{status} {body}");
