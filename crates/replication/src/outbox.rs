@@ -4,7 +4,7 @@
 //! - A message is released only after the record that it depends on is durable.
 //! - A peer receives the durable record count before any message that was released under it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use vatline_model::NodeId;
@@ -22,7 +22,6 @@ struct UnsyncedBatch {
     last_sequence: LogSequence,
     record_count: u64,
     byte_count: usize,
-    submitted_at: Duration,
 }
 
 pub(crate) struct Outbox {
@@ -33,6 +32,9 @@ pub(crate) struct Outbox {
     pub durable_sequence: LogSequence,
     /// The log space that was used since the last checkpoint was started.
     pub bytes_since_checkpoint: usize,
+    /// The ticks at which a batch was waiting, since the last sync. Unlike a duration, it does not blame the disk for a
+    /// slow protocol thread.
+    pub stalled_tick_count: u32,
     batch: LogBatch,
     unsynced_batches: VecDeque<UnsyncedBatch>,
     submitted_bytes: usize,
@@ -50,6 +52,7 @@ impl Outbox {
             durable_record_count: record_count,
             durable_sequence,
             bytes_since_checkpoint: replayed_bytes,
+            stalled_tick_count: 0,
             batch: LogBatch::new(durable_sequence.next()),
             unsynced_batches: VecDeque::new(),
             submitted_bytes: 0,
@@ -76,14 +79,14 @@ impl Outbox {
         self.submitted_bytes + self.batch.byte_count()
     }
 
-    pub fn get_oldest_unsynced_time(&self) -> Option<Duration> {
-        self.unsynced_batches.front().map(|batch| batch.submitted_at)
+    pub fn handle_tick(&mut self) {
+        self.stalled_tick_count += u32::from(!self.unsynced_batches.is_empty());
     }
 
-    pub fn take_batch(&mut self, now: Duration) -> LogBatch {
+    pub fn take_batch(&mut self) -> LogBatch {
         let (last_sequence, byte_count) = (self.batch.last_sequence(), self.batch.byte_count());
         let record_count = self.record_count;
-        self.unsynced_batches.push_back(UnsyncedBatch { last_sequence, record_count, byte_count, submitted_at: now });
+        self.unsynced_batches.push_back(UnsyncedBatch { last_sequence, record_count, byte_count });
         self.submitted_bytes += byte_count;
         self.bytes_since_checkpoint += byte_count;
         self.batch.take_records()
@@ -94,6 +97,7 @@ impl Outbox {
         let mut synced_bytes = 0;
         while let Some(batch) = self.unsynced_batches.pop_front_if(|batch| batch.last_sequence <= durable_sequence) {
             self.durable_record_count = batch.record_count;
+            self.stalled_tick_count = 0;
             synced_bytes += batch.byte_count;
         }
         self.submitted_bytes -= synced_bytes;

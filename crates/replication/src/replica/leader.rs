@@ -312,12 +312,13 @@ impl Replica {
         }
     }
 
-    /// If this replica leads, iterates over the followers that may still need the entry at `index`.
-    pub fn followers_lacking(&self, index: u64) -> impl Iterator<Item = &Member> {
-        let lacks_entry = move |member: &&Member| {
-            let progress = self.raft.prs().get(member.id.to_raft_id());
-            progress.is_some_and(|progress| progress.matched.max(progress.pending_snapshot) < index)
-        };
-        self.leader.iter().flat_map(move |_| self.other_members().filter(lacks_entry))
+    /// Iterates over the members that may lack the entry at `index`. A follower assumes that of the unavailable ones.
+    pub fn members_lacking<'a>(&'a self, context: &'a Context, index: u64) -> impl Iterator<Item = &'a Member> {
+        self.other_members().filter(move |member| {
+            match self.leader.as_ref().and(self.raft.prs().get(member.id.to_raft_id())) {
+                Some(progress) => progress.matched.max(progress.pending_snapshot) < index,
+                None => !context.is_available(member),
+            }
+        })
     }
 }

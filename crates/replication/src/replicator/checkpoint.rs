@@ -23,12 +23,16 @@ use crate::{
 /// Bounds the time that one flush, and one tick, spends on freeing entries.
 const MAX_COMPACTIONS_PER_FLUSH: usize = 32;
 const MAX_COMPACTIONS_PER_TICK: usize = 2048;
+/// A follower cannot tell how far the others lag, and may soon lead them. So it keeps entries for this long, also when
+/// one checkpoint is larger than `history_bytes`.
+const MIN_RETENTION_TICK_COUNT: u32 = 12;
 
 #[derive(Clone, Copy)]
 struct RetainedRun {
     timeline: TimelineId,
     last_index: u64,
     byte_count: usize,
+    captured_at: Duration,
 }
 
 /// Who lacks a checkpointed run.
@@ -143,6 +147,7 @@ impl Replicator {
             timeline: *timeline,
             last_index: run.last_index(),
             byte_count: run.get_memory_bytes(),
+            captured_at: self.context.now,
         });
         self.checkpoints.job_runs = Some(runs.collect());
         self.checkpoints.waiting_job = Some((self.context.outbox.last_sequence(), job));
@@ -199,11 +204,16 @@ impl Replicator {
     fn compact_history(&mut self, max_run_count: usize) {
         for _ in 0..max_run_count {
             let (config, checkpoints) = (&self.context.config, &mut self.checkpoints);
+            let min_age = config.tick_interval * MIN_RETENTION_TICK_COUNT;
+            let is_recent =
+                checkpoints.history.runs.front().is_some_and(|run| self.context.now < run.captured_at + min_age);
+            let max_history_bytes =
+                config.history_bytes.saturating_add(if is_recent { config.catch_up_bytes } else { 0 });
             if let Some(run) = checkpoints.in_transfer.pop_run_above(config.max_uncheckpointed_bytes) {
                 self.with_replica(run.timeline, |replica, _| replica.raft.mut_store().compact_through(run.last_index));
             } else if let Some(run) = checkpoints.catch_up.pop_run_above(config.catch_up_bytes) {
                 self.release_run(run, Claim::AvailableFollower);
-            } else if let Some(run) = checkpoints.history.pop_run_above(config.history_bytes) {
+            } else if let Some(run) = checkpoints.history.pop_run_above(max_history_bytes) {
                 self.release_run(run, Claim::UnavailableFollower);
             } else {
                 return;
@@ -218,7 +228,12 @@ impl Replicator {
         let get_claim = |member| {
             if self.context.is_available(member) { Claim::AvailableFollower } else { Claim::UnavailableFollower }
         };
-        match replica.followers_lacking(run.last_index).map(get_claim).max().filter(|claim| *claim >= min_claim) {
+        match replica
+            .members_lacking(&self.context, run.last_index)
+            .map(get_claim)
+            .max()
+            .filter(|claim| *claim >= min_claim)
+        {
             Some(Claim::AvailableFollower) => self.checkpoints.in_transfer.push_run(run),
             Some(Claim::UnavailableFollower) => self.checkpoints.catch_up.push_run(run),
             None => replica.raft.mut_store().compact_through(run.last_index),

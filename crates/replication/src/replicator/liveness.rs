@@ -147,9 +147,8 @@ impl Replicator {
         let is_ready = context.is_ready
             || (self.boot_sequence <= context.outbox.durable_sequence
                 && context.peers.iter().all(|(_, peer)| !peer.is_watched || peer.boot.is_some() || peer.is_suspected));
-        let unsynced_since = context.outbox.get_oldest_unsynced_time();
-        let is_disk_stalled =
-            unsynced_since.is_some_and(|time| context.now >= time + context.config.disk_stall_timeout);
+        let stall_duration = context.config.tick_interval * context.outbox.stalled_tick_count.saturating_sub(1);
+        let is_disk_stalled = stall_duration >= context.config.disk_stall_timeout;
         if (is_ready, is_disk_stalled) != (context.is_ready, context.is_disk_stalled) {
             if is_disk_stalled != context.is_disk_stalled {
                 tracing::warn!(is_disk_stalled, timeout = ?context.config.disk_stall_timeout, "log sync progress changed");
@@ -181,6 +180,7 @@ impl Replicator {
         if mem::take(&mut self.context.peers.is_watch_set_stale) {
             self.unwatch_unrelated_peers();
         }
+        self.context.outbox.handle_tick();
         self.update_own_health();
         for node in self.get_heartbeat_peers() {
             let peer = self.context.peers.get_mut(node).expect("a heartbeat peer exists");

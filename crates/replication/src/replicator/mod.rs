@@ -261,7 +261,7 @@ impl Replicator {
     pub fn poll_log_batch(&mut self) -> Option<LogBatch> {
         self.context.outbox.has_open_batch().then(|| {
             self.log_peers();
-            self.context.outbox.take_batch(self.context.now)
+            self.context.outbox.take_batch()
         })
     }
 

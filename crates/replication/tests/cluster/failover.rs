@@ -88,6 +88,34 @@ fn quick_restart_of_the_leader_is_noticed_without_a_reset() {
 }
 
 #[test]
+fn new_leader_has_the_entries_that_a_restarted_follower_lacks() {
+    let mut cluster = start_cluster(3, 5, |config| (config.checkpoint_interval, config.history_bytes) = (ms(200), 0));
+    cluster.crash_node(NODE_3);
+    cluster.run_for(ms(6_000));
+    assert!(cluster.get_replicator(NODE_1).transfer_leadership(TIMELINE, NODE_2));
+    cluster.run_for(ms(1_000));
+    cluster.heal_faults();
+    cluster.verify_replicas();
+    assert_eq!(cluster.sum_counter(|report| report.snapshots_sent_total), 0);
+    cluster.step_probability = 0.0;
+    cluster.run_until(ms(4_000), |cluster| cluster.sum_counter(|report| report.retained_entry_bytes) == 0);
+}
+
+#[test]
+fn slow_protocol_thread_is_no_disk_stall() {
+    let mut cluster = start_cluster(3, 5, |_| {});
+    for _ in 0..20 {
+        cluster.machines.values_mut().for_each(|machine| machine.is_disk_stalled = true);
+        cluster.run_for(ms(20));
+        cluster.now += ms(2_000);
+        cluster.run_for(ms(1));
+        cluster.heal_faults();
+        cluster.run_for(ms(20));
+    }
+    assert_eq!(cluster.sum_counter(|report| report.elections_total), 5);
+}
+
+#[test]
 fn majority_restarts_without_the_third_node() {
     let mut cluster = start_cluster(3, 5, use_small_limits);
     [NODE_1, NODE_2, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
