@@ -8,7 +8,7 @@ use vatline_model::{
     client::{Request, Response, ResponseBody},
 };
 use vatline_replication::Replicator;
-use vatline_storage::{DiskCondition, LogSequence, StorageError};
+use vatline_storage::{DiskCondition, LogSequence};
 use vatline_transaction::{Host, JobId, JobResult, Needs, Output, Requester, Transactions};
 use vatline_value::ClusterKey;
 
@@ -155,12 +155,11 @@ impl Node {
         self.call_transactions(now, |transactions, host| transactions.handle_job_result(host, result));
     }
 
-    /// Fires timeouts, runs queued turns for a bounded time, and passes all resulting work to `perform`. After an
-    /// error, the node must stop.
+    /// Fires timeouts, runs queued turns for a bounded time, and passes all resulting work to `perform`.
     ///
     /// It makes one pass. Work that the pass leaves puts [`Self::get_deadline`] in the past, so that the driver reads
     /// its sockets in between.
-    pub fn flush(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) -> Result<(), StorageError> {
+    pub fn flush(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) {
         self.replicator.handle_queued_messages(now);
         self.deliver_timeline_events(now);
         self.directory.flush(now, &mut self.replicator, || self.transactions.get_report(now));
@@ -176,7 +175,6 @@ impl Node {
         }
         self.outbox.drain_frames(now.monotonic, |peer, frame| perform(Effect::SendFrame { peer, frame }));
         self.responses.drain(..).for_each(|(connection, response)| perform(Effect::Respond { connection, response }));
-        Ok(())
     }
 
     /// Returns the monotonic time at which [`Self::flush`] is due if no input arrives. It can be in the past.

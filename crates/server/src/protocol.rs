@@ -114,7 +114,7 @@ impl ProtocolThread {
     fn run_event_loop(&mut self) -> anyhow::Result<()> {
         let (mut inputs, mut batches) = (Vec::new(), Vec::new());
         loop {
-            self.flush_node(&mut batches)?;
+            self.flush_node(&mut batches);
             if self.is_stopped() {
                 return Ok(());
             }
@@ -135,7 +135,7 @@ impl ProtocolThread {
         }
     }
 
-    fn flush_node(&mut self, batches: &mut Vec<LogBatch>) -> anyhow::Result<()> {
+    fn flush_node(&mut self, batches: &mut Vec<LogBatch>) {
         let Dispatcher { node, clock, sampler, .. } = &mut self.dispatcher;
         node.flush(clock.read_now(), |effect| match effect {
             Effect::SendFrame { peer, frame } => self.transport.send_frame(peer, frame),
@@ -153,11 +153,10 @@ impl ProtocolThread {
                 self.known_members.update(members);
             }
             Effect::ClearCopyFlag => self.disk.clear_copy_flag(),
-        })?;
+        });
         // Sockets come first: a follower's round trip and sync take longer than the local sync.
         self.transport.flush();
         batches.drain(..).for_each(|batch| self.disk.append_log(batch));
-        Ok(())
     }
 
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {

@@ -44,7 +44,7 @@ pub struct Task {
     /// The only transmission whose failure causes a retry.
     latest_request_id: Option<u64>,
     retry_count: u32,
-    /// The nodes that let a transmission time out. The last two are avoided, until one is named as the leader.
+    /// The nodes that let a transmission time out. The last two are avoided for a few retries.
     silent_nodes: Vec<NodeId>,
 }
 
@@ -114,16 +114,7 @@ impl Clients {
     }
 
     pub fn describe_pending_tasks(&self) -> String {
-        let describe = |task: &Task| {
-            let body = format!("{:?}", task.body);
-            format!(
-                "{} {:?} to {:?} since {:?}",
-                &body[..body.len().min(7)],
-                task.program,
-                task.route,
-                task.submitted_at
-            )
-        };
+        let describe = |task: &Task| format!("{:?} to {:?} since {:?}", task.program, task.route, task.submitted_at);
         self.tasks.iter().filter(|task| task.result.is_none()).take(5).map(describe).collect::<Vec<_>>().join("; ")
     }
 
@@ -243,7 +234,6 @@ impl Clients {
             ResponseBody::Aborted { .. } => (is_transient && !matches!(task.body, RequestBody::Call(_)), Some(node)),
             _ => (false, Some(node)),
         };
-        task.silent_nodes.retain(|&silent_node| Some(silent_node) != leader);
         if let Route::Leader(timeline) = task.route {
             match leader {
                 Some(leader) => self.leaders.insert(timeline, leader),
@@ -286,6 +276,9 @@ impl Clients {
         let task = &mut self.tasks[task_id.0];
         task.latest_request_id = None;
         task.retry_count += 1;
+        if task.retry_count.is_multiple_of(6) {
+            task.silent_nodes.clear();
+        }
         let max_delay = Duration::from_millis(1 << task.retry_count.min(8));
         self.timers.push(time + draw_duration(&mut self.rng, max_delay / 4, max_delay), (task_id, None));
     }

@@ -18,7 +18,7 @@ pub mod workload;
 use std::time::Duration;
 
 use rand::{Rng, rngs::SmallRng};
-pub use simulation::Simulation;
+pub use simulation::{Simulation, get_deploy_request};
 
 /// Draws from a log-uniform distribution, so that every order of magnitude is equally likely.
 pub(crate) fn draw_duration(rng: &mut SmallRng, min: Duration, max: Duration) -> Duration {

@@ -195,7 +195,7 @@ pub(crate) fn decode_admin_reply<Reply: DeserializeOwned>(response: &ResponseBod
 }
 
 /// Returns a deploy whose bundle differs for each `revision`.
-pub(crate) fn get_deploy_request(revision: u32) -> AdminRequest {
+pub fn get_deploy_request(revision: u32) -> AdminRequest {
     let application = Application {
         bundle: Bytes::copy_from_slice(&revision.to_le_bytes()),
         classes: vec![Class { name: "Program".into(), id: ClassId(1) }],

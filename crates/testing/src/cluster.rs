@@ -209,7 +209,7 @@ impl Process {
                 background_engine.install_deploy(deploy, &bundle).expect("the inline engine has loaded this bundle");
             }
             Effect::ResumeJob { .. } | Effect::UpdateMembers { .. } | Effect::ClearCopyFlag => {}
-        })?;
+        });
         if !batches.is_empty() {
             log.write_batches(&batches)?;
             inputs.push(Input::LogSync);

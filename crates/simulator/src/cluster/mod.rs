@@ -272,7 +272,7 @@ impl Cluster {
         process.handle_inputs(now);
 
         let mut events = Vec::new();
-        let flush_result = process.node.flush(now, |effect| {
+        process.node.flush(now, |effect| {
             match &mut process.remaining_effect_count {
                 Some(0) => return,
                 Some(count) => *count -= 1,
@@ -310,7 +310,6 @@ impl Cluster {
                 Effect::ClearCopyFlag => machine.data_directory.condition = DiskCondition::Intact,
             }
         });
-        flush_result.expect("reads of the memory store cannot fail");
 
         if process.remaining_effect_count == Some(0) || (process.is_stopping && process.node.is_shutdown_complete()) {
             let crash = if self.rng.random() { Crash::Process } else { Crash::PowerLoss };

@@ -57,7 +57,7 @@ pub fn run_outage_scenario(seed: u64) -> Result<Statistics, Violation> {
             program.steps.retain(|step| {
                 !matches!(
                     step,
-                    Step::Throw | Step::CallMissingMethod | Step::Transfer { .. } | Step::TransferCounters { .. }
+                    Step::Throw | Step::CallMethodOf(_) | Step::Transfer { .. } | Step::TransferCounters { .. }
                 )
             });
             program

@@ -225,7 +225,10 @@ impl Interpreter<'_> {
             }
             Step::ExceedBudget if self.engine.lane == Lane::Inline => return Err(Stop::OverBudget),
             Step::ExceedBudget => {}
-            Step::CallMissingMethod => return Err(Stop::Failed(ErrorCode::MethodNotAllowed)),
+            Step::CallMethodOf(deploy) if deploy > self.engine.deploy => {
+                return Err(Stop::Failed(ErrorCode::MethodNotAllowed));
+            }
+            Step::CallMethodOf(_) => {}
             Step::Throw => return Err(Stop::Failed(ErrorCode::ApplicationError)),
         }
         Ok(())

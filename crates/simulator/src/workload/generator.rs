@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
-use vatline_model::TimelineId;
+use vatline_model::{DeployNumber, TimelineId};
 
 use super::program::*;
 
@@ -227,7 +227,7 @@ impl Generator {
             }
             Purge => Step::Purge(timeline),
             ExceedBudget => Step::ExceedBudget,
-            Throw if self.rng.random_bool(0.2) => Step::CallMissingMethod,
+            Throw if self.rng.random_bool(0.2) => Step::CallMethodOf(DeployNumber(2)),
             Throw => Step::Throw,
         })
     }

@@ -3,7 +3,7 @@
 //! Every value that a program writes names the program, so the observations alone determine the dependency graph.
 
 use serde::{Deserialize, Serialize};
-use vatline_model::TimelineId;
+use vatline_model::{DeployNumber, TimelineId};
 
 /// Accounts start at 0 and must stay within this distance of it.
 pub const BALANCE_LIMIT: i64 = 20;
@@ -130,8 +130,8 @@ pub enum Step {
     /// Ends an inline execution, so that the program runs in the background lane.
     ExceedBudget,
     Throw,
-    /// Like `Throw`, but the node first checks for a newer deploy.
-    CallMissingMethod,
+    /// Calls a method that this deploy added. An engine with older code lacks it.
+    CallMethodOf(DeployNumber),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

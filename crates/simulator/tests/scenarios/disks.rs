@@ -143,3 +143,23 @@ fn vat_that_was_founded_on_two_nodes_survives_the_loss_of_one_disk() -> TestResu
     simulation.cluster.get_machine(NodeId(2)).data_directory = DataDirectory::new(1);
     simulation.verify()
 }
+
+/// The leader counts its own sync before any peer has heard of it, so no witness can refute its old disk.
+#[test]
+fn leader_whose_copied_disk_lacks_its_last_commit_does_not_elect_a_stale_replica() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let [leader, follower, stale] = list_replicas_with_leader_first(&mut simulation)?;
+    simulation.run_for(Duration::from_millis(1100))?;
+    let old_copy = simulation.cluster.get_machine(leader).data_directory.duplicate(false);
+    simulation.cluster.network.block_link(leader, stale);
+    let (_, task) = simulation.submit_call(B, vec![append(B, 0)]);
+    expect_commit(&mut simulation, task)?;
+
+    simulation.cluster.crash_node(leader, Crash::PowerLoss);
+    simulation.cluster.get_machine(leader).data_directory = old_copy;
+    simulation.cluster.network.heal();
+    simulation.cluster.network.block_link(follower, stale);
+    simulation.cluster.start_node(leader);
+    simulation.run_for(TIMEOUT)?;
+    simulation.verify()
+}

@@ -6,6 +6,7 @@
 
 mod cells;
 mod commit;
+mod deploys;
 mod disks;
 mod group_commit;
 mod messages;

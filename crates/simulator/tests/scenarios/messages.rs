@@ -83,3 +83,39 @@ fn timer_survives_a_power_loss_and_fires_no_earlier_than_its_delay() -> TestResu
     }
     simulation.verify()
 }
+
+#[test]
+fn handlers_that_send_to_a_full_outbox_do_not_block_their_own_channel() -> TestResult {
+    let mut simulation = start_cluster_with(|settings| settings.transaction.max_outbox_messages = 2)?;
+    let create_relay = |_| {
+        let send = create_send(&mut simulation, A, 0, &[]);
+        create_send(&mut simulation, A, 0, &[send])
+    };
+    let steps = (0..3).map(create_relay).collect();
+    let (_, task) = simulation.submit_call(A, steps);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!(get_length(&mut simulation, A, 1)?, 6);
+    simulation.verify()
+}
+
+#[test]
+fn receiver_acknowledges_to_the_new_leader_of_a_timeline_that_it_does_not_host() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let receiver_replicas = simulation.clients.placement[B.0 as usize].clone();
+    let replicas: Vec<_> = simulation.cluster.list_nodes().filter(|node| !receiver_replicas.contains(node)).collect();
+    // The receiver's failure detector watches only some of these nodes.
+    for replicas in replicas.windows(3) {
+        simulation.move_timeline(A, replicas)?;
+        simulation.run_for(Duration::from_secs(5))?;
+        let leader = simulation.find_leader(A)?;
+        simulation.cluster.crash_node(leader, Crash::PowerLoss);
+        let send = create_send(&mut simulation, B, 0, &[]);
+        let (_, task) = simulation.submit_call(A, vec![send]);
+        expect_commit(&mut simulation, task)?;
+        simulation.run_for(Duration::from_secs(1))?;
+        assert_eq!(sum_reports(&simulation, None, |report| report.undelivered_message_count), 0);
+        simulation.end_faults();
+    }
+    simulation.verify()
+}

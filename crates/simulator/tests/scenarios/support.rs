@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{ErrorCode, NodeId, TimelineId, admin::transaction::TransactionReport, client::ResponseBody};
+use vatline_node::Settings;
 use vatline_simulator::{
     Simulation,
     checker::Violation,
@@ -32,7 +33,13 @@ pub fn read(timeline: TimelineId, object_index: u8) -> Step {
 
 /// Returns a quiet cluster of 9 nodes in which `A`, `B` and `C` have different leaders.
 pub fn start_cluster() -> Result<Simulation, Violation> {
-    let mut simulation = Simulation::new(1, ClusterOptions::new(9));
+    start_cluster_with(|_| {})
+}
+
+pub fn start_cluster_with(change_settings: impl FnOnce(&mut Settings)) -> Result<Simulation, Violation> {
+    let mut options = ClusterOptions::new(9);
+    change_settings(&mut options.settings);
+    let mut simulation = Simulation::new(1, options);
     simulation.deploy(3)?;
     simulation.generator.accounts = vec![get_field(A, 0), get_field(B, 0), get_field(B, 1)];
     simulation.run_for(Duration::from_millis(600))?;
