@@ -23,7 +23,7 @@ use crate::{
 const MAX_DELIVERY_BYTES: usize = 1 << 20;
 const MAX_FIRED_TIMERS: u32 = 1024;
 /// The wall clock can step, so a distant timer is checked at this interval.
-const MAX_TIMER_SLEEP: Duration = Duration::from_secs(60);
+const MAX_TIMER_SLEEP: Duration = Duration::from_secs(10);
 
 /// The value of a row in [`KeySpace::Channel`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
