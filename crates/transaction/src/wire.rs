@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vatline_commit::{AttemptId, CommitMessage, Descriptor, Report};
-use vatline_model::{Invocation, Key, LeaderStatus, Message, NodeId, Row, Scan, TimelineId, Timestamp};
+use vatline_model::{Invocation, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 use crate::{
     cells::{Fetched, Work},
@@ -200,7 +200,8 @@ pub(crate) struct Member {
     pub round: u32,
     /// Its `executor` is the node of the root's leader.
     pub priority: Priority,
-    pub has_reservations: bool,
+    /// The timelines where it holds a reservation.
+    pub reserved: Vec<TimelineId>,
     pub invocation: Invocation,
     pub claim: Claim,
     pub inputs: Fetched,
@@ -210,8 +211,10 @@ pub(crate) struct Member {
 pub(crate) enum MemberResult {
     /// The verdict is durable.
     Settled(Verdict),
-    /// The member had no effect, because its inputs were locked, stale or incomplete.
-    Ejected,
+    /// The member had no effect. `refused_rows` are those of its rows that were locked or stale.
+    Ejected { refused_rows: Vec<RowAddress> },
+    /// The member had no effect, because it needs a row that it did not bring, or cannot run in a batch.
+    Incomplete,
     /// The member's batch may have committed.
     Unknown,
 }

@@ -71,6 +71,7 @@ pub struct TransactionReport {
     pub attempts_total: u64,
     pub batches_total: u64,
     pub batch_members_total: u64,
+    pub refused_batches_total: u64,
     pub recoveries_total: u64,
     pub messages_delivered_total: u64,
     pub dead_letters_total: u64,

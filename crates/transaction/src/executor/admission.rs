@@ -167,7 +167,7 @@ impl Transactions {
             job: None,
             round: 0,
             incomplete_count: 0,
-            ejection_count: 0,
+            ejection_score: 0,
             reserved: Vec::new(),
             exact_rows: Vec::new(),
             started_at: host.now.monotonic,

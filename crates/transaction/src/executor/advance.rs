@@ -180,11 +180,13 @@ impl Transactions {
             return self.wait_for_timeline(host, transaction, timeline);
         }
         match self.find_queue(host, &transaction, &works) {
-            Some((_, true)) if transaction.reserved.is_empty() => self.reserve(host, transaction, &works),
+            Some((_, true)) if works.keys().any(|timeline| !transaction.reserved.contains(timeline)) => {
+                self.reserve(host, transaction, &works)
+            }
             Some((hot, _)) => self.forward(host, transaction, hot, works, inputs),
             None => {
-                let reservations =
-                    if transaction.reserved.is_empty() { Vec::new() } else { vec![transaction.priority] };
+                let reservations: Vec<_> =
+                    transaction.reserved.iter().map(|&timeline| (timeline, transaction.priority)).collect();
                 match self.start_attempt(
                     host,
                     transaction.id,

@@ -169,9 +169,13 @@ impl Transactions {
         let written_rows =
             workspace.iter_rewritten_rows().filter(is_remote).map(|(address, row)| (address.clone(), row)).collect();
         let batch = Batch { members, works: workspace.into_works(), written_rows };
-        let reserving_members =
-            batch.members.iter().map(|executed| &executed.queued.member).filter(|member| member.has_reservations);
-        let reservations: Vec<Priority> = reserving_members.map(|member| member.priority).chain(reservation).collect();
+        let held = |member: &Member| {
+            member.reserved.iter().map(|&timeline| (timeline, member.priority)).collect::<smallvec::SmallVec<[_; 2]>>()
+        };
+        let mut reservations: Vec<_> =
+            batch.members.iter().flat_map(|executed| held(&executed.queued.member)).collect();
+        reservations.extend(queue.reserved.iter().filter_map(|&timeline| Some((timeline, reservation?))));
+        reservations.sort_unstable();
         let priority = reservation.map_or(priority, |reserved| reserved.min(priority));
         if batch.members.is_empty() {
             return self.release_shared_rows(host, queue, reservation);
@@ -210,7 +214,7 @@ impl Transactions {
                 // Its root gives up on it at twice this age. Executing such members would keep the queue too long for
                 // every later one.
                 let hot_row = self.describe_hot_row(host, &queue.address);
-                self.dequeue(&queued.member, MemberResult::Ejected, &hot_row);
+                self.dequeue(&queued.member, MemberResult::Ejected { refused_rows: Vec::new() }, &hot_row);
                 continue;
             }
             let Member { invocation, claim, inputs, .. } = &mut *queued.member;
@@ -228,6 +232,7 @@ impl Transactions {
             if let Some(verdict) = &verdict {
                 claim.record_verdict(&mut workspace, invocation, verdict);
             }
+            let is_complete = verdict.is_some();
             let timelines = workspace.list_timelines();
             let is_healthy =
                 timelines.iter().all(|&timeline| self.shared.router.get_health(timeline) == Health::Healthy);
@@ -240,7 +245,12 @@ impl Transactions {
                 }
                 None => {
                     let hot_row = self.describe_hot_row(host, &queue.address);
-                    self.dequeue(&queued.member, MemberResult::Ejected, &hot_row);
+                    let result = if is_complete {
+                        MemberResult::Ejected { refused_rows: Vec::new() }
+                    } else {
+                        MemberResult::Incomplete
+                    };
+                    self.dequeue(&queued.member, result, &hot_row);
                 }
             }
         }
@@ -254,7 +264,7 @@ impl Transactions {
         queue: &mut Queue,
         batch: Batch,
         priority: Priority,
-        reservations: &[Priority],
+        reservations: &[(TimelineId, Priority)],
     ) {
         let hot = queue.address.timeline;
         let hot_row = self.describe_hot_row(host, &queue.address);
@@ -263,7 +273,7 @@ impl Transactions {
             return self.requeue_batch(host, queue, batch, vec![(hot, refusal)]);
         }
         leader.commit_directly(&mut self.shared, host, &batch.works[&hot]);
-        reservations.iter().for_each(|&priority| leader.release_reservation(&mut self.shared, host, priority));
+        reservations.iter().for_each(|&(_, priority)| leader.release_reservation(&mut self.shared, host, priority));
         for Executed { queued, verdict, .. } in batch.members {
             let reply = create_reply(&queued.member, MemberResult::Settled(verdict), &hot_row);
             leader.after_commit(
@@ -314,6 +324,8 @@ impl Transactions {
         batch: Batch,
         refusals: Vec<(TimelineId, Refusal)>,
     ) {
+        tracing::debug!(member_count = batch.members.len(), ?refusals, "a batch was refused");
+        self.shared.counters.refused_batches_total += 1;
         let mut refused_rows = BTreeSet::new();
         let mut refused_timelines = BTreeSet::new();
         let mut user_counts: BTreeMap<&RowAddress, u32> = BTreeMap::new();
@@ -349,13 +361,14 @@ impl Transactions {
             leader.contention.require_reservations(host.now, &queue.address.key);
         }
         let hot_row = self.describe_hot_row(host, &queue.address);
-        for Executed { mut queued, addresses, timelines, .. } in batch.members.into_iter().rev() {
+        for Executed { mut queued, mut addresses, timelines, .. } in batch.members.into_iter().rev() {
+            addresses.retain(|address| refused_rows.contains(address));
             queued.abort_count += 1;
             if queued.abort_count >= MAX_ABORTS
-                || addresses.iter().any(|address| refused_rows.contains(address))
+                || !addresses.is_empty()
                 || timelines.iter().any(|timeline| refused_timelines.contains(timeline))
             {
-                self.dequeue(&queued.member, MemberResult::Ejected, &hot_row);
+                self.dequeue(&queued.member, MemberResult::Ejected { refused_rows: addresses }, &hot_row);
             } else {
                 queue.members.push_front(queued);
             }
@@ -460,7 +473,7 @@ impl Transactions {
         queue.members.retain(|queued| {
             let is_ejected = is_ejected(&queued.member);
             if is_ejected {
-                self.dequeue(&queued.member, MemberResult::Ejected, &hot_row);
+                self.dequeue(&queued.member, MemberResult::Incomplete, &hot_row);
             }
             !is_ejected
         });

@@ -17,8 +17,9 @@ use crate::{
 /// On a large cluster a node sees few transactions of a hot row, and should still remember it for the next.
 const HINT_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_HINTS: usize = 1024;
-/// A transaction that batches have ejected this often runs alone, and locks the hot row like any other.
-const MAX_EJECTIONS: u32 = 3;
+/// A transaction that batches have ejected this often, or that was incomplete twice, runs alone and locks the hot row
+/// like any other. That stalls the queue for a whole commit, so it must not follow from a few aborted batches.
+pub(super) const MAX_EJECTION_SCORE: u32 = 16;
 const MAX_MEMBER_BYTES: usize = 64 << 10;
 
 #[derive(Debug)]
@@ -61,7 +62,7 @@ impl HotHints {
 
 impl Transaction {
     pub(super) fn can_join_batch(&self) -> bool {
-        self.lane == Lane::Inline && self.ejection_count < MAX_EJECTIONS && self.forced_failure.is_none()
+        self.lane == Lane::Inline && self.ejection_score < MAX_EJECTION_SCORE && self.forced_failure.is_none()
     }
 }
 
@@ -137,8 +138,18 @@ impl Transactions {
         inputs.scans.retain(|(timeline, _), _| *timeline != hot.timeline);
         inputs.vats.clone_from(&transaction.cache.vats);
         if inputs.get_byte_count() + transaction.invocation.arguments.len() > MAX_MEMBER_BYTES {
-            transaction.ejection_count = MAX_EJECTIONS;
+            transaction.ejection_score = MAX_EJECTION_SCORE;
             return self.reserve(host, transaction, &works);
+        }
+        // A stale member aborts its whole batch. The root's rows are the likeliest to change, and reserving them is free.
+        let root = transaction.get_root();
+        if let Some(leader) =
+            self.leaders.get_mut(&root).filter(|_| root != hot.timeline && !transaction.reserved.contains(&root))
+        {
+            if !leader.try_reserve(&mut self.shared, host, transaction.priority, works[&root].clone()) {
+                return self.reserve(host, transaction, &works);
+            }
+            transaction.reserved.insert(transaction.reserved.partition_point(|&other| other < root), root);
         }
         transaction.round += 1;
         let member = Member {
@@ -146,7 +157,7 @@ impl Transactions {
             task: transaction.id,
             round: transaction.round,
             priority: transaction.priority,
-            has_reservations: !transaction.reserved.is_empty(),
+            reserved: transaction.reserved.clone(),
             invocation: transaction.invocation.clone(),
             claim: transaction.get_claim().expect("a query does not commit"),
             inputs,
@@ -188,13 +199,13 @@ impl Transactions {
                 transaction.reserved.retain(|timeline| !works.contains_key(timeline));
                 self.settle(host, transaction, verdict, Durability::Durable);
             }
-            MemberResult::Ejected => {
-                transaction.ejection_count += 1;
-                let addresses = works.iter().flat_map(|(&timeline, work)| {
-                    work.rows.iter().map(move |(key, _)| RowAddress { timeline, key: key.clone() })
-                });
-                // If it is still ejected under a reservation, one of its counters may be at a bound.
-                transaction.exact_rows.extend(addresses.filter(|_| !transaction.reserved.is_empty()));
+            MemberResult::Ejected { refused_rows } => {
+                transaction.ejection_score += 1;
+                transaction.exact_rows.extend(refused_rows);
+                self.reserve(host, transaction, &works);
+            }
+            MemberResult::Incomplete => {
+                transaction.ejection_score += MAX_EJECTION_SCORE / 2;
                 self.reserve(host, transaction, &works);
             }
             MemberResult::Unknown => self.reconsider(host, transaction),

@@ -110,7 +110,8 @@ struct Transaction {
     round: u32,
     /// The number of incomplete executions since the last conflict.
     incomplete_count: u32,
-    ejection_count: u32,
+    /// At [`forwarding::MAX_EJECTION_SCORE`] it no longer joins batches.
+    ejection_score: u32,
     /// The timelines where it may hold a reservation.
     reserved: Vec<TimelineId>,
     /// Rows whose counters it reserves exclusively, because an addition was refused.

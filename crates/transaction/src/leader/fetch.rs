@@ -38,11 +38,13 @@ impl Leader {
             FetchMode::Latest => self.reply_latest(shared, host, origin, &fetch),
             FetchMode::Reserve { priority, ref footprint, duration_ms, .. } => {
                 let previous = self.locks.remove(Owner::Reserved(priority));
-                let duration = shared.settings.reservation_timeout + Duration::from_millis(duration_ms.into());
-                let time = host.now.monotonic + duration;
-                let holder = Holder { work: footprint.clone(), timestamp: priority.start, time, waiters: Vec::new() };
-                self.locks.insert(Owner::Reserved(priority), holder);
-                self.schedule(shared, host, duration, LeaderTimer::ExpireReservation(priority));
+                self.insert_reservation(
+                    shared,
+                    host,
+                    priority,
+                    footprint.clone(),
+                    Duration::from_millis(duration_ms.into()),
+                );
                 for conflict in self.locks.iter_conflicts(footprint, priority) {
                     if let Some((key, columns)) = conflict.row {
                         self.contention.record_conflict(&shared.settings, host.now, key, columns);
@@ -62,6 +64,41 @@ impl Leader {
                 self.resume_fetch(shared, host, Waiter { origin, fetch });
             }
         }
+    }
+
+    /// Reserves the rows of `work` that are not hot, unless that would have to wait.
+    pub fn try_reserve(&mut self, shared: &mut Shared, host: &Host, priority: Priority, work: Arc<Work>) -> bool {
+        let work = self.strip_hot_rows(host, &work).unwrap_or(work);
+        let owner = Owner::Reserved(priority);
+        if self.locks.get_holder(owner).is_some() || self.locks.iter_conflicts(&work, priority).next().is_some() {
+            return false;
+        }
+        self.insert_reservation(shared, host, priority, work, Duration::ZERO);
+        true
+    }
+
+    fn insert_reservation(
+        &mut self,
+        shared: &mut Shared,
+        host: &Host,
+        priority: Priority,
+        work: Arc<Work>,
+        extension: Duration,
+    ) {
+        let duration = shared.settings.reservation_timeout + extension;
+        let holder =
+            Holder { work, timestamp: priority.start, time: host.now.monotonic + duration, waiters: Vec::new() };
+        self.locks.insert(Owner::Reserved(priority), holder);
+        self.schedule(shared, host, duration, LeaderTimer::ExpireReservation(priority));
+    }
+
+    /// Returns `work` without its hot rows, or `None` if it has none.
+    fn strip_hot_rows(&self, host: &Host, work: &Work) -> Option<Arc<Work>> {
+        let is_hot = |(key, row): &_| self.contention.find_hot(host.now, key, row).is_some();
+        work.rows.iter().any(is_hot).then(|| {
+            let rows = work.rows.iter().filter(|row| !is_hot(row)).cloned().collect();
+            Arc::new(Work { rows, scans: work.scans.clone(), ..Work::default() })
+        })
     }
 
     pub fn release_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
@@ -91,14 +128,10 @@ impl Leader {
     fn exclude_hot_rows(&mut self, host: &Host, fetch: &Fetch) -> Vec<Waiter> {
         let FetchMode::Reserve { priority, is_unbatched: false, .. } = fetch.mode else { return Vec::new() };
         let owner = Owner::Reserved(priority);
-        let is_hot = |(key, row): &_| self.contention.find_hot(host.now, key, row).is_some();
-        if !self.locks.get_holder(owner).is_some_and(|holder| holder.work.rows.iter().any(is_hot)) {
-            return Vec::new();
-        }
+        let work = self.locks.get_holder(owner).map(|holder| holder.work.clone());
+        let Some(work) = work.and_then(|work| self.strip_hot_rows(host, &work)) else { return Vec::new() };
         let holder = self.locks.remove(owner).expect("the holder was just found");
-        let mut work = Work::clone(&holder.work);
-        work.rows.retain(|row| !is_hot(row));
-        self.locks.insert(owner, Holder { work: Arc::new(work), waiters: Vec::new(), ..holder });
+        self.locks.insert(owner, Holder { work, waiters: Vec::new(), ..holder });
         holder.waiters
     }
 
