@@ -34,6 +34,9 @@ pub(super) struct Change {
     is_queued: bool,
     /// The entry of this leader's latest step.
     step_index: u64,
+    /// The pending step leads to two voters. Until it is applied, later entries would commit under the old voters, and
+    /// one of the two could lack them. The recovery in `survivor` relies on both having every committed entry.
+    is_forming_pair: bool,
     requested_target: Option<(u64, Vec<NodeId>)>,
     /// Removed members are told only when the others know the removal to be committed. Until then, the others could
     /// need their votes.
@@ -47,7 +50,7 @@ impl Change {
     }
 
     pub fn is_holding_proposals(&self) -> bool {
-        matches!(self.transfer, Some(Transfer::Draining { .. }))
+        self.is_forming_pair || matches!(self.transfer, Some(Transfer::Draining { .. }))
     }
 
     pub fn is_removal_unannounced(&self, id: ReplicaId) -> bool {
@@ -129,6 +132,10 @@ impl Replica {
             return;
         }
         leader.change.is_unfinished = true;
+        if leader.change.step_index <= self.raft.store().applied.index && mem::take(&mut leader.change.is_forming_pair)
+        {
+            self.propose_batch(context);
+        }
         if !self.has_quorum(context) {
             // The membership has changed to one whose majority is suspected.
             return self.review_leadership(context, self.member.id.node);
@@ -194,6 +201,7 @@ impl Replica {
         if let Some(next) = next {
             self.propose_batch(context);
             self.get_change().step_index = self.log().last_index() + 1;
+            self.get_change().is_forming_pair = next.voters().count() == 2 && membership.voters().count() != 2;
             self.propose_entry(context, encode_membership(&next).into());
         } else if membership.is_at_target() {
             let change = self.get_change();

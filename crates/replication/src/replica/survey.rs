@@ -43,17 +43,18 @@ impl Replica {
         self.surveyed_voters(context).all(|(_, answer)| answer.is_some_and(|answer| answer <= last))
     }
 
+    /// Asks the voters that have not answered, and those that are ahead, because a leader may have truncated their logs.
     pub(super) fn send_survey(&self, context: &mut Context) {
-        let silent = self.surveyed_voters(context).filter(|(_, answer)| answer.is_none());
-        for id in silent.map(|(member, _)| member.id).collect::<SmallVec<[_; 4]>>() {
+        let is_pending = |answer: Option<LogPosition>| answer.is_none_or(|answer| answer > self.get_last_position());
+        let pending = self.surveyed_voters(context).filter(|(_, answer)| is_pending(*answer));
+        for id in pending.map(|(member, _)| member.id).collect::<SmallVec<[_; 4]>>() {
             self.send_message(context, id, ReplicaMessage::SurveyRequest { boot_id: context.outbox.boot_id });
         }
     }
 
     pub(super) fn handle_survey_reply(&mut self, context: &mut Context, sender: ReplicaId, last: LogPosition) {
-        let Some(survey) = self.survey.as_mut().filter(|survey| survey.iter().all(|answer| answer.0 != sender)) else {
-            return;
-        };
+        let Some(survey) = self.survey.as_mut().filter(|survey| !survey.contains(&(sender, last))) else { return };
+        survey.retain(|answer| answer.0 != sender);
         survey.push((sender, last));
         self.schedule_ranked_campaign(context, Default::default());
     }

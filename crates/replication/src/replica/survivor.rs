@@ -23,9 +23,8 @@ impl Replica {
             membership.is_voter(own_id) && others.all(|member| !member.is_voter)
         };
         let mut unapplied = self.log().entries(self.log().applied.index + 1..=self.log().last_index());
+        // The incarnation that is known of a suspected node can be older than that of the member.
         let is_survivor = has_no_other_voter(membership)
-            // With a smaller target, a working voter was removed, and it may have committed entries that this one lacks.
-            && membership.target.len() >= 3
             && !context.peers.is_suspected(partner.node)
             && !context.is_disk_copied
             && unapplied.all(|(_, data)| match Payload::decode(data) {

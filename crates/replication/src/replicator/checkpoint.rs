@@ -155,24 +155,15 @@ impl Replicator {
 
     /// Adds everything that the log records so far have changed. It copies no applied entry.
     fn capture_changes(&mut self, job: &mut CheckpointJob) {
-        let context = &mut self.context;
-        let mut timelines = mem::take(&mut context.queues.dirty_replicas);
+        let mut timelines = mem::take(&mut self.context.queues.dirty_replicas);
         timelines.sort_unstable();
         timelines.dedup();
-        for timeline in timelines {
-            if let Some(replica) = self.replicas.get_mut(&timeline) {
-                replica.is_dirty = false;
-                if replica.has_rows {
-                    job.runs.extend(replica.raft.mut_store().seal_applied_entries().map(|run| (timeline, run)));
-                }
-                job.replicas.push((timeline, replica.to_stored()));
-            } else if let Some(tombstone) = self.tombstones.get(&timeline) {
-                job.checkpoint.wipe_rows(timeline);
-                job.replicas.push((timeline, StoredReplica::Removed(tombstone.clone())));
-            } else {
-                job.checkpoint.set_replica_metadata(timeline, None);
-            }
-        }
+        self.drain_with_prefetch(
+            &mut timelines,
+            |timeline| *timeline,
+            |replicator, timeline| replicator.capture_replica(timeline, job),
+        );
+        let context = &mut self.context;
         for (key, row) in mem::take(&mut self.checkpoints.node_values) {
             job.checkpoint.write_row(NODE_VALUE_TIMELINE, key, row);
         }
@@ -188,6 +179,21 @@ impl Replicator {
         let checkpoints = &mut self.checkpoints;
         (checkpoints.log_start, checkpoints.dirty_since, checkpoints.is_requested) =
             (job.checkpoint.log_start, None, false);
+    }
+
+    fn capture_replica(&mut self, timeline: TimelineId, job: &mut CheckpointJob) {
+        if let Some(replica) = self.replicas.get_mut(&timeline) {
+            replica.is_dirty = false;
+            if replica.has_rows {
+                job.runs.extend(replica.raft.mut_store().seal_applied_entries().map(|run| (timeline, run)));
+            }
+            job.replicas.push((timeline, replica.to_stored()));
+        } else if let Some(tombstone) = self.tombstones.get(&timeline) {
+            job.checkpoint.wipe_rows(timeline);
+            job.replicas.push((timeline, StoredReplica::Removed(tombstone.clone())));
+        } else {
+            job.checkpoint.set_replica_metadata(timeline, None);
+        }
     }
 
     pub(super) fn tick_checkpoints(&mut self) {

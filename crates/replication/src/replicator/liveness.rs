@@ -197,9 +197,8 @@ impl Replicator {
             self.context.outbox.append_record(&Record::DiskCopied(false));
         }
         self.log_peers();
-        for timeline in mem::take(&mut self.context.queues.active_leaders) {
-            self.with_replica(timeline, Replica::handle_tick);
-        }
+        let mut timelines = mem::take(&mut self.context.queues.active_leaders);
+        self.visit_replicas(&mut timelines, Replica::handle_tick);
         if self.context.is_ready {
             self.send_inquiries();
         }

@@ -131,6 +131,15 @@ impl Replicator {
         }
     }
 
+    /// Drains `timelines`, and passes the replica of each that is hosted to `visit`.
+    fn visit_replicas(&mut self, timelines: &mut Vec<TimelineId>, visit: impl Fn(&mut Replica, &mut Context)) {
+        self.drain_with_prefetch(
+            timelines,
+            |timeline| *timeline,
+            |replicator, timeline| replicator.with_replica(timeline, &visit),
+        );
+    }
+
     fn route_message(&mut self, sender: NodeId, route: Route, message: ReplicaMessage) {
         let replica = self.replicas.get_mut(&route.timeline);
         match (replica.filter(|replica| replica.member.id.serial == route.recipient_serial), message) {
@@ -220,13 +229,7 @@ impl Replicator {
             }
             queues.deferred_batches.pop_front();
         }
-        self.drain_with_prefetch(
-            &mut timelines,
-            |timeline| *timeline,
-            |replicator, timeline| {
-                replicator.with_replica(timeline, Replica::propose_batch);
-            },
-        );
+        self.visit_replicas(&mut timelines, Replica::propose_batch);
         self.context.queues.immediate_batches = timelines;
     }
 

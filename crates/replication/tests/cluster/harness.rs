@@ -151,8 +151,7 @@ impl Cluster {
         let machine = self.machines.get_mut(&node).unwrap();
         let log_start = machine.disk.store.get_log_start().unwrap();
         let writer = open_log(machine.disk.log.share(), LogOptions::for_simulation(seed), log_start).unwrap();
-        let config =
-            Config { node, seed, is_disk_copied: std::mem::take(&mut machine.is_disk_copied), ..self.config.clone() };
+        let config = Config { node, seed, is_disk_copied: machine.is_disk_copied, ..self.config.clone() };
         let mut replicator = Replicator::open(now, config, machine.disk.store.clone(), &writer.get_handle()).unwrap();
         for (timeline, history) in &self.timelines {
             replicator.create_replica(*timeline, &history.initial_nodes);
@@ -289,7 +288,9 @@ impl Cluster {
     }
 
     fn drain_outputs(&mut self, node: NodeId) {
-        let process = self.machines.get_mut(&node).unwrap().process.as_mut().unwrap();
+        let machine = self.machines.get_mut(&node).unwrap();
+        let process = machine.process.as_mut().unwrap();
+        machine.is_disk_copied &= !process.replicator.is_ready();
         process.batches.extend(process.replicator.poll_log_batch());
         if let Some(job) = process.replicator.poll_checkpoint_job() {
             assert!(process.job.replace(job).is_none(), "two checkpoint jobs are outstanding");

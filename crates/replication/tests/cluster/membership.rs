@@ -30,6 +30,21 @@ fn timeline_moves_grows_and_shrinks_under_load() {
 }
 
 #[test]
+fn no_entry_follows_a_pending_change_to_two_voters() {
+    let mut cluster = start_cluster(3, 1, |_| {});
+    cluster.get_replicator(NODE_1).reconfigure(TIMELINE, 1, &get_nodes(&[1, 2]));
+    cluster.run_until(ms(20), |cluster| {
+        cluster.get_replicator(NODE_1).get_replica_status(TIMELINE).unwrap().membership.version == 1
+    });
+    cluster.cut_node(NODE_1);
+    let last_index = cluster.describe_replica(NODE_1, TIMELINE).last_index;
+    cluster.run_for(ms(300));
+    assert_eq!(cluster.describe_replica(NODE_1, TIMELINE).last_index, last_index);
+    cluster.heal_faults();
+    cluster.verify_replicas();
+}
+
+#[test]
 fn older_generation_is_ignored() {
     let mut cluster = start_cluster(4, 1, |_| {});
     start_move(&mut cluster, 2, &[1, 2, 4]);

@@ -48,12 +48,16 @@ fn run_seed(seed: u64) -> u64 {
         cluster.create_timelines(1, &nodes);
     }
     // One disk is lost per run, because every timeline must be repaired before it can lose another.
-    let disk_loss_step = cluster.rng.random_range(0..60);
+    let (copy_step, disk_loss_step) = (cluster.rng.random_range(0..60), cluster.rng.random_range(0..60));
+    let (node, mut old_disk) = (NodeId(cluster.rng.random_range(1..=NODE_COUNT)), None);
     for step in 0..40 {
+        if step == copy_step {
+            old_disk = Some(cluster.get_machine(node).disk.duplicate());
+        }
         if step == disk_loss_step {
-            let node = NodeId(cluster.rng.random_range(1..=NODE_COUNT));
             cluster.crash_node(node);
-            cluster.get_machine(node).disk = Disk::new(seed);
+            cluster.get_machine(node).is_disk_copied = old_disk.is_some();
+            cluster.get_machine(node).disk = old_disk.take().unwrap_or_else(|| Disk::new(seed));
         }
         inject_fault(&mut cluster, step + 1);
         let duration = ms(1 << cluster.rng.random_range(1..12));
@@ -63,7 +67,8 @@ fn run_seed(seed: u64) -> u64 {
     // The latest duplicates arrive.
     cluster.run_for(ms(9_000));
     cluster.verify_replicas();
-    assert_eq!(cluster.sum_counter(|report| report.old_disk_detections_total), 0);
+    let mut others = cluster.replicators().filter(|(other, _)| *other != node || copy_step > disk_loss_step);
+    assert!(others.all(|(_, replicator)| replicator.get_report().old_disk_detections_total == 0));
     cluster.sent_bytes
 }
 
