@@ -26,7 +26,7 @@ use crate::{
     map::{Changes, ClusterMap, RECORD_KEY_PREFIX, RecordError, RecordKey, Version},
     message::{Body, CheckPurpose, Command, ExchangeId},
     operations::Operations,
-    planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map},
+    planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats},
     pool::Pool,
 };
 
@@ -69,6 +69,7 @@ pub struct Directory {
     context: Context,
     /// The nodes that a joining node knows, until it has a map.
     seed_members: Vec<Member>,
+    witness_count: u32,
     gossip: Gossip,
     exchanges: Exchanges,
     answerer: Answerer,
@@ -102,6 +103,7 @@ impl Directory {
         // A node that has seen other members than the founders knows that the founding map is out of date.
         let has_only_founders = last_known_members.iter().all(|member| initial_members.contains(member));
         let is_founder = has_only_founders && initial_members.iter().any(|member| member.id == node_id);
+        let witness_count = count_founding_vats(initial_members.len()) as u32;
         let mut seed_members = if has_only_founders { initial_members } else { last_known_members };
         seed_members.sort_by_key(|member| member.id);
         let seeds = seed_members.iter().map(|member| member.id).collect();
@@ -110,6 +112,7 @@ impl Directory {
             exchanges: Exchanges::new(&mut context),
             context,
             seed_members,
+            witness_count,
             answerer: Answerer::default(),
             operations: Operations::new(root_object, sign_reference),
             hosting: Hosting::default(),
@@ -271,7 +274,7 @@ impl Directory {
     /// Returns the known part of the requested range.
     pub fn get_topology(&self, first_timeline: TimelineId, timeline_count: u32) -> Topology {
         let end = first_timeline.0.saturating_add(timeline_count.min(MAX_TOPOLOGY_TIMELINE_COUNT));
-        let timelines = (first_timeline.0..end.min(self.get_timeline_count())).map(TimelineId);
+        let timelines = (first_timeline.0..end.min(self.context.map.timeline_count())).map(TimelineId);
         Topology {
             nodes: self.get_members().map(|member| (member.id, member.client_address.clone())).collect(),
             first_timeline,
@@ -396,8 +399,8 @@ impl Placement for Directory {
         self.context.map.get_hosts(timeline)
     }
 
-    fn get_timeline_count(&self) -> u32 {
-        self.context.map.timeline_count()
+    fn get_witness_count(&self) -> u32 {
+        self.witness_count.min(self.context.map.timeline_count().saturating_sub(1))
     }
 
     fn request_refresh(&mut self) {

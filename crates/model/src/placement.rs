@@ -6,8 +6,9 @@ pub trait Placement {
     /// Returns the nodes that host `timeline`, with the preferred leader first. Empty if the timeline is unknown.
     fn get_replicas(&self, timeline: TimelineId) -> &[NodeId];
 
-    /// Returns one more than the highest known timeline id. A cluster has at least 3 timelines beside the directory.
-    fn get_timeline_count(&self) -> u32;
+    /// The timelines from 1 to this number, at least 3 once the cluster is known, can be witnesses. They were founded
+    /// with the cluster. A later one may be a spare that has never started, because one of its nodes was down.
+    fn get_witness_count(&self) -> u32;
 
     /// Reports that the cache seems stale: a timeline is unknown or not hosted where expected, or code is missing.
     /// The directory limits the rate of the resulting requests.

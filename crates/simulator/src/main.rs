@@ -43,7 +43,13 @@ thread_local!(static CURRENT_SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    tracing_subscriber::fmt().with_max_level(arguments.log).without_time().with_target(false).with_ansi(false).init();
+    tracing_subscriber::fmt()
+        .with_max_level(arguments.log)
+        .without_time()
+        .with_target(false)
+        .with_ansi(false)
+        .log_internal_errors(false)
+        .init();
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         let (location, message) = (panic.location().map(ToString::to_string), panic.payload_as_str());

@@ -32,11 +32,14 @@ pub fn build_founding_map(members: &[Member]) -> ClusterMap {
     let domains = Domains::new(&map, map.get_nodes());
     map.set_copysets(if members.len() < COPYSET_SIZE { get_singletons(&domains) } else { build_copysets(&domains) });
     add_timelines(&mut map, 1, MAX_REPLICA_COUNT, |_| true);
-    // Transactions choose their witnesses among the existing timelines, which must therefore cover the cluster.
-    let vat_count = (3 * members.len()).clamp(4, members.len().max(32));
-    add_timelines(&mut map, vat_count, DEFAULT_REPLICA_COUNT, |_| true);
+    add_timelines(&mut map, count_founding_vats(members.len()), DEFAULT_REPLICA_COUNT, |_| true);
     map.seal_edits();
     map
+}
+
+/// Transactions choose their witnesses among the founding vats, which must therefore cover the cluster.
+pub fn count_founding_vats(member_count: usize) -> usize {
+    (3 * member_count).clamp(4, member_count.max(32))
 }
 
 /// Adds `count` timelines. Consecutive ids take turns over the leaders and, for each leader, over its copysets.

@@ -18,7 +18,8 @@ use crate::{
 const TIMELINES_PER_NODE: u32 = 120;
 const VATS_PER_CALL: usize = 4;
 const MAX_ROOT_COUNT: u32 = 200;
-const REQUESTS_PER_NODE: u32 = 10;
+/// In 10 s. Half of the requests use the same few cells, so the rate does not grow with the cluster.
+const REQUEST_COUNT: u32 = 1000;
 const IDLE_PERIOD: Duration = Duration::from_secs(10);
 /// Heartbeats to about a dozen peers. Any work per timeline or per cluster member exceeds it.
 const MAX_IDLE_FRAMES_PER_NODE_AND_SECOND: u64 = 80;
@@ -34,7 +35,7 @@ pub fn run_scale_scenario(seed: u64, node_count: u32) -> Result<Statistics, Viol
     let sample = vats.choose_multiple(&mut simulation.rng, MAX_ROOT_COUNT as usize).copied();
     simulation.generator.add_timelines(sample);
 
-    for _ in 0..node_count * REQUESTS_PER_NODE {
+    for _ in 0..REQUEST_COUNT {
         let time = simulation.time() + simulation.rng.random_range(Duration::ZERO..Duration::from_secs(10));
         simulation.submit_random_program(time);
     }

@@ -39,7 +39,7 @@ pub(super) fn choose_acceptors(
     while chosen.len() < 3 {
         let mut best = choose_independent(shared, host, &chosen, candidates.iter().copied());
         if best.is_none_or(|(risk, _)| risk > 0 && chosen.len() == 2) {
-            let vat_count = host.placement.get_timeline_count().checked_sub(1).filter(|&count| count > 0)?;
+            let vat_count = Some(host.placement.get_witness_count()).filter(|&count| count > 0)?;
             // Consecutive timelines are on different copysets.
             let first = shared.random.random_range(0..vat_count);
             let witnesses = (0..vat_count.min(4 * MAX_CANDIDATES as u32))
