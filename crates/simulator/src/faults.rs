@@ -35,6 +35,8 @@ pub enum FaultKind {
     GracefulStop,
     Pause,
     Isolation,
+    /// Only the peers see their connections reset, so they elect new leaders while the node still believes that it leads.
+    UnnoticedIsolation,
     OneWayIsolation,
     PartialPartition,
     SplitPartition,
@@ -59,7 +61,7 @@ pub enum FaultKind {
 
 use FaultKind::*;
 
-const COMBINABLE_KINDS: [FaultKind; 24] = [
+const COMBINABLE_KINDS: [FaultKind; 25] = [
     ProcessCrash,
     CrashWithinFlush,
     PowerLoss,
@@ -67,6 +69,7 @@ const COMBINABLE_KINDS: [FaultKind; 24] = [
     GracefulStop,
     Pause,
     Isolation,
+    UnnoticedIsolation,
     OneWayIsolation,
     PartialPartition,
     SplitPartition,
@@ -90,7 +93,7 @@ pub fn draw_fault_kinds(rng: &mut SmallRng) -> Vec<FaultKind> {
     if rng.random_bool(0.02) {
         return vec![RolledBackDisk];
     }
-    let kind_count = *[0, 1, 2, 2, 3, 3, 4, 6, 8, 12, 24].choose(rng).expect("the list is not empty");
+    let kind_count = *[0, 1, 2, 2, 3, 3, 4, 6, 8, 12, 25].choose(rng).expect("the list is not empty");
     COMBINABLE_KINDS.choose_multiple(rng, kind_count).copied().collect()
 }
 
@@ -191,11 +194,14 @@ impl FaultInjector {
             }
             GracefulStop => cluster.stop_node(node),
             Pause => cluster.set_paused(node, true),
-            Isolation | OneWayIsolation | PartialPartition | SplitPartition => {
+            Isolation | UnnoticedIsolation | OneWayIsolation | PartialPartition | SplitPartition => {
+                if kind == UnnoticedIsolation {
+                    cluster.report_disconnect_to_peers(node);
+                }
                 let (is_outgoing, side_size) = (rng.random(), rng.random_range(1..=nodes.len().div_ceil(2)));
                 let side: Vec<NodeId> = nodes.choose_multiple(rng, side_size).copied().collect();
                 let is_blocked = |&(sender, receiver): &(NodeId, NodeId)| match kind {
-                    Isolation => sender == node || receiver == node,
+                    Isolation | UnnoticedIsolation => sender == node || receiver == node,
                     OneWayIsolation => node == if is_outgoing { sender } else { receiver },
                     PartialPartition => rng.random_bool(0.25),
                     _ => side.contains(&sender) != side.contains(&receiver),

@@ -52,9 +52,7 @@ impl Cluster {
         }
         machine.process = None;
         match crash {
-            Crash::Process => {
-                self.list_nodes().filter(|&peer| peer != node).for_each(|peer| self.report_disconnect(peer, node));
-            }
+            Crash::Process => self.report_disconnect_to_peers(node),
             Crash::PowerLoss => {
                 machine.is_powered = false;
                 machine.data_directory.log_disk.lose_power();
@@ -101,6 +99,10 @@ impl Cluster {
     pub fn reset_connection(&mut self, first: NodeId, second: NodeId) {
         self.report_disconnect(first, second);
         self.report_disconnect(second, first);
+    }
+
+    pub fn report_disconnect_to_peers(&mut self, node: NodeId) {
+        self.list_nodes().filter(|&peer| peer != node).for_each(|peer| self.report_disconnect(peer, node));
     }
 
     /// Cuts the links between `node` and all other nodes. Clients still reach it.
