@@ -31,3 +31,21 @@ turn a slow disk that several nodes share into thousands of elections.
 In simulated time, with 1 ms links and 20 timelines, the longest pause of commits is below 0.5 s after a kill or a disk
 stall, and below 1.5 s after a pause or a one-way partition. 2,000 idle timelines on 3 nodes send exactly the 24
 heartbeat frames per second.
+
+## On real processes
+
+9 nodes with 12,000 timelines and no load, on a machine with a load average of 80 on 32 cores, polled through `/metrics`;
+one run each. The 1,515 and 1,380 timelines of a killed node had new leaders after 0.60 and 0.58 s, and the 1,260 of a
+stopped one after 1.25 s. A restarted node knew the leaders of all its replicas after 0.15 and 0.22 s.
+
+At twice the rate that this machine could commit, the first version showed two faults:
+
+- It measured a disk stall as the age of the oldest unsynced batch, and nodes reported stalls that ended 15 to 80 ms
+  later, each costing all of the node's leaderships. A long iteration of the protocol thread can cause that, so stalls
+  are now counted in ticks, like silence.
+- One node sent 227 snapshots although no node had been down. The likely cause is that followers dropped a checkpoint's
+  entries at once when it was larger than `history_bytes`, and then became leaders. They now keep them for 3 s, and
+  while any member is unavailable.
+
+Both changes have simulated tests, but that overloaded run was not repeated. Nodes also suspected each other in it, 7
+and 26 times on two of them, and 3,018 elections and transfers took place in 20 s.

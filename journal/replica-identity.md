@@ -39,3 +39,7 @@ a replica that needs a snapshot lacks a committed entry and cannot be elected, s
 | Seeded faults, 1 of 1,800 | A follower in the middle of a snapshot knew a later commit than the new leader, and refused its older snapshot. The leader needed that follower to commit anything | The refusal carries the commit |
 | Seeded faults, 6 of 1,800 | A replica whose peers had all moved away never learned of its removal | Tombstones keep the membership that removed them |
 | Scripted move under load | The entries after a running snapshot were compacted, so one snapshot followed another | They have their own limit |
+| Review | Membership changes take effect when applied, so entries after a pending change to two voters could commit without one of the two, which the recovery of a lone survivor relies on | No entry is proposed while that change is pending |
+
+Of six bugs seeded into the guards, the first tests caught four. They missed an acknowledgement before the sync
+and a replica created on the wrong incarnation, and gained a test for each.

@@ -44,6 +44,46 @@ fn empty_disk_is_no_first_boot_to_a_node_without_the_replica() {
 }
 
 #[test]
+fn late_messages_do_not_recreate_a_replica_on_an_empty_disk() {
+    let mut cluster = Cluster::new(1, 4, use_small_limits);
+    cluster.recorded_messages = Some(Vec::new());
+    // Node 2 gets one replica from a `Genesis`, and one from a snapshot.
+    cluster.create_timelines(1, &get_nodes(&[1, 2, 3]));
+    cluster.create_timelines(1, &get_nodes(&[1, 3, 4]));
+    cluster.wait_for_commits(ms(500));
+    cluster.get_replicator(NODE_1).reconfigure(TimelineId(1), 1, &get_nodes(&[1, 2, 3]));
+    cluster.run_for(ms(1_000));
+    assert_eq!(cluster.get_replicator(NODE_2).replicas().count(), 2);
+
+    // Without node 3, no leader can add node 2 again.
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.kill_node(node));
+    cluster.get_machine(NODE_2).disk = Disk::new(9);
+    cluster.start_node(NODE_2);
+    cluster.run_for(ms(2_000));
+    cluster.replay_messages();
+    cluster.run_for(ms(2_000));
+    assert_eq!(cluster.get_replicator(NODE_2).replicas().count(), 0);
+    cluster.heal_faults();
+    cluster.verify_replicas();
+}
+
+#[test]
+fn nothing_commits_before_a_majority_has_synced() {
+    for stalled in [[NODE_2, NODE_3], [NODE_1, NODE_2]] {
+        let mut cluster = start_cluster(3, 1, |_| {});
+        cluster.step_probability = 0.0;
+        cluster.run_for(ms(200));
+        let step_count = cluster.timelines[&TIMELINE].acknowledged_step_count;
+        stalled.into_iter().for_each(|node| cluster.get_machine(node).is_disk_stalled = true);
+        cluster.run_step(NODE_1, TIMELINE, Urgency::Immediate);
+        cluster.run_for(ms(800));
+        assert_eq!(cluster.timelines[&TIMELINE].acknowledged_step_count, step_count);
+        cluster.get_machine(NODE_2).is_disk_stalled = false;
+        cluster.run_until(ms(20), |cluster| cluster.timelines[&TIMELINE].acknowledged_step_count > step_count);
+    }
+}
+
+#[test]
 fn old_disk_is_caught_by_any_witness() {
     let mut cluster = start_cluster(3, 3, |_| {});
     let old_disk = cluster.get_machine(NODE_2).disk.duplicate();

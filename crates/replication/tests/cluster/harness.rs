@@ -80,6 +80,8 @@ pub struct Cluster {
     pub message_fault_probability: f64,
     /// The probability that a leader takes a step in a millisecond.
     pub step_probability: f64,
+    /// If present, it collects every message as `(sender, recipient, bytes)`.
+    pub recorded_messages: Option<Vec<(NodeId, NodeId, Vec<u8>)>>,
     pub frame_count: u64,
     pub sent_bytes: u64,
     config: Config,
@@ -99,6 +101,7 @@ impl Cluster {
             cut_links: BTreeSet::new(),
             message_fault_probability: 0.0,
             step_probability: 0.05,
+            recorded_messages: None,
             frame_count: 0,
             sent_bytes: 0,
             config,
@@ -301,6 +304,9 @@ impl Cluster {
             recipients.insert(recipient);
             let encoded = postcard::to_stdvec(&message).unwrap();
             self.sent_bytes += encoded.len() as u64;
+            if let Some(messages) = &mut self.recorded_messages {
+                messages.push((node, recipient, encoded.clone()));
+            }
             let [is_lost, is_duplicated, is_late] =
                 [(); 3].map(|()| self.rng.random_bool(self.message_fault_probability));
             for copy_index in u32::from(is_lost)..=u32::from(is_duplicated) {
@@ -310,6 +316,14 @@ impl Cluster {
             }
         }
         self.frame_count += recipients.len() as u64;
+    }
+
+    /// Delivers the recorded messages once more.
+    pub fn replay_messages(&mut self) {
+        for message in self.recorded_messages.take().unwrap() {
+            self.message_count += 1;
+            self.in_flight.insert((self.now + ms(1), self.message_count), message);
+        }
     }
 
     pub fn run_for(&mut self, duration: Duration) {
