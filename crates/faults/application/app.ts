@@ -1,0 +1,138 @@
+// Accounts that log every transaction that changes them, so that the final state shows the order of all commits.
+
+import { Counter, Persistent, PersistentMap, create, facet, revoke, send, type Ref } from "vatline";
+import { REVISION } from "./revision.js";
+
+type Change = [account: Ref<Account>, delta: number];
+type Entry = { transaction: number; balance: number };
+type Message = { receiver: Ref<Account>; relay: Ref<Account> | null; delayMs: number | null };
+type Observation = { account: number; version: number; balance: number; credit?: number };
+type Result = { observations: Observation[]; license?: Ref<Account> };
+
+export class Account extends Persistent {
+  static version = REVISION;
+
+  /** The number of entries in `log`. */
+  entryCount = 0;
+  log = new PersistentMap<number, Entry>();
+  credit = new Counter(0, { min: 0 });
+  /** The delta of each transaction that moved credit. */
+  creditLog = new PersistentMap<number, number>();
+  license?: Ref<Account>;
+  migratedVersions: number[] = [];
+
+  constructor(
+    public index: number,
+    public balance: number,
+    credit: number,
+  ) {
+    super();
+    this.credit.add(credit);
+  }
+
+  protected migrate(fromVersion: number) {
+    this.migratedVersions.push(fromVersion);
+  }
+
+  record(transaction: number, delta: number): Observation {
+    if (this.balance + delta < 0) throw new Error(JSON.stringify(this.observe()));
+    this.balance += delta;
+    this.log.set(++this.entryCount, { transaction, balance: this.balance });
+    return this.observe();
+  }
+
+  /** The message leaves first and the debit comes last, so that a lack of funds has the most to undo. */
+  async transfer(transaction: number, changes: Change[], message: Message | null): Promise<Result> {
+    if (message) {
+      const options = message.delayMs === null ? {} : { delayMs: message.delayMs };
+      send(message.receiver, options).receive(-transaction, message.relay);
+    }
+    const record = ([account, delta]: Change) => account.record(transaction, delta);
+    const ordered = changes.toSorted((first, second) => second[1] - first[1]);
+    if (transaction % 2 === 0) return { observations: await Promise.all(ordered.map(record)) };
+    const observations: Observation[] = [];
+    for (const change of ordered) observations.push(await record(change));
+    return { observations };
+  }
+
+  /** Every other license is derived from the revocable facet. */
+  async purchase(transaction: number, changes: Change[], message: Message | null): Promise<Result> {
+    if (this.license) await revoke(this.license);
+    this.license = await facet(this, ["download", "preview", "observe"]);
+    const license = transaction % 2 === 0 ? this.license : await facet(this.license, ["download", "preview"]);
+    return { ...(await this.transfer(transaction, changes, message)), license };
+  }
+
+  download(transaction: number): Result {
+    return { observations: [this.record(transaction, 0)] };
+  }
+
+  preview(): Result {
+    return { observations: [this.observe()] };
+  }
+
+  async receive(transaction: number, relay: Ref<Account> | null) {
+    this.record(transaction, 0);
+    await relay?.record(transaction, 0);
+  }
+
+  async moveCredit(transaction: number, receiver: Ref<Account>, amount: number): Promise<Result> {
+    await receiver.addCredit(transaction, amount);
+    await this.addCredit(transaction, -amount);
+    return { observations: [] };
+  }
+
+  addCredit(transaction: number, delta: number) {
+    this.credit.add(delta);
+    this.creditLog.set(transaction, delta);
+  }
+
+  observe(): Observation {
+    return { account: this.index, version: this.entryCount, balance: this.balance };
+  }
+
+  async observeCredit(): Promise<Observation> {
+    return { ...this.observe(), credit: await this.credit.get() };
+  }
+
+  /** Reads one account after the other, which leaves the most time for a commit in between. */
+  async read(accounts: Ref<Account>[]): Promise<Result> {
+    const observations: Observation[] = [];
+    for (const account of accounts) observations.push(await account.observe());
+    return { observations };
+  }
+
+  async audit(accounts: Ref<Account>[]): Promise<Result> {
+    return { observations: await Promise.all(accounts.map((account) => account.observeCredit())) };
+  }
+
+  spin(iterationCount: number) {
+    let sum = 0;
+    for (let index = 0; index < iterationCount; index++) sum += index % 7;
+    return sum;
+  }
+
+  scanLog(start: number, limit: number) {
+    return this.log.scan({ start, limit });
+  }
+
+  scanCreditLog(start: number, limit: number) {
+    return this.creditLog.scan({ start, limit });
+  }
+
+  async describe() {
+    const sizes = [await this.log.getSize(), await this.creditLog.getSize()];
+    return { observation: await this.observeCredit(), sizes, migrated_versions: this.migratedVersions };
+  }
+}
+
+export default class Bank extends Persistent {
+  async createVat(firstIndex: number, accountCount: number, balance: number, credit: number) {
+    const first = await create(Account, [firstIndex, balance, credit], { newVat: true });
+    const accounts = [first];
+    for (let offset = 1; offset < accountCount; offset++) {
+      accounts.push(await create(Account, [firstIndex + offset, balance, credit], { near: first }));
+    }
+    return accounts;
+  }
+}

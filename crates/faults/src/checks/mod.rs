@@ -1,0 +1,117 @@
+//! One check per promise. Each takes a history and returns the violations in it.
+
+mod atomicity;
+mod availability;
+mod messages;
+mod objects;
+mod order;
+mod outcomes;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use crate::history::{AccountIndex, Action, History, Operation, Transaction};
+
+type Check = fn(&Evidence) -> Vec<String>;
+
+const CHECKS: [(&str, Check); 11] = [
+    ("durability", outcomes::check_durability),
+    ("atomicity", atomicity::check_atomicity),
+    ("strict serializability", order::check_strict_serializability),
+    ("query snapshots", order::check_query_snapshots),
+    ("turn order", order::check_turn_order),
+    ("messages", messages::check_messages),
+    ("outcomes", outcomes::check_outcomes),
+    ("availability", availability::check_availability),
+    ("revocation", objects::check_revocation),
+    ("migration", objects::check_migration),
+    ("liveness", availability::check_liveness),
+];
+
+#[derive(Debug)]
+pub struct Verdict {
+    pub promise: &'static str,
+    pub violations: Vec<String>,
+}
+
+pub fn check_history(history: &History) -> Vec<Verdict> {
+    if history.accounts.is_empty() {
+        let violations = history.incidents.iter().cloned().chain(["the history has no final state".into()]).collect();
+        return vec![Verdict { promise: "liveness", violations }];
+    }
+    let evidence = Evidence::new(history);
+    CHECKS.iter().map(|&(promise, check)| Verdict { promise, violations: check(&evidence) }).collect()
+}
+
+/// What one transaction has written to one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Write {
+    Balance { account: AccountIndex, delta: i64 },
+    Credit { account: AccountIndex, delta: i64 },
+}
+
+/// A history with an index of its final state.
+struct Evidence<'a> {
+    history: &'a History,
+    operations: BTreeMap<Transaction, &'a Operation>,
+    /// Sorted.
+    writes: BTreeMap<Transaction, Vec<Write>>,
+    /// The version that a transaction produced at an account.
+    versions: BTreeMap<(Transaction, AccountIndex), usize>,
+}
+
+impl<'a> Evidence<'a> {
+    fn new(history: &'a History) -> Self {
+        let (mut writes, mut versions) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (account, state) in history.accounts.iter().enumerate() {
+            let mut balance = crate::history::INITIAL_BALANCE;
+            for (version, entry) in (1..).zip(&state.log) {
+                let delta = entry.balance - std::mem::replace(&mut balance, entry.balance);
+                writes.entry(entry.transaction).or_default().push(Write::Balance { account, delta });
+                versions.insert((entry.transaction, account), version);
+            }
+            for &(transaction, delta) in &state.credit_log {
+                writes.entry(transaction).or_default().push(Write::Credit { account, delta });
+            }
+        }
+        writes.values_mut().for_each(|writes| writes.sort());
+        let operations = history.operations.iter().map(|operation| (operation.number, operation)).collect();
+        Self { history, operations, writes, versions }
+    }
+
+    fn get_writes(&self, transaction: Transaction) -> &[Write] {
+        self.writes.get(&transaction).map_or(&[], Vec::as_slice)
+    }
+
+    fn is_applied(&self, transaction: Transaction) -> bool {
+        self.writes.contains_key(&transaction)
+    }
+
+    /// Returns the sorted writes of `transaction` if it commits, or none if no client asked for it.
+    fn list_expected_writes(&self, transaction: Transaction) -> Vec<Write> {
+        let mut writes: Vec<_> = match self.operations.get(&transaction.abs()).map(|operation| &operation.action) {
+            None => Vec::new(),
+            Some(action) if transaction < 0 => {
+                let accounts = action.get_message().into_iter().flat_map(|m| m.relay.into_iter().chain([m.receiver]));
+                accounts.map(|account| Write::Balance { account, delta: 0 }).collect()
+            }
+            Some(&Action::MoveCredit { sender, receiver, amount }) => {
+                vec![
+                    Write::Credit { account: sender, delta: -amount },
+                    Write::Credit { account: receiver, delta: amount },
+                ]
+            }
+            Some(action) => {
+                action.list_changes().into_iter().map(|(account, delta)| Write::Balance { account, delta }).collect()
+            }
+        };
+        writes.sort();
+        writes
+    }
+
+    /// Returns the transaction that produced `version` of `account`.
+    fn find_writer(&self, account: AccountIndex, version: usize) -> Option<Transaction> {
+        Some(self.history.accounts.get(account)?.log.get(version.checked_sub(1)?)?.transaction)
+    }
+}

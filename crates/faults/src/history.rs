@@ -1,0 +1,256 @@
+//! What the clients sent and received, and the final state. The checks see nothing else.
+
+use std::{
+    fs::{self, File},
+    io::{BufWriter, Write},
+    path::Path,
+    sync::LazyLock,
+    time::{Instant, SystemTime},
+};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use vatline_client::ErrorCode;
+
+pub const INITIAL_BALANCE: i64 = 500;
+pub const INITIAL_CREDIT: i64 = 100;
+
+/// Microseconds since 1970.
+pub type Time = u64;
+/// The number of an operation, from 1. Its negative stands for the turn that handles the operation's message.
+pub type Transaction = i64;
+pub type AccountIndex = usize;
+
+/// Reads the wall clock only once, so that a clock step cannot reorder a history.
+pub fn get_time() -> Time {
+    static ORIGIN: LazyLock<(SystemTime, Instant)> = LazyLock::new(|| (SystemTime::now(), Instant::now()));
+    (ORIGIN.0 + ORIGIN.1.elapsed()).duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as Time
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    pub accounts: Vec<Account>,
+    pub operations: Vec<Operation>,
+    pub faults: Vec<Fault>,
+    pub turn_samples: Vec<TurnSample>,
+    /// Failures to make progress: a node that crashed, a command that failed, a cluster that did not recover.
+    pub incidents: Vec<String>,
+}
+
+/// An account at the end of the run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub timeline: u32,
+    pub observation: Observation,
+    /// Entry `n` produced version `n + 1`.
+    pub log: Vec<Entry>,
+    pub credit_log: Vec<(Transaction, i64)>,
+    /// What `getSize` returned for `log` and `credit_log`.
+    pub sizes: [usize; 2],
+    pub migrated_versions: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub transaction: Transaction,
+    pub balance: i64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Observation {
+    pub account: AccountIndex,
+    pub version: usize,
+    pub balance: i64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credit: Option<i64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub number: Transaction,
+    pub action: Action,
+    /// Absent for a query.
+    pub id: Option<String>,
+    /// In the order of their ends.
+    pub exchanges: Vec<Exchange>,
+}
+
+/// The first account of an action is its target. `license` is the number of the purchase that issued it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Transfer { changes: Vec<(AccountIndex, i64)>, message: Option<Message> },
+    Purchase { changes: Vec<(AccountIndex, i64)>, message: Option<Message> },
+    MoveCredit { sender: AccountIndex, receiver: AccountIndex, amount: i64 },
+    Download { account: AccountIndex, license: Transaction },
+    Preview { account: AccountIndex, license: Transaction },
+    CallOutsideFacet { account: AccountIndex, license: Transaction },
+    Read { accounts: Vec<AccountIndex> },
+    Audit { accounts: Vec<AccountIndex> },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub receiver: AccountIndex,
+    /// A second account that the handler changes.
+    pub relay: Option<AccountIndex>,
+    /// Set for a timer.
+    pub delay_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    pub request: Request,
+    pub is_http: bool,
+    pub start: Time,
+    pub end: Time,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    Call,
+    Query,
+    Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    /// An outcome request gives no result.
+    Committed(Option<Vec<Observation>>),
+    /// An outcome request gives no failure.
+    Aborted(Option<Failure>),
+    Refused(Failure),
+    /// A timeout, or a broken connection.
+    Unknown,
+    /// The response has no meaning in the documented interface.
+    Invalid(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Fault {
+    pub name: String,
+    /// The fault was in full effect from `start` to `end`.
+    pub start: Time,
+    pub end: Time,
+    /// When `status` showed full replication again.
+    pub repair: Option<Time>,
+    /// The timelines that had no majority from `start` to `end`.
+    pub lost_timelines: Vec<u32>,
+    /// The time within which commits should resume. It is reported and never asserted.
+    pub target_ms: Option<u64>,
+    pub detail: String,
+}
+
+/// Some of the digests that one replica reported at one time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TurnSample {
+    pub timeline: u32,
+    pub node: u32,
+    pub digests: Vec<(u64, String)>,
+}
+
+impl History {
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_slice(&bytes).with_context(|| format!("{} is not a history", path.display()))
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let mut file = BufWriter::new(File::create(path).with_context(|| format!("cannot create {}", path.display()))?);
+        serde_json::to_writer(&mut file, self)?;
+        Ok(file.flush()?)
+    }
+
+    /// Returns the timelines that `action` names, without those of its message.
+    pub fn list_timelines(&self, action: &Action) -> Vec<u32> {
+        let mut timelines: Vec<_> = action.list_accounts().iter().map(|&index| self.accounts[index].timeline).collect();
+        timelines.sort_unstable();
+        timelines.dedup();
+        timelines
+    }
+}
+
+impl Action {
+    pub fn list_accounts(&self) -> Vec<AccountIndex> {
+        match self {
+            Self::Transfer { changes, .. } | Self::Purchase { changes, .. } => changes.iter().map(|c| c.0).collect(),
+            Self::MoveCredit { sender, receiver, .. } => vec![*sender, *receiver],
+            Self::Download { account, .. } | Self::Preview { account, .. } | Self::CallOutsideFacet { account, .. } => {
+                vec![*account]
+            }
+            Self::Read { accounts } | Self::Audit { accounts } => accounts.clone(),
+        }
+    }
+
+    /// Returns the log entries that a commit appends, as accounts and deltas.
+    pub fn list_changes(&self) -> Vec<(AccountIndex, i64)> {
+        match self {
+            Self::Transfer { changes, .. } | Self::Purchase { changes, .. } => changes.clone(),
+            Self::Download { account, .. } | Self::CallOutsideFacet { account, .. } => vec![(*account, 0)],
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn get_message(&self) -> Option<Message> {
+        if let Self::Transfer { message, .. } | Self::Purchase { message, .. } = self { *message } else { None }
+    }
+
+    pub fn is_write(&self) -> bool {
+        !matches!(self, Self::Preview { .. } | Self::Read { .. } | Self::Audit { .. })
+    }
+}
+
+impl Operation {
+    pub fn is_query(&self) -> bool {
+        self.id.is_none()
+    }
+
+    pub fn get_start(&self) -> Time {
+        self.exchanges.iter().map(|exchange| exchange.start).min().unwrap_or_default()
+    }
+
+    /// Returns the first exchange that said committed or aborted.
+    pub fn find_decision(&self) -> Option<&Exchange> {
+        self.exchanges.iter().find(|exchange| exchange.answer.is_final())
+    }
+
+    /// Returns the first exchange that said committed.
+    pub fn find_commit(&self) -> Option<&Exchange> {
+        self.exchanges.iter().find(|exchange| matches!(exchange.answer, Answer::Committed(_)))
+    }
+
+    /// Returns what the client has learned about accounts: a result, or the balance that an error blames.
+    pub fn find_observations(&self) -> Option<(&Exchange, Vec<Observation>)> {
+        self.exchanges.iter().find_map(|exchange| match &exchange.answer {
+            Answer::Committed(Some(observations)) => Some((exchange, observations.clone())),
+            Answer::Aborted(Some(Failure { code: ErrorCode::ApplicationError, message })) => {
+                Some((exchange, vec![serde_json::from_str(message).ok()?]))
+            }
+            _ => None,
+        })
+    }
+}
+
+impl Answer {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Committed(_) | Self::Aborted(_))
+    }
+
+    pub fn get_failure(&self) -> Option<&Failure> {
+        if let Self::Aborted(Some(failure)) | Self::Refused(failure) = self { Some(failure) } else { None }
+    }
+
+    pub fn has_code(&self, code: ErrorCode) -> bool {
+        self.get_failure().is_some_and(|failure| failure.code == code)
+    }
+}

@@ -1,0 +1,123 @@
+//! Fault tests on real processes.
+//!
+//! The cluster is a black box: this crate uses only the `vatline` binary, the HTTP API and the Rust client. A run
+//! records a [`History`] while faults occur, and [`check_history`] judges it afterwards, one check per promise.
+
+mod checks;
+mod history;
+mod load;
+mod nemesis;
+mod operator;
+mod report;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+pub use checks::{Verdict, check_history};
+pub use history::{Fault, History};
+pub use load::LoadOptions;
+pub use nemesis::FaultKind;
+pub use report::format_report;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    load::Load,
+    nemesis::{LocalCluster, Nemesis},
+    operator::Operator,
+};
+
+/// The load runs without a fault for this long before and after each one.
+const QUIET_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct LocalOptions {
+    #[arg(long = "nodes", default_value_t = 7, value_parser = clap::value_parser!(u16).range(5..100))]
+    pub node_count: u16,
+    /// The first port. Each node takes three [default: free ports].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1024..65_000))]
+    pub base_port: Option<u16>,
+}
+
+/// Starts a cluster in `cluster_directory`, and injects each of `faults` in order under load.
+pub async fn run_local_test(
+    binary: PathBuf,
+    cluster_directory: &Path,
+    local: LocalOptions,
+    options: LoadOptions,
+    faults: &[FaultKind],
+) -> anyhow::Result<History> {
+    let operator = Arc::new(Operator::new(binary, cluster_directory.to_owned()));
+    let mut cluster = LocalCluster::start(operator.clone(), local.node_count, local.base_port).await?;
+    let mut history = record_history(operator, options, async |nemesis, history| {
+        for &kind in faults {
+            sleep(QUIET_DURATION).await;
+            let (fault, result) = nemesis.run_fault(kind, Some(&mut cluster)).await;
+            let is_repaired = fault.repair.is_some();
+            history.faults.push(fault);
+            history.incidents.extend(result.err().map(|error| format!("{error:#}")));
+            if !is_repaired {
+                break;
+            }
+        }
+        sleep(QUIET_DURATION).await;
+    })
+    .await?;
+    cluster.undo_faults()?;
+    history.incidents.append(&mut cluster.crashes);
+    Ok(history)
+}
+
+/// Runs the load for `duration` on an existing cluster, into which something else injects faults. Meanwhile it repeats
+/// `faults`, one every `fault_interval`. These may fail, since the cluster can be unavailable at any time.
+pub async fn run_external_test(
+    binary: PathBuf,
+    cluster_directory: &Path,
+    options: LoadOptions,
+    duration: Duration,
+    faults: &[FaultKind],
+    fault_interval: Duration,
+) -> anyhow::Result<History> {
+    let operator = Arc::new(Operator::new(binary, cluster_directory.to_owned()));
+    record_history(operator, options, async |nemesis, history| {
+        let deadline = Instant::now() + duration;
+        for &kind in faults.iter().cycle().take_while(|_| Instant::now() + fault_interval < deadline) {
+            sleep(fault_interval).await;
+            let (mut fault, result) = nemesis.run_fault(kind, None).await;
+            fault.detail += &result.err().map(|error| format!(", failed: {error:#}")).unwrap_or_default();
+            history.faults.push(fault);
+        }
+        tokio::time::sleep_until(deadline).await;
+    })
+    .await
+}
+
+/// Runs the load while `inject_faults` runs.
+async fn record_history(
+    operator: Arc<Operator>,
+    options: LoadOptions,
+    inject_faults: impl AsyncFnOnce(&mut Nemesis, &mut History),
+) -> anyhow::Result<History> {
+    let seed = options.seed;
+    let load = Arc::new(Load::set_up(operator, options).await?);
+    let (stop, is_stopped) = watch::channel(false);
+    let operations = tokio::spawn(load.clone().run_operations(is_stopped.clone()));
+    let mut history = History::default();
+    let run_nemesis = async {
+        inject_faults(&mut Nemesis::new(&load, seed), &mut history).await;
+        stop.send_replace(true);
+    };
+    let (turn_samples, ()) = tokio::join!(load.observe_turns(is_stopped), run_nemesis);
+    history.turn_samples = turn_samples;
+    history.operations = operations.await??;
+    if let Err(error) = load.record_final_state(&mut history).await {
+        history.accounts.clear();
+        history.incidents.push(format!("{error:#}"));
+    }
+    Ok(history)
+}

@@ -1,0 +1,180 @@
+//! The open-loop load. It knows nothing of the faults, so they can come from anywhere.
+
+mod final_state;
+mod generator;
+mod operation;
+mod transport;
+
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::ensure;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use serde_json::{Value as Json, json};
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
+use vatline_client::{Client, ClientConfig, Token, Value, format_token};
+
+pub use self::generator::HOT_ACCOUNT;
+use self::{
+    operation::OperationDriver,
+    transport::{HttpClient, Invocation},
+};
+use crate::{
+    history::{AccountIndex, Action, INITIAL_BALANCE, INITIAL_CREDIT, Operation, Transaction, TurnSample},
+    operator::{LIVENESS_TIMEOUT, Operator},
+};
+
+/// Each has its own session, connections and view of the leaders.
+const CLIENT_COUNT: usize = 3;
+const MAX_RUNNING_OPERATIONS: usize = 10_000;
+const TURN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const TURN_SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoadOptions {
+    /// Operations per second.
+    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    #[arg(long = "vats", default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..))]
+    pub vat_count: u16,
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(2..))]
+    pub accounts_per_vat: u16,
+    /// Determines the operations and the choices of the faults, but not their interleaving.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+pub struct Load {
+    pub operator: Arc<Operator>,
+    pub accounts: Vec<Token>,
+    options: LoadOptions,
+    clients: Vec<Client>,
+    http: HttpClient,
+    key_prefix: u64,
+    /// For each account, its licenses by the number of their purchase.
+    licenses: Mutex<Vec<BTreeMap<Transaction, Token>>>,
+}
+
+impl Load {
+    /// Deploys the application and creates the accounts.
+    pub async fn set_up(operator: Arc<Operator>, options: LoadOptions) -> anyhow::Result<Self> {
+        let root = operator.deploy_next_revision().await?;
+        let client = create_client(&operator)?.with_timeout(LIVENESS_TIMEOUT);
+        let (mut accounts, count) = (Vec::new(), usize::from(options.accounts_per_vat));
+        for _ in 0..options.vat_count {
+            let arguments = [accounts.len() as i64, count as i64, INITIAL_BALANCE, INITIAL_CREDIT].map(Value::from);
+            let created = client.call(root, "createVat", &arguments).await?;
+            accounts.extend((0..count).filter_map(|index| created[index].as_token()));
+        }
+        ensure!(accounts.len() == count * usize::from(options.vat_count), "createVat returned too few references");
+        Ok(Self {
+            clients: (0..CLIENT_COUNT).map(|_| create_client(&operator)).collect::<Result<_, _>>()?,
+            http: HttpClient::new(&operator.cluster_directory)?,
+            key_prefix: RandomState::new().hash_one(()),
+            licenses: Mutex::new(vec![BTreeMap::new(); accounts.len()]),
+            operator,
+            accounts,
+            options,
+        })
+    }
+
+    pub fn list_timelines(&self) -> Vec<u32> {
+        let vats = self.accounts.chunks(self.options.accounts_per_vat.into());
+        vats.map(|accounts| accounts[0].reference.timeline.0).collect()
+    }
+
+    /// Starts operations until `is_stopped`, and returns them in order once all have ended.
+    pub async fn run_operations(self: Arc<Self>, is_stopped: watch::Receiver<bool>) -> anyhow::Result<Vec<Operation>> {
+        let mut rng = SmallRng::seed_from_u64(self.options.seed);
+        let mut ticks = interval(Duration::from_secs(1) / self.options.rate);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Burst);
+        let (mut tasks, mut operations) = (JoinSet::new(), Vec::new());
+        while !*is_stopped.borrow() {
+            ticks.tick().await;
+            while let Some(result) = tasks.try_join_next() {
+                operations.push(result??);
+            }
+            if tasks.len() >= MAX_RUNNING_OPERATIONS {
+                continue;
+            }
+            let number = (operations.len() + tasks.len() + 1) as Transaction;
+            let (load, mut rng) = (self.clone(), SmallRng::from_rng(&mut rng));
+            tasks.spawn(async move {
+                let choose_license = |rng: &mut SmallRng, account: AccountIndex| {
+                    load.licenses.lock()[account].keys().nth_back(usize::from(rng.random_bool(0.3))).copied()
+                };
+                let (action, is_query) = generator::generate_action(&mut rng, load.accounts.len(), choose_license);
+                let driver = OperationDriver::new(&load, number, action, rng);
+                if is_query { Ok(driver.run_query().await) } else { driver.run_call().await }
+            });
+        }
+        while let Some(result) = tasks.join_next().await {
+            operations.push(result??);
+        }
+        operations.sort_by_key(|operation| operation.number);
+        Ok(operations)
+    }
+
+    /// Reads the replicas of one timeline after the other until `is_stopped`. Those that do not answer are skipped.
+    pub async fn observe_turns(&self, is_stopped: watch::Receiver<bool>) -> Vec<TurnSample> {
+        let mut samples = Vec::new();
+        for timeline in self.list_timelines().into_iter().cycle().take_while(|_| !*is_stopped.borrow()) {
+            if let Ok(Ok(location)) = timeout(TURN_SAMPLE_TIMEOUT, self.operator.locate_timeline(timeline)).await {
+                let sample_replica = |&node| timeout(TURN_SAMPLE_TIMEOUT, self.operator.sample_turns(timeline, node));
+                samples.extend(
+                    join_all(location.replicas.iter().map(sample_replica)).await.into_iter().flatten().flatten(),
+                );
+            }
+            sleep(TURN_SAMPLE_INTERVAL).await;
+        }
+        samples
+    }
+
+    fn build_invocation(&self, number: Transaction, action: &Action) -> Invocation {
+        let refer = |account: AccountIndex| json!({"$ref": format_token(&self.accounts[account])});
+        let (method, arguments) = match action {
+            Action::Transfer { changes, message } | Action::Purchase { changes, message } => {
+                let changes: Json = changes.iter().map(|&(account, delta)| json!([refer(account), delta])).collect();
+                let message = message.map(|message| {
+                    let (receiver, relay) = (refer(message.receiver), message.relay.map(refer));
+                    json!({"receiver": receiver, "relay": relay, "delayMs": message.delay_ms})
+                });
+                let method = if matches!(action, Action::Transfer { .. }) { "transfer" } else { "purchase" };
+                (method, vec![json!(number), changes, json!(message)])
+            }
+            Action::MoveCredit { receiver, amount, .. } => {
+                ("moveCredit", vec![json!(number), refer(*receiver), json!(amount)])
+            }
+            Action::Download { .. } => ("download", vec![json!(number)]),
+            Action::Preview { .. } => ("preview", Vec::new()),
+            Action::CallOutsideFacet { .. } => ("record", vec![json!(number), json!(0)]),
+            Action::Read { accounts } => ("read", vec![accounts.iter().copied().map(refer).collect()]),
+            Action::Audit { accounts } => ("audit", vec![accounts.iter().copied().map(refer).collect()]),
+        };
+        let arguments = arguments.iter().map(|json| Value::from_json(json).expect("arguments are valid")).collect();
+        Invocation { target: self.get_target(action), method, arguments }
+    }
+
+    fn get_target(&self, action: &Action) -> Token {
+        match *action {
+            Action::Download { account, license }
+            | Action::Preview { account, license }
+            | Action::CallOutsideFacet { account, license } => self.licenses.lock()[account][&license],
+            _ => self.accounts[action.list_accounts()[0]],
+        }
+    }
+}
+
+pub fn create_client(operator: &Operator) -> anyhow::Result<Client> {
+    Ok(Client::new(ClientConfig::load(&operator.cluster_directory)?)?)
+}

@@ -1,0 +1,160 @@
+//! Node processes that are children of this one, each behind a proxy.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, OpenOptions},
+    hash::{BuildHasher, RandomState},
+    net::Ipv4Addr,
+    path::PathBuf,
+    process::Stdio,
+    sync::Arc,
+};
+
+use anyhow::{Context, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::{
+    net::TcpListener,
+    process::{Child, Command},
+    task::JoinSet,
+    time::timeout,
+};
+
+use super::proxy::Network;
+use crate::operator::{LIVENESS_TIMEOUT, Operator, retry_until_timeout};
+
+/// The proxy, HTTP, and the node itself.
+const PORTS_PER_NODE: u16 = 3;
+
+/// Dropping it kills the nodes.
+pub struct LocalCluster {
+    pub network: Arc<Network>,
+    pub nodes: Vec<u32>,
+    /// A node may exit when it reads damage that its start did not see.
+    pub damaged_nodes: BTreeSet<u32>,
+    /// Describes each exit that nobody asked for.
+    pub crashes: Vec<String>,
+    operator: Arc<Operator>,
+    processes: BTreeMap<u32, Child>,
+    _proxies: JoinSet<()>,
+}
+
+impl LocalCluster {
+    /// Creates a cluster on the ports from `base_port`, or on free ones, and waits until it is healthy.
+    pub async fn start(operator: Arc<Operator>, node_count: u16, base_port: Option<u16>) -> anyhow::Result<Self> {
+        let base_port = base_port.unwrap_or_else(|| find_free_ports(node_count * PORTS_PER_NODE));
+        let proxy_ports: Vec<_> = (0..node_count).map(|index| base_port + index * PORTS_PER_NODE).collect();
+        let hosts: Vec<_> = proxy_ports.iter().map(|port| format!("127.0.0.1:{port}")).collect();
+        operator.run_command(&["cluster", "init", "--hosts", &hosts.join(",")]).await?;
+
+        let (network, mut proxies) = (Arc::new(Network::default()), JoinSet::new());
+        for (node, proxy_port) in (1..).zip(proxy_ports) {
+            let node_port = proxy_port + 2;
+            let path = operator.cluster_directory.join(format!("nodes/{node}/node.toml"));
+            // Frequent checkpoints make restarts and repairs use the state store within a short run.
+            let config = fs::read_to_string(&path)?;
+            let storage = "[storage]\ncheckpoint_interval = \"2s\"";
+            fs::write(&path, format!("listen_address = \"127.0.0.1:{node_port}\"\n{config}\n{storage}\n"))?;
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, proxy_port)).await;
+            let listener = listener.with_context(|| format!("cannot listen on port={proxy_port}"))?;
+            proxies.spawn(network.clone().run_proxy(listener, node, node_port));
+        }
+        let mut cluster = Self {
+            network,
+            nodes: (1..=u32::from(node_count)).collect(),
+            damaged_nodes: BTreeSet::new(),
+            crashes: Vec::new(),
+            operator,
+            processes: BTreeMap::new(),
+            _proxies: proxies,
+        };
+        cluster.wait_until_healthy().await?;
+        Ok(cluster)
+    }
+
+    pub fn get_data_directory(&self, node: u32) -> PathBuf {
+        self.get_node_directory(node).join("data")
+    }
+
+    pub fn start_node(&mut self, node: u32) -> anyhow::Result<()> {
+        if self.processes.contains_key(&node) {
+            return Ok(());
+        }
+        let directory = self.get_node_directory(node);
+        let log = OpenOptions::new().append(true).create(true).open(directory.join("node.log"))?;
+        let mut command = Command::new(&self.operator.binary);
+        command.args(["node", "--config"]).arg(directory.join("node.toml"));
+        let process = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true).spawn()?;
+        self.network.process_ids.lock().extend(process.id().map(|process_id| (node, process_id)));
+        self.processes.insert(node, process);
+        Ok(())
+    }
+
+    pub fn signal_node(&self, node: u32, signal: Signal) -> anyhow::Result<()> {
+        let process_id = self.processes.get(&node).and_then(Child::id).and_then(|id| Pid::from_raw(id as i32));
+        Ok(process_id.map_or(Ok(()), |process_id| kill_process(process_id, signal))?)
+    }
+
+    /// Sends `signal` to all of `nodes`, and then waits until they have ended.
+    pub async fn stop_nodes(&mut self, nodes: &[u32], signal: Signal) -> anyhow::Result<()> {
+        self.collect_exits()?;
+        nodes.iter().try_for_each(|&node| self.signal_node(node, signal))?;
+        for node in nodes {
+            if let Some(mut process) = self.processes.remove(node) {
+                let status = timeout(LIVENESS_TIMEOUT, process.wait()).await.context("a node does not end")??;
+                ensure!(signal == Signal::KILL || status.success(), "node={node} ended with {status} after {signal:?}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Heals the network, and resumes or starts every node.
+    pub fn undo_faults(&mut self) -> anyhow::Result<()> {
+        self.network.cut_links([]);
+        self.collect_exits()?;
+        for node in self.nodes.clone() {
+            self.signal_node(node, Signal::CONT)?;
+            self.start_node(node)?;
+        }
+        Ok(())
+    }
+
+    pub async fn wait_until_healthy(&mut self) -> anyhow::Result<()> {
+        retry_until_timeout(async || {
+            self.undo_faults()?;
+            self.operator.check_health().await.map(drop)
+        })
+        .await
+    }
+
+    fn collect_exits(&mut self) -> anyhow::Result<()> {
+        for node in self.nodes.clone() {
+            let Some(status) = self.processes.get_mut(&node).map(Child::try_wait).transpose()?.flatten() else {
+                continue;
+            };
+            self.processes.remove(&node);
+            if !(status.code() == Some(1) && self.damaged_nodes.remove(&node)) {
+                let log = fs::read_to_string(self.get_node_directory(node).join("node.log"))?;
+                let lines: Vec<_> = log.lines().collect();
+                self.crashes
+                    .push(format!("node={node} ended with {status}: {:?}", &lines[lines.len().saturating_sub(3)..]));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_node_directory(&self, node: u32) -> PathBuf {
+        self.operator.cluster_directory.join(format!("nodes/{node}"))
+    }
+}
+
+/// Returns the first of `port_count` free ports, below the range from which the system assigns ports.
+fn find_free_ports(port_count: u16) -> u16 {
+    loop {
+        let base_port = 20_000 + (RandomState::new().hash_one(()) % 900) as u16;
+        if (base_port..base_port + port_count)
+            .all(|port| std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
+        {
+            return base_port;
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Injects one fault at a time, and waits for the cluster to repair itself.
+
+mod disk;
+mod local_cluster;
+mod process_faults;
+mod proxy;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::Context;
+use clap::ValueEnum;
+use futures_util::{StreamExt, stream};
+use rand::{
+    Rng, SeedableRng,
+    rngs::SmallRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use tokio::time::{Instant, sleep};
+
+pub use self::local_cluster::LocalCluster;
+use crate::{
+    history::{Fault, get_time},
+    load::{HOT_ACCOUNT, Load, create_client},
+    operator::{Location, retry_until_timeout},
+};
+
+/// How long a fault lasts. It is well above every recovery target.
+const FAULT_DURATION: Duration = Duration::from_secs(3);
+const OVERLOAD_CALL_COUNT: usize = 5000;
+/// About a millisecond of execution.
+const SPIN_ITERATION_COUNT: i64 = 30_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FaultKind {
+    KillLeader,
+    PauseLeader,
+    /// The leader still hears from clients.
+    IsolateLeader,
+    CutLeaderOutput,
+    CutLeaderInput,
+    /// The leader loses the link to one follower.
+    CutOneLink,
+    SplitCluster,
+    KillAll,
+    /// Two replicas of one timeline are killed or paused.
+    LoseMajority,
+    EmptyDisk,
+    OldDisk,
+    RolledBackDisk,
+    DamagedDisk,
+    RollingRestart,
+    /// Overlapping kills, pauses and partitions, during a move.
+    Mixed,
+    Move,
+    Deploy,
+    Overload,
+}
+
+pub struct Nemesis<'a> {
+    load: &'a Load,
+    rng: SmallRng,
+    fault: Fault,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(load: &'a Load, seed: u64) -> Self {
+        Self { load, rng: SmallRng::seed_from_u64(!seed), fault: Fault::default() }
+    }
+
+    /// Returns the record of the fault, and an error if it could not be injected or the cluster did not recover.
+    /// Without a `cluster`, only moves, deploys and overload are possible.
+    pub async fn run_fault(
+        &mut self,
+        kind: FaultKind,
+        mut cluster: Option<&mut LocalCluster>,
+    ) -> (Fault, anyhow::Result<()>) {
+        let name = kind.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default();
+        self.fault = Fault { name, start: get_time(), ..Fault::default() };
+        let mut result = match (kind, &mut cluster) {
+            (FaultKind::Move, _) => self.move_timeline().await,
+            (FaultKind::Deploy, _) => self.load.operator.deploy_next_revision().await.map(drop),
+            (FaultKind::Overload, _) => self.overload_timeline().await,
+            (_, Some(cluster)) => self.inject_process_fault(kind, cluster).await,
+            (_, None) => Err(anyhow::anyhow!("this fault needs a local cluster")),
+        };
+        self.fault.end = get_time();
+        if let Some(cluster) = cluster {
+            let recovery = cluster.wait_until_healthy().await;
+            self.fault.repair = recovery.is_ok().then(get_time);
+            result = result.and(recovery);
+        }
+        let fault = std::mem::take(&mut self.fault);
+        let result = result.with_context(|| format!("fault={} ({})", fault.name, fault.detail));
+        (fault, result)
+    }
+
+    /// Chooses the hot timeline half of the time. The leader is the first of the replicas.
+    async fn choose_timeline(&mut self) -> anyhow::Result<Location> {
+        let account = if self.rng.random() { HOT_ACCOUNT } else { self.rng.random_range(0..self.load.accounts.len()) };
+        let timeline = self.load.accounts[account].reference.timeline.0;
+        let mut location = retry_until_timeout(async || {
+            let location = self.load.operator.locate_timeline(timeline).await?;
+            location.leader.with_context(|| format!("timeline={timeline} has no leader")).map(|_| location)
+        })
+        .await?;
+        location.replicas.shuffle(&mut self.rng);
+        location.replicas.sort_by_key(|&node| Some(node) != location.leader);
+        self.fault.detail = format!("timeline={timeline}, replicas={:?}", location.replicas);
+        Ok(location)
+    }
+
+    async fn move_timeline(&mut self) -> anyhow::Result<()> {
+        let timeline = self.choose_timeline().await?.timeline;
+        let status = retry_until_timeout(async || self.load.operator.get_status().await).await?;
+        let nodes: Vec<_> = status.nodes.choose_multiple(&mut self.rng, 3).map(|node| node.id).collect();
+        self.fault.detail += &format!(", to={nodes:?}");
+        self.fault.target_ms = Some(200);
+        self.load.operator.move_timeline(timeline, &nodes).await
+    }
+
+    /// Keeps several seconds of execution queued on one timeline. These calls write nothing and are not recorded.
+    async fn overload_timeline(&mut self) -> anyhow::Result<()> {
+        let client = create_client(&self.load.operator)?;
+        let account = *self.load.accounts.choose(&mut self.rng).context("no account")?;
+        let deadline = Instant::now() + FAULT_DURATION;
+        let spin = async |()| match client.call(account, "spin", &[SPIN_ITERATION_COUNT.into()]).await {
+            Ok(_) => "committed".to_owned(),
+            Err(error) => {
+                sleep(Duration::from_millis(200)).await;
+                error.code().to_string()
+            }
+        };
+        let calls = stream::iter(std::iter::from_fn(|| (Instant::now() < deadline).then_some(()))).map(|()| spin(()));
+        let mut counts = BTreeMap::new();
+        for answer in calls.buffer_unordered(OVERLOAD_CALL_COUNT).collect::<Vec<_>>().await {
+            *counts.entry(answer).or_insert(0) += 1;
+        }
+        self.fault.detail = format!("timeline={}, answers={counts:?}", account.reference.timeline);
+        Ok(())
+    }
+}

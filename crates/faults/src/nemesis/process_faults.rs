@@ -1,0 +1,194 @@
+//! The faults that need control of the nodes' processes, disks or links. The caller undoes what they leave.
+
+use std::{fs, time::Duration};
+
+use anyhow::{Context, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use super::{FAULT_DURATION, FaultKind, LocalCluster, Nemesis, disk, proxy::Link};
+use crate::{history::get_time, operator::Location};
+
+/// Long enough for the checks of availability to ignore its first half.
+const OUTAGE_DURATION: Duration = Duration::from_secs(10);
+const MIXED_STEP_COUNT: usize = 24;
+
+impl Nemesis<'_> {
+    pub(super) async fn inject_process_fault(
+        &mut self,
+        kind: FaultKind,
+        cluster: &mut LocalCluster,
+    ) -> anyhow::Result<()> {
+        let location = self.choose_timeline().await?;
+        let &[leader, follower, ..] = &location.replicas[..] else { bail!("{location:?} has too few replicas") };
+        let others: Vec<_> = cluster.nodes.iter().copied().filter(|&node| node != leader).collect();
+        self.fault.start = get_time();
+        match kind {
+            FaultKind::KillLeader => cluster.stop_nodes(&[leader], Signal::KILL).await?,
+            FaultKind::PauseLeader => cluster.signal_node(leader, Signal::STOP)?,
+            FaultKind::IsolateLeader => cluster.network.cut_links(list_links_between(&[leader], &others)),
+            FaultKind::CutLeaderOutput => cluster.network.cut_links(others.iter().map(|&other| (leader, other))),
+            FaultKind::CutLeaderInput => cluster.network.cut_links(others.iter().map(|&other| (other, leader))),
+            FaultKind::CutOneLink => cluster.network.cut_links(list_links_between(&[leader], &[follower])),
+            FaultKind::SplitCluster => self.split_cluster(cluster),
+            FaultKind::KillAll => return cluster.stop_nodes(&cluster.nodes.clone(), Signal::KILL).await,
+            FaultKind::LoseMajority => return self.stop_majority(cluster, &location).await,
+            FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::RolledBackDisk | FaultKind::DamagedDisk => {
+                return self.replace_disk(kind, cluster, &location).await;
+            }
+            FaultKind::RollingRestart => return restart_each_node(cluster).await,
+            FaultKind::Mixed => return self.mix_faults(cluster, location.timeline).await,
+            FaultKind::Move | FaultKind::Deploy | FaultKind::Overload => unreachable!("{kind:?} needs no process"),
+        }
+        self.fault.target_ms = match kind {
+            FaultKind::KillLeader => Some(1000),
+            FaultKind::SplitCluster => None,
+            _ => Some(1500),
+        };
+        sleep(FAULT_DURATION).await;
+        Ok(())
+    }
+
+    fn split_cluster(&mut self, cluster: &LocalCluster) {
+        let mut nodes = cluster.nodes.clone();
+        nodes.shuffle(&mut self.rng);
+        let (first_side, second_side) = nodes.split_at(self.rng.random_range(1..nodes.len()));
+        cluster.network.cut_links(list_links_between(first_side, second_side));
+    }
+
+    /// Moves the timeline to the two nodes that share the fewest other timelines, and stops both.
+    async fn stop_majority(&mut self, cluster: &mut LocalCluster, victim: &Location) -> anyhow::Result<()> {
+        let operator = &self.load.operator;
+        let timelines = (0..operator.get_status().await?.timeline_count).filter(|&id| id != victim.timeline);
+        let locations: Vec<_> =
+            stream::iter(timelines).map(|id| operator.locate_timeline(id)).buffered(8).try_collect().await?;
+        let list_lost_timelines = |(first, second): Link| -> Vec<u32> {
+            let is_lost = |Location { replicas, .. }: &&Location| {
+                2 * replicas.iter().filter(|&&node| node != first && node != second).count() <= replicas.len()
+            };
+            locations.iter().filter(is_lost).map(|location| location.timeline).collect()
+        };
+        let pairs =
+            list_links_between(&cluster.nodes, &cluster.nodes).into_iter().filter(|(first, second)| first < second);
+        let (first, second) = pairs.min_by_key(|&pair| list_lost_timelines(pair).len()).context("too few nodes")?;
+        let third = *cluster.nodes.iter().find(|&&node| node != first && node != second).context("too few nodes")?;
+        for timeline in list_lost_timelines((first, second)) {
+            let others: Vec<_> =
+                cluster.nodes.iter().copied().filter(|&node| node != first && node != second).collect();
+            operator
+                .move_timeline(timeline, &others.choose_multiple(&mut self.rng, 3).copied().collect::<Vec<_>>())
+                .await?;
+        }
+        // The first is the preferred leader, so the surviving replica is sometimes the leader.
+        let mut replicas = [first, second, third];
+        replicas.shuffle(&mut self.rng);
+        operator.move_timeline(victim.timeline, &replicas).await?;
+        cluster.wait_until_healthy().await?;
+        sleep(Duration::from_secs(1)).await;
+
+        let signal = if self.rng.random() { Signal::KILL } else { Signal::STOP };
+        if signal == Signal::KILL {
+            cluster.stop_nodes(&[first, second], signal).await?;
+        } else {
+            [first, second].into_iter().try_for_each(|node| cluster.signal_node(node, signal))?;
+        }
+        self.fault.start = get_time();
+        self.fault.lost_timelines = vec![victim.timeline];
+        self.fault.target_ms = Some(if signal == Signal::KILL { 1000 } else { 1500 });
+        self.fault.detail =
+            format!("timeline={}, replicas={replicas:?}, {signal:?} to {first} and {second}", victim.timeline);
+        sleep(OUTAGE_DURATION).await;
+        Ok(())
+    }
+
+    /// Two replicas commit without the third. Both are killed, and one returns with a bad disk. If it formed a majority
+    /// with the stale third before the other returns, those commits would be lost.
+    async fn replace_disk(
+        &mut self,
+        kind: FaultKind,
+        cluster: &mut LocalCluster,
+        location: &Location,
+    ) -> anyhow::Result<()> {
+        let &[mut intact, mut victim, stale] = &location.replicas[..] else { bail!("{location:?} has not 3 replicas") };
+        if self.rng.random() {
+            std::mem::swap(&mut intact, &mut victim);
+        }
+        self.fault.detail += &format!(", victim={victim}, stale={stale}");
+        let data_directory = cluster.get_data_directory(victim);
+        let backup = data_directory.with_file_name("old-data");
+        if matches!(kind, FaultKind::OldDisk | FaultKind::RolledBackDisk) {
+            cluster.stop_nodes(&[victim], Signal::KILL).await?;
+            disk::replace_directory(&data_directory, &backup)?;
+            cluster.wait_until_healthy().await?;
+            sleep(Duration::from_secs(1)).await;
+        }
+        cluster.stop_nodes(&[stale], Signal::KILL).await?;
+        sleep(Duration::from_secs(1)).await;
+        cluster.stop_nodes(&[intact, victim], Signal::KILL).await?;
+        match kind {
+            FaultKind::OldDisk => disk::replace_directory(&backup, &data_directory)?,
+            FaultKind::RolledBackDisk => disk::roll_back_directory(&backup, &data_directory)?,
+            FaultKind::DamagedDisk => {
+                self.fault.detail += &format!(", {}", disk::damage_file(&data_directory, &mut self.rng)?);
+                cluster.damaged_nodes.insert(victim);
+            }
+            _ => fs::remove_dir_all(&data_directory)?,
+        }
+        cluster.start_node(stale)?;
+        cluster.start_node(victim)?;
+        sleep(FAULT_DURATION).await;
+        Ok(())
+    }
+
+    async fn mix_faults(&mut self, cluster: &mut LocalCluster, timeline: u32) -> anyhow::Result<()> {
+        let destination: Vec<_> = cluster.nodes.choose_multiple(&mut self.rng, 3).copied().collect();
+        let load = self.load;
+        // The move may fail. The wait for a healthy cluster checks that it ends up finished or undone.
+        let move_timeline = async {
+            sleep(Duration::from_secs(1)).await;
+            load.operator.move_timeline(timeline, &destination).await.ok();
+            std::future::pending().await
+        };
+        let inject_faults = async {
+            for _ in 0..MIXED_STEP_COUNT {
+                let node = *cluster.nodes.choose(&mut self.rng).context("no node")?;
+                match self.rng.random_range(0..7) {
+                    0 => cluster.stop_nodes(&[node], Signal::KILL).await?,
+                    1 => cluster.stop_nodes(&[node], Signal::KILL).await.and_then(|()| cluster.start_node(node))?,
+                    2 => cluster.signal_node(node, Signal::STOP)?,
+                    3 => self.split_cluster(cluster),
+                    4 => {
+                        let links = list_links_between(&cluster.nodes, &cluster.nodes);
+                        cluster.network.cut_links(links.into_iter().filter(|_| self.rng.random_bool(0.1)));
+                    }
+                    _ => cluster.undo_faults()?,
+                }
+                sleep(Duration::from_millis(self.rng.random_range(0..800))).await;
+            }
+            Ok(())
+        };
+        tokio::select! { result = inject_faults => result, result = move_timeline => result }
+    }
+}
+
+async fn restart_each_node(cluster: &mut LocalCluster) -> anyhow::Result<()> {
+    for node in cluster.nodes.clone() {
+        cluster.stop_nodes(&[node], Signal::TERM).await?;
+        cluster.wait_until_healthy().await?;
+    }
+    Ok(())
+}
+
+/// Returns both directions of every link between the two sides.
+fn list_links_between(first_side: &[u32], second_side: &[u32]) -> Vec<Link> {
+    let pairs = first_side.iter().flat_map(|&first| second_side.iter().map(move |&second| (first, second)));
+    pairs
+        .filter(|(first, second)| first != second)
+        .flat_map(|(first, second)| [(first, second), (second, first)])
+        .collect()
+}

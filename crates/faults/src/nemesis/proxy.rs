@@ -1,0 +1,95 @@
+//! Loopback proxies in front of the nodes. A cut link withholds its bytes until it heals, as TCP does after lost
+//! packets. Each direction is cut by itself. Connections from other processes than nodes are never cut.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    sync::watch,
+    task::{JoinSet, spawn_blocking},
+};
+
+/// From a sending node to a receiving node.
+pub type Link = (u32, u32);
+
+#[derive(Default)]
+pub struct Network {
+    /// The process id of each running node.
+    pub process_ids: Mutex<BTreeMap<u32, u32>>,
+    cut_links: watch::Sender<BTreeSet<Link>>,
+}
+
+impl Network {
+    /// Replaces the set of cut links.
+    pub fn cut_links(&self, links: impl IntoIterator<Item = Link>) {
+        self.cut_links.send_replace(links.into_iter().collect());
+    }
+
+    /// Forwards the connections of `listener` to `node`, which listens on `node_port`.
+    pub async fn run_proxy(self: Arc<Self>, listener: TcpListener, node: u32, node_port: u16) {
+        let mut connections = JoinSet::new();
+        while let Ok((stream, _)) = listener.accept().await {
+            while connections.try_join_next().is_some() {}
+            connections.spawn(self.clone().forward_connection(stream, node, node_port));
+        }
+    }
+
+    async fn forward_connection(self: Arc<Self>, mut inbound: TcpStream, node: u32, node_port: u16) -> io::Result<()> {
+        let mut outbound = TcpStream::connect((Ipv4Addr::LOCALHOST, node_port)).await?;
+        inbound.set_nodelay(true)?;
+        outbound.set_nodelay(true)?;
+        let (network, addresses) = (self.clone(), [inbound.peer_addr()?, inbound.local_addr()?]);
+        let source = spawn_blocking(move || network.find_source_node(addresses)).await?;
+        let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
+            (inbound.split(), outbound.split());
+        tokio::select! {
+            result = self.forward_bytes(inbound_reader, outbound_writer, source.map(|source| (source, node))) => result,
+            result = self.forward_bytes(outbound_reader, inbound_writer, source.map(|source| (node, source))) => result,
+        }
+    }
+
+    async fn forward_bytes(
+        &self,
+        mut reader: ReadHalf<'_>,
+        mut writer: WriteHalf<'_>,
+        link: Option<Link>,
+    ) -> io::Result<()> {
+        let (mut buffer, mut cut_links) = (vec![0; 64 * 1024], self.cut_links.subscribe());
+        loop {
+            let result = reader.read(&mut buffer).await;
+            // The end of the stream does not cross a cut link either.
+            let _ = cut_links.wait_for(|links| link.is_none_or(|link| !links.contains(&link))).await.map(drop);
+            match result? {
+                0 => return Ok(()),
+                length => writer.write_all(&buffer[..length]).await?,
+            }
+        }
+    }
+
+    /// Returns the node whose process owns the socket with these local and remote addresses. It needs Linux's `/proc`.
+    fn find_source_node(&self, addresses: [SocketAddr; 2]) -> Option<u32> {
+        let [local_suffix, remote_suffix] = addresses.map(|address| format!(":{:04X}", address.port()));
+        let socket_name = fs::read_to_string("/proc/net/tcp").ok()?.lines().find_map(|line| {
+            let fields: Vec<_> = line.split_whitespace().collect();
+            let [_, local, remote, _, _, _, _, _, _, inode, ..] = fields[..] else { return None };
+            (local.ends_with(&local_suffix) && remote.ends_with(&remote_suffix)).then(|| format!("socket:[{inode}]"))
+        })?;
+        let owns_socket = |process_id: u32| {
+            let mut descriptors = fs::read_dir(format!("/proc/{process_id}/fd")).into_iter().flatten().flatten();
+            descriptors.any(|entry| fs::read_link(entry.path()).is_ok_and(|name| name == Path::new(&socket_name)))
+        };
+        let process_ids = self.process_ids.lock().clone();
+        process_ids.into_iter().find(|&(_, process_id)| owns_socket(process_id)).map(|(node, _)| node)
+    }
+}

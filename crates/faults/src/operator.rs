@@ -1,0 +1,148 @@
+//! The `vatline` commands that a run uses.
+
+use std::{
+    fs,
+    path::PathBuf,
+    process::Stdio,
+    sync::atomic::{AtomicU32, Ordering},
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, de::DeserializeOwned};
+use tokio::{
+    process::Command,
+    time::{Instant, sleep, timeout},
+};
+use vatline_client::{Token, parse_token};
+
+use crate::history::TurnSample;
+
+/// Bounds every wait for progress. It is far above any recovery target, so that a busy machine does not fail a run.
+pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A digest covers all earlier turns, so a sample keeps only every so many, and the last.
+const DIGEST_STRIDE: u64 = 32;
+
+#[derive(Debug)]
+pub struct Operator {
+    pub binary: PathBuf,
+    pub cluster_directory: PathBuf,
+    revision: AtomicU32,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Location {
+    pub timeline: u32,
+    pub replicas: Vec<u32>,
+    pub leader: Option<u32>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Status {
+    pub nodes: Vec<NodeStatus>,
+    pub timeline_count: u32,
+    pub unavailable_timelines: Vec<u32>,
+    pub under_replicated_timelines: Vec<u32>,
+    pub leaderless_timeline_count: u32,
+    pub moving_timeline_count: u32,
+    pub prepared_count: u64,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct NodeStatus {
+    pub id: u32,
+    pub is_reachable: bool,
+}
+
+impl Status {
+    pub fn is_healthy(&self) -> bool {
+        self.nodes.iter().all(|node| node.is_reachable)
+            && self.unavailable_timelines.is_empty()
+            && self.under_replicated_timelines.is_empty()
+            && self.leaderless_timeline_count + self.moving_timeline_count == 0
+    }
+}
+
+/// Repeats `attempt` until it succeeds, or returns its last error after [`LIVENESS_TIMEOUT`].
+pub async fn retry_until_timeout<T>(mut attempt: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let deadline = Instant::now() + LIVENESS_TIMEOUT;
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            result => return result.with_context(|| format!("no success within timeout={LIVENESS_TIMEOUT:?}")),
+        }
+    }
+}
+
+impl Operator {
+    pub fn new(binary: PathBuf, cluster_directory: PathBuf) -> Self {
+        Self { binary, cluster_directory, revision: AtomicU32::new(0) }
+    }
+
+    /// Returns the standard output of a command that succeeds.
+    pub async fn run_command(&self, arguments: &[&str]) -> anyhow::Result<String> {
+        let mut command = Command::new(&self.binary);
+        command.args(arguments).env("VATLINE_CLUSTER", &self.cluster_directory).stdin(Stdio::null()).kill_on_drop(true);
+        let output = timeout(LIVENESS_TIMEOUT, command.output())
+            .await
+            .with_context(|| format!("{arguments:?} did not end within timeout={LIVENESS_TIMEOUT:?}"))?
+            .with_context(|| format!("cannot run {}", self.binary.display()))?;
+        ensure!(output.status.success(), "{arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    async fn run_json_command<T: DeserializeOwned>(&self, arguments: &[&str]) -> anyhow::Result<T> {
+        Ok(serde_json::from_str(&self.run_command(&[arguments, &["--json"]].concat()).await?)?)
+    }
+
+    /// Deploys the application with a class version that is higher than that of the previous call.
+    pub async fn deploy_next_revision(&self) -> anyhow::Result<Token> {
+        #[derive(Deserialize)]
+        struct Deploy {
+            root: String,
+        }
+        let directory = tempfile::tempdir()?;
+        let revision = self.revision.fetch_add(1, Ordering::Relaxed) + 1;
+        let path = directory.path().join("app.ts");
+        fs::write(&path, include_str!("../application/app.ts"))?;
+        fs::write(directory.path().join("revision.ts"), format!("export const REVISION = {revision};"))?;
+        let deploy: Deploy = self.run_json_command(&["deploy", &path.to_string_lossy()]).await?;
+        Ok(parse_token(&deploy.root)?)
+    }
+
+    pub async fn get_status(&self) -> anyhow::Result<Status> {
+        self.run_json_command(&["status"]).await
+    }
+
+    /// Succeeds if every node is reachable and every timeline has a leader and all its replicas.
+    pub async fn check_health(&self) -> anyhow::Result<Status> {
+        let status = self.get_status().await?;
+        ensure!(status.is_healthy(), "the cluster is not healthy: {status:?}");
+        Ok(status)
+    }
+
+    pub async fn locate_timeline(&self, timeline: u32) -> anyhow::Result<Location> {
+        self.run_json_command(&["locate", &timeline.to_string()]).await
+    }
+
+    pub async fn move_timeline(&self, timeline: u32, nodes: &[u32]) -> anyhow::Result<()> {
+        let nodes: Vec<_> = nodes.iter().map(u32::to_string).collect();
+        self.run_command(&["timeline", "move", &timeline.to_string(), "--to", &nodes.join(",")]).await.map(drop)
+    }
+
+    pub async fn sample_turns(&self, timeline: u32, node: u32) -> anyhow::Result<TurnSample> {
+        #[derive(Deserialize)]
+        struct Turn {
+            index: u64,
+            digest: String,
+        }
+        let output =
+            self.run_command(&["timeline", "turns", &timeline.to_string(), "--node", &node.to_string()]).await?;
+        let turns: Vec<Turn> = output.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
+        let last_index = turns.last().map(|turn| turn.index);
+        let kept_turns =
+            turns.into_iter().filter(|turn| turn.index % DIGEST_STRIDE == 0 || Some(turn.index) == last_index);
+        Ok(TurnSample { timeline, node, digests: kept_turns.map(|turn| (turn.index, turn.digest)).collect() })
+    }
+}
