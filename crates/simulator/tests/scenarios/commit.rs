@@ -6,7 +6,7 @@ use vatline_model::{NodeId, client::ResponseBody};
 use vatline_simulator::{
     Simulation,
     cluster::{Crash, WALL_CLOCK_ORIGIN},
-    workload::Step,
+    workload::{Set, Step},
 };
 
 use crate::support::*;
@@ -157,4 +157,29 @@ fn commits_resume_quickly_after_a_leader_fails() -> TestResult {
         simulation.verify()?;
     }
     Ok(())
+}
+
+#[test]
+fn spare_vat_that_never_started_is_not_chosen_as_a_witness() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let lost_nodes = simulation.move_to_exclusive_majority(B)?;
+    let leader = simulation.find_leader(B)?;
+    // Spares that are placed on a node before it is suspected cannot start.
+    let (last_nodes, first_nodes): (Vec<_>, Vec<_>) = lost_nodes.into_iter().partition(|&node| node == leader);
+    simulation.cluster.crash_node(first_nodes[0], Crash::PowerLoss);
+    for _ in 0..20 {
+        simulation.submit_call(C, vec![Step::CreateVat { replica_count: None }; 10]);
+    }
+    simulation.run_for(Duration::from_millis(300))?;
+
+    let object_indexes = 0..50;
+    for object_index in object_indexes.clone() {
+        let insertion = Step::Insert { set: Set::Rows(B), element: object_index.into() };
+        simulation.submit_call(A, vec![append(A, object_index), insertion]);
+    }
+    last_nodes.iter().chain(&first_nodes).for_each(|&node| simulation.cluster.crash_node(node, Crash::PowerLoss));
+    simulation.run_for(Duration::from_secs(4))?;
+    let (_, task) = simulation.submit_call(A, object_indexes.map(|object_index| append(A, object_index)).collect());
+    expect_commit(&mut simulation, task)?;
+    simulation.verify()
 }
