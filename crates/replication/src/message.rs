@@ -140,6 +140,8 @@ pub(crate) enum ReplicaMessage {
         boot_id: u64,
         last: LogPosition,
     },
+    /// From a replica without a leader. A learner can be the only one to know that a change of the voters is committed.
+    Committed(LogPosition),
 }
 
 impl ReplicaMessage {

@@ -111,6 +111,9 @@ impl Replica {
             return self.request_change_step(context);
         }
         let is_due = self.election.deadline.take_if(|deadline| *deadline <= context.now).is_some();
+        if is_due {
+            self.commit_pending_promotion(context);
+        }
         // Without a quorum the timer stops, until the health of a member changes.
         if !is_due || !context.is_ready || !self.has_quorum(context) {
             return;
@@ -137,7 +140,13 @@ impl Replica {
         match leader {
             Some(leader) if leader == self.member.id => {}
             Some(leader) => self.send_message(context, leader, inquiry),
-            None => self.other_members().for_each(|member| self.send_message(context, member.id, inquiry.clone())),
+            None => {
+                let commit = LogPosition { term: self.log().applied.term, index: self.log().applied.index };
+                for member in self.other_members() {
+                    self.send_message(context, member.id, ReplicaMessage::Committed(commit));
+                    self.send_message(context, member.id, inquiry.clone());
+                }
+            }
         }
     }
 

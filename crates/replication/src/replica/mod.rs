@@ -231,6 +231,12 @@ impl Replica {
                 }
                 false
             }
+            &ReplicaMessage::Committed(LogPosition { term, index }) => {
+                if self.leader.is_none() && self.has_rows && index > self.log().applied.index {
+                    self.drive_raft(context, |raft| _ = raft.raft_log.maybe_commit(index, term));
+                }
+                false
+            }
             &ReplicaMessage::Missing { is_hosted } => {
                 self.handle_missing_replica(context, sender, is_hosted);
                 false

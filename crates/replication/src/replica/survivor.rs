@@ -14,24 +14,42 @@ use crate::{
 };
 
 impl Replica {
-    /// Returns the other of two voters if it is lost, unless a later membership could have committed without this one.
-    pub(super) fn find_lost_partner(&self, context: &Context) -> Option<ReplicaId> {
+    /// If the other of two voters is lost, returns it, and the first unapplied entry that changes the voters otherwise
+    /// than by removing it.
+    fn inspect_loss(&self, context: &Context) -> Option<(ReplicaId, Option<(u64, Membership)>)> {
         let (membership, own_id) = (self.membership(), self.member.id);
         let partner = self.other_members().find(|member| member.is_voter && context.peers.is_lost(member))?.id;
         let has_no_other_voter = |membership: &Membership| {
             let mut others = membership.members.iter().filter(|member| member.id != own_id && member.id != partner);
             membership.is_voter(own_id) && others.all(|member| !member.is_voter)
         };
-        let mut unapplied = self.log().entries(self.log().applied.index + 1..=self.log().last_index());
         // The incarnation that is known of a suspected node can be older than that of the member.
-        let is_survivor = has_no_other_voter(membership)
-            && !context.peers.is_suspected(partner.node)
-            && !context.is_disk_copied
-            && unapplied.all(|(_, data)| match Payload::decode(data) {
-                Payload::Membership(next) => has_no_other_voter(&next),
-                _ => true,
-            });
-        is_survivor.then_some(partner)
+        if !has_no_other_voter(membership) || context.peers.is_suspected(partner.node) || context.is_disk_copied {
+            return None;
+        }
+        let first_index = self.log().applied.index + 1;
+        let mut unapplied = (first_index..).zip(self.log().entries(first_index..=self.log().last_index()));
+        let change = unapplied.find_map(|(index, (_, data))| match Payload::decode(data) {
+            Payload::Membership(next) if !has_no_other_voter(&next) => Some((index, next)),
+            _ => None,
+        });
+        Some((partner, change))
+    }
+
+    /// Returns the other of two voters if it is lost, unless a later membership could have committed without this one.
+    pub(super) fn find_lost_partner(&self, context: &Context) -> Option<ReplicaId> {
+        self.inspect_loss(context).and_then(|(partner, change)| change.is_none().then_some(partner))
+    }
+
+    /// The promotion of a third voter may or may not be committed. No other entry can be committed at its index, so the
+    /// survivor takes it as committed, and then holds an ordinary election with that voter.
+    pub(super) fn commit_pending_promotion(&mut self, context: &mut Context) {
+        if let Some((_, Some((index, next)))) = self.inspect_loss(context)
+            && next.is_voter(self.member.id)
+            && self.has_rows
+        {
+            self.drive_raft(context, |raft| raft.raft_log.commit_to(index));
+        }
     }
 
     /// Returns true if this replica can win an election, or remain a leader.

@@ -93,7 +93,7 @@ fn lost_timeline_fails_only_the_members_that_use_it() -> TestResult {
 fn queue_that_outgrows_the_timeout_of_its_members_drains() -> TestResult {
     let mut simulation = start_cluster_with(|settings| {
         settings.transaction.max_batch_members = 1;
-        settings.transaction.recovery_timeout = Duration::from_millis(50);
+        settings.transaction.recovery_timeout = Duration::from_millis(20);
     })?;
     let tasks = submit_burst(&mut simulation, |index| vec![append(C, 0), append(B, index % 4)]);
     assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; CALL_COUNT as usize]);
