@@ -101,21 +101,22 @@ fn handlers_that_send_to_a_full_outbox_do_not_block_their_own_channel() -> TestR
 
 #[test]
 fn receiver_acknowledges_to_the_new_leader_of_a_timeline_that_it_does_not_host() -> TestResult {
-    let mut simulation = start_cluster()?;
-    let receiver_replicas = simulation.clients.placement[B.0 as usize].clone();
-    let replicas: Vec<_> = simulation.cluster.list_nodes().filter(|node| !receiver_replicas.contains(node)).collect();
-    // The receiver's failure detector watches only some of these nodes.
-    for replicas in replicas.windows(3) {
-        simulation.move_timeline(A, replicas)?;
+    // The receiver's failure detector watches only some nodes, so each takes its turn as the leader that fails.
+    for rotation in 0..6 {
+        let mut simulation = start_cluster()?;
+        let receiver_replicas = simulation.clients.placement[B.0 as usize].clone();
+        let mut nodes: Vec<_> =
+            simulation.cluster.list_nodes().filter(|node| !receiver_replicas.contains(node)).collect();
+        nodes.rotate_left(rotation);
+        simulation.move_timeline(A, &nodes[..3])?;
         simulation.run_for(Duration::from_secs(5))?;
-        let leader = simulation.find_leader(A)?;
-        simulation.cluster.crash_node(leader, Crash::PowerLoss);
+        simulation.cluster.crash_node(nodes[0], Crash::PowerLoss);
         let send = create_send(&mut simulation, B, 0, &[]);
         let (_, task) = simulation.submit_call(A, vec![send]);
         expect_commit(&mut simulation, task)?;
         simulation.run_for(Duration::from_secs(1))?;
         assert_eq!(sum_reports(&simulation, None, |report| report.undelivered_message_count), 0);
-        simulation.end_faults();
+        simulation.verify()?;
     }
-    simulation.verify()
+    Ok(())
 }
