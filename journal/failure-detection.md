@@ -47,5 +47,6 @@ At twice the rate that this machine could commit, the first version showed two f
   entries at once when it was larger than `history_bytes`, and then became leaders. They now keep them for 3 s, and
   while any member is unavailable.
 
-Both changes have simulated tests, but that overloaded run was not repeated. Nodes also suspected each other in it, 7
-and 26 times on two of them, and 3,018 elections and transfers took place in 20 s.
+That run had 3,018 elections and transfers in 20 s. A second one after both changes, with half the data, the same offered
+rate and a load average of 117, had no reported stall, no snapshot, and 224 elections and transfers in 15 s. It committed
+only 13,000 transactions/s against 30,000, so the two are not a controlled comparison.

@@ -29,6 +29,9 @@ every key. Overwriting ranges in place without a view of the sender's store is a
 writes, but it breaks the elision of rows that are inserted and deleted between checkpoints. The chosen form is simpler:
 a replica that needs a snapshot lacks a committed entry and cannot be elected, so its rows are worthless and are wiped.
 
+On 9 idle processes, a node that restarted with an empty disk had all of its 2,390 replicas back as voters within 3 s
+(one run; 1 million rights in 7,200 timelines).
+
 ## What the first version got wrong
 
 | Found by | Bug | Fix |
