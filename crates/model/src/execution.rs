@@ -23,7 +23,8 @@ pub enum InvocationKind {
     Query,
     /// Constructs the application's root class as `target`, unless that object exists.
     CreateRoot,
-    /// A query that returns the class and the fields of `target` to an operator, without calling a method.
+    /// A query that returns the class and the fields of `target` to an operator, without calling a method. If the
+    /// invocation has a method and arguments, they are those of an [`crate::admin::transaction::EntryPage`].
     Inspect,
 }
 

@@ -117,7 +117,8 @@ impl Server {
         };
         let cluster_key = read_cluster_key(&security.cluster_key_file)?;
         let seeds = vec![Seed { id: config.node_id, address: config.address.to_string() }];
-        let client = Client::new(ClientConfig { seeds, ca_certificate, operator_credential: None })?;
+        let client_config = ClientConfig { seeds, ca_certificate, operator_credential: None };
+        let client = Client::new(client_config.clone())?;
 
         // Both ports are bound now, so that a conflict is reported at once, and listen only after recovery, so that
         // clients and peers are refused instead of kept waiting.
@@ -157,7 +158,13 @@ impl Server {
             tokio::net::TcpListener::from_std(listener)?
         };
         let scheme = if https.is_some() { "https" } else { "http" };
-        let router = build_router(Gateway::new(client, IdKey::new(&cluster_key), inbox.clone()));
+        let operator_digest = security.operator_credential_digest;
+        let web_console = vatline_console::build_router(vatline_console::ConsoleConfig {
+            node: config.node_id,
+            client: client_config,
+            is_operator_credential: Box::new(move |credential| operator_digest.is_digest_of(credential)),
+        });
+        let router = build_router(Gateway::new(client, IdKey::new(&cluster_key), inbox.clone())).merge(web_console);
         runtime.spawn(async move {
             serve_http(listener, https, router, stop_receiver).await;
             inbox.send_input(Input::HttpStopped);

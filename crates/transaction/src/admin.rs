@@ -2,7 +2,6 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use bytes::Bytes;
 use serde::Serialize;
 use vatline_model::{
     ErrorCode, Failure, InvocationKind, Now,
@@ -54,13 +53,9 @@ impl Transactions {
                 };
                 leader.respond_after_commit(&mut self.shared, host, requester, body);
             }
-            TransactionRequest::Inspect { target } => {
-                let target = Target {
-                    kind: InvocationKind::Inspect,
-                    reference: target,
-                    method: String::new(),
-                    arguments: Bytes::new(),
-                };
+            TransactionRequest::Inspect { target, entries } => {
+                let (method, arguments) = entries.map(|page| (page.field, page.start)).unwrap_or_default();
+                let target = Target { kind: InvocationKind::Inspect, reference: target, method, arguments };
                 self.start_query(host, requester, target, INSPECT_TIMEOUT);
             }
         }

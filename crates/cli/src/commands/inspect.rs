@@ -24,7 +24,7 @@ pub struct Arguments {
 pub async fn run(Arguments { target, cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
     let target = cluster.resolve_target(&target)?.reference;
-    let request = AdminRequest::Transaction(TransactionRequest::Inspect { target });
+    let request = AdminRequest::Transaction(TransactionRequest::Inspect { target, entries: None });
     let object: Json =
         client.send_admin_request(Destination::Leader(target.timeline), &request).await.map_err(explain_error)?;
     if cluster.is_json {

@@ -12,7 +12,7 @@ use locate::Locator;
 use serde::Serialize;
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, ObjectId, Reference, Timelines, Token,
-    admin::directory::DirectoryRequest,
+    admin::directory::{DeployDescription, DirectoryRequest},
     client::{Response, ResponseBody},
 };
 
@@ -78,6 +78,14 @@ impl Operations {
             DirectoryRequest::ListMembers => {
                 let members = encode_json(&context.map.members().collect::<Vec<_>>());
                 return respond(context, connection, request_id, Ok(members));
+            }
+            DirectoryRequest::DescribeDeploy => {
+                let description = context.map.deploy().map(|deploy| DeployDescription {
+                    version: deploy.number,
+                    root: deploy.root,
+                    classes: deploy.application.classes.clone(),
+                });
+                return respond(context, connection, request_id, Ok(encode_json(&description)));
             }
         };
         self.running.push((connection, request_id, operation));

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::transaction::{ContendedCell, TransactionReport};
-use crate::{ClassId, DeployNumber, NodeId, TimelineId, Token};
+use crate::{ClassId, DeployNumber, NodeId, Reference, TimelineId, Token};
 
 /// The maximum size of a compiled application, in bytes.
 pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
@@ -29,6 +29,8 @@ pub enum DirectoryRequest {
     DrainNode { node: NodeId },
     /// Answered with a list of [`Membership`] from the receiving node's cache, including removed nodes.
     ListMembers,
+    /// Answered with a [`DeployDescription`] from the receiving node's cache, or `null` before the first deploy.
+    DescribeDeploy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,13 @@ pub struct DeployReply {
     /// Dropped classes whose first objects were created while the deploy was in progress. Those objects are intact,
     /// and unusable until their class is deployed again.
     pub orphaned_classes: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeployDescription {
+    pub version: DeployNumber,
+    pub root: Reference,
+    pub classes: Vec<Class>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

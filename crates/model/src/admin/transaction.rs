@@ -1,5 +1,6 @@
 //! Operator requests about the timelines that the receiving node leads.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Failure, ObjectId, Reference, TimelineId, Timestamp};
@@ -15,7 +16,20 @@ pub enum TransactionRequest {
     ResolveDeadLetter { timeline: TimelineId, id: String, is_discarded: bool },
     /// Answered with `QueryResult`: the value of an [`crate::InvocationKind::Inspect`], with tokens. Sent to the
     /// leader of the target's timeline.
-    Inspect { target: Reference },
+    Inspect {
+        target: Reference,
+        /// Asks for the entries of one collection instead of the object's fields.
+        #[serde(default)]
+        entries: Option<EntryPage>,
+    },
+}
+
+/// Selects consecutive entries of a `PersistentMap` or `PersistentList`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EntryPage {
+    pub field: String,
+    /// An encoded value: the first key or index, or `undefined` for the start of the collection.
+    pub start: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -259,7 +259,7 @@ impl Runner<'_> {
         Ok(self.context.new_array(progress.results.drain(..))?)
     }
 
-    fn decode_map_key(&self, suffix: &[u8]) -> JsResult<Value> {
+    pub(super) fn decode_map_key(&self, suffix: &[u8]) -> JsResult<Value> {
         match EntryKey::decode(suffix).ok_or_else(|| self.fail_on_malformed("a map key"))? {
             EntryKey::Number(number) => Ok(self.context.new_number(number)),
             EntryKey::String(text) => self.context.new_string(text),

@@ -1,11 +1,19 @@
 //! Describes an object to an operator, as it is stored: no application code runs, and nothing is migrated.
 
 use bytes::Bytes;
-use vatline_model::{ClassId, Reference, decode_counter};
+use vatline_model::{ClassId, ErrorCode, Key, KeyRange, Reference, Row, Scan, decode_counter};
 use vatline_value::Writer;
 
 use super::{Runner, Step};
-use crate::layout::{self, Descriptor, HEADER_COLUMN};
+use crate::{
+    layout::{self, Descriptor, EntryKey, HEADER_COLUMN},
+    limits::MAX_STORED_VALUE_BYTES,
+    quickjs::Kind,
+};
+
+const MAX_PAGE_ENTRY_COUNT: usize = 50;
+/// A page ends with the entry that reaches this size.
+const MAX_PAGE_BYTES: usize = 1 << 20;
 
 impl Runner<'_> {
     /// Returns `{ class, version, deploy, fields }`. A `Counter` is `{ type, value, min?, max? }`, and a collection is
@@ -13,6 +21,9 @@ impl Runner<'_> {
     pub(super) fn inspect_object(&self, target: &Reference) -> Step<Bytes> {
         let row = self.turn().read_row(&layout::get_object_row(target))?;
         let header = self.decode_header(target, row.get_column(HEADER_COLUMN))?;
+        if !self.invocation.method.is_empty() {
+            return self.inspect_entries(target, &row);
+        }
         let class = self.application.get_class(ClassId(header.class_id));
         let mut writer = Writer::new();
         writer.write_object_header(4);
@@ -34,6 +45,55 @@ impl Runner<'_> {
                 }
                 None => writer.write_encoded(cell),
             }
+        }
+        Ok(writer.finish())
+    }
+
+    /// Returns `{ entries: [[key, value]], next? }` of the collection in the field that the invocation names as its
+    /// method, from the key that its arguments encode. `next` is the first key of the next page.
+    fn inspect_entries(&self, target: &Reference, object_row: &Row) -> Step<Bytes> {
+        let field = &self.invocation.method;
+        let refuse = |message: String| self.fail(ErrorCode::InvalidArgument, message);
+        let id = (object_row.get_column(field.as_bytes()))
+            .and_then(|cell| Descriptor::decode(cell)?.get_collection_id())
+            .ok_or_else(|| refuse(format!("field={field:?} is not a PersistentMap or a PersistentList")))?;
+        let prefix = layout::get_collection_rows(target, id).key;
+        let mut range = KeyRange::from_prefix(&prefix);
+        let start = self.decode_value(&self.invocation.arguments)?;
+        match start.get_kind() {
+            Kind::Undefined => {}
+            Kind::Number(number) if !number.is_nan() => {
+                range.start = EntryKey::Number(number).append_to(prefix.clone())
+            }
+            Kind::String => range.start = start.with_cesu8(|text| EntryKey::String(text).append_to(prefix.clone()))?,
+            _ => return Err(refuse("start must be a string or a number other than NaN".into()).into()),
+        }
+        let rows = self.turn().scan_rows(target.timeline, &Scan::forward(range, MAX_PAGE_ENTRY_COUNT as u32 + 1))?;
+
+        let mut byte_count = 0;
+        let page = rows.iter().take(MAX_PAGE_ENTRY_COUNT).take_while(|(_, row)| {
+            let has_room = byte_count < MAX_PAGE_BYTES;
+            byte_count += row.as_bytes().len();
+            has_room
+        });
+        let (page, rest) = rows.split_at(page.count());
+        let encode_key = |key: &Key| {
+            self.encode_value(&self.decode_map_key(&key[prefix.len()..])?, MAX_STORED_VALUE_BYTES, &|| {
+                field.to_string()
+            })
+        };
+        let mut writer = Writer::new();
+        writer.write_object_header(1 + usize::from(!rest.is_empty()));
+        writer.write_string("entries");
+        writer.write_array_header(page.len());
+        for (key, row) in page {
+            writer.write_array_header(2);
+            writer.write_encoded(&encode_key(key)?);
+            writer.write_encoded(row.get_value().unwrap_or_default());
+        }
+        if let Some((key, _)) = rest.first() {
+            writer.write_string("next");
+            writer.write_encoded(&encode_key(key)?);
         }
         Ok(writer.finish())
     }

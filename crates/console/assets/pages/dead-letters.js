@@ -1,0 +1,73 @@
+/** @import { DeadLetter, List, RenderPage } from "../types.js" */
+import { fetchDocument } from "../api.js";
+import { h } from "../dom.js";
+import { formatCount, formatDateTime } from "../format.js";
+import {
+  linkObject,
+  linkTimeline,
+  renderBadge,
+  renderBanner,
+  renderCard,
+  renderHeading,
+  renderListLimits,
+  renderTable,
+} from "../widgets.js";
+
+const CONFIRMATIONS = {
+  retry: "was sent again. If it fails again, it returns to this list.",
+  discard: "was discarded.",
+};
+
+/** @param {DeadLetter} letter */
+function renderFailure({ id, failure: { code, message, stack } }) {
+  const trace = stack && h("details", { key: id }, h("summary", {}, "Stack trace"), h("pre", {}, stack));
+  return h("div.failure", {}, renderBadge("warning", code), " ", h("bdi", {}, message), trace);
+}
+
+/** @type {RenderPage} */
+export async function renderDeadLetters({ reloadPage }) {
+  /** @type {List<DeadLetter>} */
+  const letters = await fetchDocument("dead-letters");
+  /** @param {DeadLetter} letter @param {"retry" | "discard"} action */
+  const resolveLetter = async ({ timeline, id, method }, action) => {
+    if (action === "discard" && !confirm(`Discard the message to ${method}? It cannot be restored.`)) return;
+    try {
+      await fetchDocument(`dead-letters/${timeline}/${id}/${action}`, "POST");
+      reloadPage(renderBanner("good", "The message to ", h("code", {}, method), ` ${CONFIRMATIONS[action]}`));
+    } catch (error) {
+      reloadPage(renderBanner("critical", error instanceof Error ? error.message : String(error)));
+    }
+  };
+  /** The key cancels a click whose row changes between press and release. @param {DeadLetter} letter */
+  const renderActions = (letter) =>
+    h(
+      "div.actions",
+      { key: letter.id },
+      // The second click of a double click would hit the next row.
+      h(
+        "button",
+        { onclick: (/** @type {MouseEvent} */ { detail }) => detail < 2 && resolveLetter(letter, "retry") },
+        "Retry",
+      ),
+      h("button.destructive", { onclick: () => resolveLetter(letter, "discard") }, "Discard"),
+    );
+  /** @type {import("../widgets.js").Column<DeadLetter>[]} */
+  const columns = [
+    { title: "Failed at, UTC", render: (letter) => formatDateTime(letter.wall_time_ms).slice(0, 19) },
+    { title: "From timeline", render: (letter) => linkTimeline(letter.source) },
+    { title: "Target", render: linkObject },
+    { title: "Method", render: (letter) => h("code", {}, letter.method) },
+    { title: "Error", render: renderFailure },
+    { title: "", render: renderActions },
+  ];
+  const title = `${letters.is_truncated ? "More than " : ""}${formatCount(letters.items.length, "dead letter")}`;
+  return [
+    renderHeading("Dead letters", "Messages and timers whose handler failed. Fix the cause, then retry them."),
+    renderCard(
+      title,
+      null,
+      renderTable(columns, letters.items, "No failed message is waiting."),
+      renderListLimits(letters),
+    ),
+  ];
+}

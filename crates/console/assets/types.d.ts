@@ -1,0 +1,128 @@
+// The documents of the endpoints, and the interface of a page.
+
+import type { Content } from "./dom.js";
+
+export type Json = null | boolean | number | string | Json[] | { [key: string]: Json };
+
+export interface NodeSummary {
+  id: number;
+  address: string;
+  failure_domain: string;
+  state: "joining" | "active" | "dead" | "draining";
+  is_reachable: boolean;
+  replica_count: number;
+  leader_count: number | null;
+  deploy: number | null;
+  memory_bytes: number | null;
+  commits_per_second: number | null;
+  p99_ms: number | null;
+  cpu_core_count: number | null;
+}
+
+export interface HistoryPoint {
+  time_ms: number;
+  rates: Record<
+    "single_timeline_commits" | "cross_timeline_commits" | "queries" | "aborts" | "refusals" | "elections",
+    number
+  >;
+  p50_ms: number | null;
+  p99_ms: number | null;
+  prepared_count: number;
+}
+
+export interface ObjectName {
+  timeline: number;
+  object: string;
+  class?: string | null;
+  is_facet?: boolean;
+}
+
+export interface HotObject extends ObjectName {
+  fields: string[];
+  transaction_count: number;
+  transactions_per_second: number | null;
+}
+
+export interface Overview {
+  serving_node: number;
+  time_ms: number;
+  interval_ms: number;
+  deploy: number;
+  nodes: NodeSummary[];
+  timeline_count: number;
+  unavailable_timelines: number[];
+  under_replicated_timelines: number[];
+  leaderless_timeline_count: number;
+  moving_timeline_count: number;
+  prepared_count: number;
+  oldest_prepare_age_ms: number;
+  hot_objects: HotObject[];
+  history: HistoryPoint[];
+}
+
+export interface Turn {
+  index: number;
+  digest: string;
+  /** Nanoseconds since the Unix epoch. */
+  timestamp: number;
+  root: number;
+  object: string;
+  method: string;
+  error: string | null;
+}
+
+export interface Replica {
+  node: number;
+  /** `null` if the node did not answer. */
+  state: { learners: number[]; term: number; applied_index: number; turn_count: number; digest: string } | null;
+}
+
+export interface Timeline {
+  location: { leader: number | null; moving_to?: number[] };
+  replicas: Replica[];
+  page: { turns: Turn[]; first_retained_index: number; turn_count: number } | null;
+}
+
+export interface List<Item> {
+  items: Item[];
+  is_truncated: boolean;
+  unreachable_nodes: number[];
+}
+
+export interface PreparedAttempt {
+  age_ms: number;
+  prepared_timelines: number[];
+  participants: number[];
+  acceptors: number[];
+}
+
+export interface DeadLetter extends ObjectName {
+  id: string;
+  source: number;
+  method: string;
+  failure: { code: string; message: string; stack: string | null };
+  wall_time_ms: number;
+}
+
+export interface StoredObject {
+  class: string;
+  version: number;
+  deploy: number;
+  fields: Json;
+}
+
+export interface EntryPage {
+  entries: [Json, Json][];
+  next?: Json;
+}
+
+export interface PageContext {
+  overview: Overview;
+  /** The segments of the location after the page's name. */
+  path: string[];
+  query: URLSearchParams;
+  /** Loads the page again, and shows `notice` above it until the next navigation. */
+  reloadPage: (notice: Content) => void;
+}
+
+export type RenderPage = (context: PageContext) => Content | Promise<Content>;

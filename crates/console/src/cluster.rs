@@ -1,0 +1,91 @@
+//! The operator requests that the console sends.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream};
+use serde::de::DeserializeOwned;
+use serde_json::Value as Json;
+use vatline_client::{Client, Destination, Error};
+use vatline_model::{
+    ClassId, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId,
+    admin::{
+        AdminRequest,
+        directory::{DeployDescription, DirectoryRequest},
+        transaction::{EntryPage, TransactionRequest},
+    },
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request to several nodes waits for one of them.
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_REQUESTS: usize = 64;
+
+pub struct Cluster {
+    client: Client,
+    /// The node that serves the console.
+    pub node: NodeId,
+}
+
+impl Cluster {
+    pub fn new(client: Client, node: NodeId) -> Self {
+        Self { client: client.with_timeout(REQUEST_TIMEOUT), node }
+    }
+
+    pub async fn ask_directory<Reply: DeserializeOwned>(&self, request: DirectoryRequest) -> Result<Reply, Error> {
+        self.ask_node(self.node, &AdminRequest::Directory(request)).await
+    }
+
+    pub async fn ask_node<Reply: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        request: &AdminRequest,
+    ) -> Result<Reply, Error> {
+        self.client.send_admin_request(Destination::Node(node), request).await
+    }
+
+    pub async fn ask_leader(&self, timeline: TimelineId, request: TransactionRequest) -> Result<Json, Error> {
+        self.client.send_admin_request(Destination::Leader(timeline), &AdminRequest::Transaction(request)).await
+    }
+
+    /// Returns the replies of those of `nodes` that answer in time.
+    pub async fn ask_nodes<Reply: DeserializeOwned>(
+        &self,
+        nodes: Vec<NodeId>,
+        request: &AdminRequest,
+    ) -> BTreeMap<NodeId, Reply> {
+        let client = &self.client.with_timeout(NODE_TIMEOUT);
+        let ask_node =
+            |node| async move { Some((node, client.send_admin_request(Destination::Node(node), request).await.ok()?)) };
+        stream::iter(nodes)
+            .map(ask_node)
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
+            .filter_map(std::future::ready)
+            .collect()
+            .await
+    }
+
+    /// Returns the root, unless nothing is deployed, and the names of the deployed classes.
+    pub async fn fetch_deploy(&self) -> Result<(Option<Reference>, HashMap<ClassId, String>), Error> {
+        let deploy: Option<DeployDescription> = self.ask_directory(DirectoryRequest::DescribeDeploy).await?;
+        let root = deploy.as_ref().map(|deploy| deploy.root);
+        Ok((root, deploy.into_iter().flat_map(|deploy| deploy.classes).map(|class| (class.id, class.name)).collect()))
+    }
+
+    /// Returns the fields of `object`, which is in hexadecimal, or a page of its entries. The result holds tokens.
+    pub async fn inspect_object(
+        &self,
+        timeline: TimelineId,
+        object: &str,
+        entries: Option<EntryPage>,
+    ) -> Result<Json, Error> {
+        let object = hex::FromHex::from_hex(object).map(ObjectId).map_err(|_| {
+            Error::Refused(Failure::new(ErrorCode::InvalidRequest, "object must be 24 hexadecimal digits"))
+        })?;
+        // An inspection reads the class from the object.
+        let target = Reference { timeline, object, class: ClassId::default(), facet: None };
+        self.ask_leader(timeline, TransactionRequest::Inspect { target, entries }).await
+    }
+}

@@ -1,0 +1,60 @@
+// The application behind the browser test. Its text would run or load something if the console parsed it as markup.
+
+import { Counter, Persistent, PersistentMap, create, facet, send, type Ref } from "vatline";
+
+const MARKUP = `<img src=x onerror="document.title='injected'"><script>document.title='injected'</script>`;
+
+export class Account extends Persistent {
+  balance = new Counter(100, { min: 0 });
+  isOpen = false;
+  deliveryCount = 0;
+  constructor(public name: string) {
+    super();
+  }
+  open() {
+    this.isOpen = true;
+  }
+  deposit(amount: number) {
+    this.balance.add(amount);
+  }
+  receiveStatement() {
+    if (!this.isOpen) throw new Error(MARKUP);
+    this.deliveryCount += 1;
+  }
+}
+
+export default class Bank extends Persistent {
+  accounts = new PersistentMap<string, Ref<Account>>();
+  scores = new PersistentMap<number, number>();
+  paymentCount = 0;
+  note = "";
+  donations?: Ref<Account>;
+  details = {
+    [MARKUP]: MARKUP,
+    openedAt: new Date(0),
+    reserve: 2n ** 70n,
+    seal: new Uint8Array([1, 171]),
+    rates: new Map([["EUR", [1.5, NaN]]]),
+    imitation: { $ref: "javascript:alert(1)" },
+  };
+
+  async openAccount(name: string) {
+    const account = await create(Account, [name], { newVat: true });
+    this.accounts.set(name, account);
+    this.donations = await facet(account, ["deposit"]);
+    return account;
+  }
+  fillScores(count: number) {
+    for (let key = 0; key < count; key++) this.scores.set(key, key * key);
+  }
+  setNote(note: string) {
+    this.note = note;
+  }
+  async pay(account: Ref<Account>) {
+    this.paymentCount += 1;
+    await account.deposit(1);
+  }
+  sendStatement(account: Ref<Account>) {
+    send(account).receiveStatement();
+  }
+}

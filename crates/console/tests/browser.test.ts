@@ -1,0 +1,199 @@
+// Drives the console in headless Chromium, against three real nodes under load. `CHROMIUM` overrides the browser's
+// path, and `SCREENSHOT_DIRECTORY` asks for a screenshot after each test.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, afterEach, before, test } from "node:test";
+import { chromium, type Browser, type Page } from "playwright-core";
+import { BINARY, findFreePorts } from "../../../packages/vatline/test/local-cluster.js";
+
+const BROWSER_ARGUMENTS = ["--disable-background-networking", "--disable-component-update", "--disable-quic"];
+const PAYER_COUNT = 8;
+
+const directory = mkdtempSync(join(tmpdir(), "vatline-console-"));
+const requestUrls: string[] = [];
+const responseBodies: Promise<string>[] = [];
+const pageErrors: string[] = [];
+let nodes: { id: number; pid: number; http_address: string }[];
+let origin: string, credential: string, root: string, account: string;
+let browser: Browser, page: Page;
+
+function runCommand(...words: string[]): any {
+  return JSON.parse(
+    execFileSync(BINARY, [...words, "--cluster", directory, "--json"], { encoding: "utf8", stdio: "pipe" }),
+  );
+}
+
+async function callMethod(ref: string, method: string, ...args: unknown[]): Promise<any> {
+  const response = await fetch(`${origin}/v1/call`, { method: "POST", body: JSON.stringify({ ref, method, args }) });
+  const body = await response.json();
+  assert.equal(body.outcome, "committed", JSON.stringify(body));
+  return body.result;
+}
+
+function waitForText(text: string | RegExp, selector = "main") {
+  return page.locator(selector).filter({ hasText: text }).first().waitFor();
+}
+
+function followLink(name: string | RegExp) {
+  return page.getByRole("link", { name }).first().click();
+}
+
+async function submitCredential(text: string) {
+  await page.getByLabel("Operator credential").fill(text);
+  await page.getByRole("button", { name: "Sign in" }).click();
+}
+
+before(async () => {
+  runCommand("cluster", "start", "--nodes", "3", "--base-port", String(await findFreePorts(6)));
+  nodes = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8")).nodes;
+  origin = `http://${nodes[0].http_address}`;
+  credential = readFileSync(join(directory, "operator.credential"), "utf8").trim();
+  root = runCommand("deploy", "tests/application.ts").root;
+  account = (await callMethod(root, "openAccount", "ada")).$ref;
+  await callMethod(root, "fillScores", 120);
+  await callMethod(root, "setNote", `the token is ${account}`);
+
+  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  browser = await chromium.launch({ executablePath, args: BROWSER_ARGUMENTS });
+  page = await browser.newPage();
+  page.on("request", (request) => requestUrls.push(request.url()));
+  page.on("response", (response) => responseBodies.push(response.text().catch(() => "")));
+  page.on("pageerror", (error) => pageErrors.push(error.message));
+  page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && pageErrors.push(message.text()));
+  page.on("dialog", (dialog) => dialog.accept());
+});
+
+afterEach(async ({ name }) => {
+  const outputDirectory = process.env.SCREENSHOT_DIRECTORY;
+  if (outputDirectory) await page.screenshot({ path: join(outputDirectory, `${name}.png`), fullPage: true });
+});
+
+after(async () => {
+  await browser?.close();
+  runCommand("cluster", "stop");
+  rmSync(directory, { recursive: true });
+});
+
+test("every endpoint needs the credential", async () => {
+  const paths = [
+    "overview",
+    "nodes/1",
+    "timelines/1",
+    "prepared",
+    "dead-letters",
+    "root",
+    `objects/1/${"0".repeat(24)}`,
+  ];
+  for (const [method, path] of [...paths.map((path) => ["GET", path]), ["POST", "dead-letters/1/0/discard"]]) {
+    for (const headers of [undefined, { authorization: `Bearer ${root}` }]) {
+      assert.equal((await fetch(`${origin}/console/api/${path}`, { method, headers })).status, 401, path);
+    }
+  }
+  const response = await page.goto(origin);
+  assert.match(response!.headers()["content-security-policy"], /^default-src 'none'; script-src 'self';/);
+  await submitCredential("mistyped ✓");
+  await waitForText("not the cluster's operator credential", "form");
+  await submitCredential(credential);
+  await waitForText("Healthy.");
+});
+
+test("load appears in the charts and among the hot objects", async () => {
+  let isLoading = true;
+  const payers = Array.from({ length: PAYER_COUNT }, async () => {
+    while (isLoading) await callMethod(root, "pay", { $ref: account });
+  });
+  try {
+    await waitForText(/cross-timeline[1-9]/, ".chart .legend");
+    await waitForText(/p99[\d.]+ m?s/, ".chart .legend");
+    await followLink("Transactions");
+    await waitForText(/Bank 1\/.*paymentCount/, "tr");
+    await waitForText(/Locks held in.*\d ms/, "table");
+  } finally {
+    isLoading = false;
+    await Promise.all(payers);
+  }
+});
+
+test("fields are text, and collections have pages", async () => {
+  await followLink("Objects");
+  await waitForText("Bank (root)", "h1");
+  for (const text of ["<img src=x onerror=", "1180591620717411303424n", "01 ab", "NaN", "the token is vt1_(hidden)"]) {
+    await waitForText(text);
+  }
+  assert.equal(await page.locator("main img, main script, main a:not([href^='#/'])").count(), 0);
+  await followLink("PersistentMap(120)");
+  await waitForText(/^492401$/, "tr");
+  await followLink("Next");
+  await waitForText(/^502500$/, "tbody tr:first-child");
+  await page.getByLabel("Key or index").fill("119");
+  await page.keyboard.press("Enter");
+  await waitForText(/^11914161$/, "tbody");
+  assert.equal(await page.getByRole("link", { name: "Next" }).count(), 0);
+});
+
+test("references lead from the root to an object and its turns", async () => {
+  await followLink("Objects");
+  await followLink("PersistentMap(1)");
+  await followLink(/^Account /);
+  await waitForText(/name"ada"/, "tr");
+  await page.locator(".heading a").click();
+  await waitForText(/Target.*paycommitted/);
+  const getTopIndex = async () =>
+    Number((await page.locator("td.numeric:first-child").first().innerText()).replaceAll(",", ""));
+  const latestIndex = await getTopIndex();
+  await followLink("Older");
+  await page.getByRole("link", { name: "Latest" }).waitFor();
+  assert.equal(await getTopIndex(), latestIndex - 25);
+});
+
+test("dead letters are retried and discarded", async () => {
+  for (let index = 0; index < 3; index++) await callMethod(root, "sendStatement", { $ref: account });
+  await followLink("Dead letters");
+  await waitForText("3 dead letters");
+  await waitForText("<img src=x onerror=", "td");
+  await callMethod(account, "open");
+  await page.getByRole("button", { name: "Retry" }).first().click();
+  await waitForText("2 dead letters");
+  await page.getByRole("button", { name: "Discard" }).first().click();
+  await waitForText("1 dead letter");
+  await page.locator("td a.reference").click();
+  await waitForText(/^deliveryCount1$/, "tr");
+  await page.goBack();
+  await waitForText("1 dead letter");
+});
+
+test("lost nodes and timelines are reported", async () => {
+  await followLink("Overview");
+  process.kill(nodes[2].pid, "SIGKILL");
+  await waitForText(/Node 3 is unreachable\. Under-replicated and still committing: \d+ timelines/);
+  await followLink("Nodes");
+  await waitForText(/^3unreachable/, "tbody tr:first-child");
+  await page.locator("tbody").getByRole("link", { name: "2" }).click();
+  await waitForText("log_syncs_total");
+  process.kill(nodes[1].pid, "SIGKILL");
+  await followLink("Overview");
+  await waitForText(/\d+ timelines unavailable: 0, 1/);
+  await page.locator(".banner.critical").getByRole("link", { name: "1", exact: true }).click();
+  await waitForText(/no answer.*sendStatement/);
+});
+
+test("no secret and no other origin was involved", async () => {
+  assert.deepEqual(pageErrors, []);
+  assert.deepEqual(
+    requestUrls.filter((url) => !url.startsWith(origin) || url.includes(credential)),
+    [],
+  );
+  const bodies = await Promise.all(responseBodies);
+  assert.ok(bodies.some((body) => body.includes("vt1_(hidden)")));
+  assert.deepEqual(
+    bodies.filter((body) => /vt1_[\w-]/.test(body) || body.includes(credential)),
+    [],
+  );
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.reload();
+  await page.getByLabel("Operator credential").waitFor();
+});
