@@ -32,6 +32,6 @@ These counts are derived, not measured: only the third option was built.
   attempts at once. Finished attempts thus live only in memory. The cost is that attempts in flight across an election
   are refused and retried.
 - **Decisions are logged lazily.** Nobody waits for a decision's entry: locks are released at once, and whatever follows
-  is in the same or a later entry. So it stays open for up to 100 ms and shares an entry with the next turn.
+  is in the same or a later entry. So it stays open for up to 400 ms and shares an entry with the next turn.
 - **Queries confirm leadership with a log entry,** not with ReadIndex and a timestamp ceiling. One mechanism then proves
   leadership and makes the read timestamp durable. A query's first read of a timeline costs what a write costs.

@@ -125,6 +125,10 @@ impl Site {
         self.prepared.values().map(|prepared| &prepared.vote)
     }
 
+    pub fn get_horizon(&self) -> Timestamp {
+        self.horizon
+    }
+
     pub fn has_acceptor_record(&self, attempt: AttemptId) -> bool {
         self.acceptors.contains_key(&attempt)
     }

@@ -20,7 +20,7 @@ pub struct Config {
     pub election_delay: Duration,
     /// A node whose log has not synced for this long gives up its leaderships and is suspected. Default 1.25 s.
     pub disk_stall_timeout: Duration,
-    /// How long a batch with `Urgency::Deferred` stays open. Default 100 ms.
+    /// How long a batch with `Urgency::Deferred` stays open. Default 400 ms.
     pub deferred_batch_delay: Duration,
     /// The longest pause of commits for a leadership transfer, after which it is abandoned. Default 150 ms.
     pub transfer_timeout: Duration,
@@ -57,7 +57,7 @@ impl Config {
             suspicion_tick_count: 4,
             election_delay: Duration::from_millis(120),
             disk_stall_timeout: Duration::from_millis(1250),
-            deferred_batch_delay: Duration::from_millis(100),
+            deferred_batch_delay: Duration::from_millis(400),
             transfer_timeout: Duration::from_millis(150),
             checkpoint_bytes: 64 << 20,
             checkpoint_interval: Duration::from_secs(10),

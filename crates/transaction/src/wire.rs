@@ -178,8 +178,6 @@ pub(crate) struct Prepare {
     pub descriptor: Descriptor,
     pub participant_index: u32,
     pub priority: Priority,
-    /// The reservations that this attempt replaces.
-    pub reservations: Vec<Priority>,
     pub work: Arc<Work>,
 }
 
@@ -200,8 +198,6 @@ pub(crate) struct Member {
     pub round: u32,
     /// Its `executor` is the node of the root's leader.
     pub priority: Priority,
-    /// The timelines where it holds a reservation.
-    pub reserved: Vec<TimelineId>,
     pub invocation: Invocation,
     pub claim: Claim,
     pub inputs: Fetched,

@@ -176,6 +176,8 @@ impl Transactions {
             is_prefetching: true,
             has_checked_deploy: false,
             has_timer: false,
+            is_original: false,
+            repeats: Vec::new(),
         };
         self.executor.admitted.push_back_mut(Box::new(transaction))
     }

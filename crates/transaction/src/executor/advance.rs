@@ -59,6 +59,10 @@ impl Transactions {
             if let Some(body) = answer {
                 return self.finish(host, transaction, body, Durability::Proposed);
             }
+            if let Some(original) = self.executor.find_original(&transaction) {
+                original.repeats.push(transaction.id);
+                return self.suspend(host, transaction, Phase::Repeating);
+            }
             let key = claim.get_key();
             if leader.is_prepared(&key) {
                 // Another attempt of this transaction is undecided.
@@ -185,16 +189,7 @@ impl Transactions {
             }
             Some((hot, _)) => self.forward(host, transaction, hot, works, inputs),
             None => {
-                let reservations: Vec<_> =
-                    transaction.reserved.iter().map(|&timeline| (timeline, transaction.priority)).collect();
-                match self.start_attempt(
-                    host,
-                    transaction.id,
-                    Preference::Prefer(root),
-                    transaction.priority,
-                    &reservations,
-                    &works,
-                ) {
+                match self.start_attempt(host, transaction.id, Preference::Prefer(root), transaction.priority, &works) {
                     Ok(()) => {
                         self.shared.counters.attempts_total += 1;
                         self.suspend(host, transaction, Phase::Committing { verdict, works });
@@ -218,7 +213,7 @@ impl Transactions {
         match conclusion {
             Conclusion::Committed(_) => {
                 self.shared.counters.cross_timeline_commits_total += u64::from(verdict.is_ok());
-                transaction.reserved.retain(|timeline| !works.contains_key(timeline));
+
                 transaction.cache.vats.retain(|(_, timeline)| !works.contains_key(timeline));
                 self.settle(host, transaction, verdict, Durability::Durable);
             }
@@ -231,6 +226,7 @@ impl Transactions {
     pub(super) fn reconsider(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
         transaction.is_in_doubt = true;
         transaction.invalidate_cache();
+        self.release_reservations(host, &mut transaction);
         self.resume(host, transaction);
     }
 
@@ -267,6 +263,7 @@ impl Transactions {
         mut transaction: Box<Transaction>,
         timeline: TimelineId,
     ) {
+        self.release_reservations(host, &mut transaction);
         let vat_count = transaction.cache.vats.len();
         transaction.cache.vats.retain(|(_, vat)| *vat != timeline);
         if transaction.cache.vats.len() < vat_count {
@@ -354,6 +351,7 @@ impl Transactions {
     ) {
         self.release_reservations(host, &mut transaction);
         self.abandon_job(&mut transaction);
+        self.executor.resume_repeats(&transaction);
         if !transaction.is_in_doubt {
             transaction.cache.vats.iter().for_each(|&(_, timeline)| host.placement.return_spare_vat(timeline));
         }
@@ -404,13 +402,14 @@ impl Transactions {
         transaction.phase = if is_blocked_by_job { Phase::InBackground } else { phase };
         match transaction.phase {
             Phase::Ready => self.executor.resumed.push_back(transaction.id),
-            Phase::Committing { .. } | Phase::InBackground => {}
+            Phase::Committing { .. } | Phase::InBackground | Phase::Repeating => {}
             _ if transaction.has_timer => {}
             _ => {
                 transaction.has_timer = true;
                 self.shared.schedule(host.now, self.shared.settings.probe_delay / 2, Timer::Task(transaction.id));
             }
         }
+        self.executor.register_original(&mut transaction);
         self.executor.waiting.insert(transaction.id, transaction);
     }
 

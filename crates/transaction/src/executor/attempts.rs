@@ -26,14 +26,13 @@ pub(super) struct Attempt {
 }
 
 impl Transactions {
-    /// Sends the prepares, unless a participant on this node would refuse at once. `reservations` is sorted.
+    /// Sends the prepares, unless a participant on this node would refuse at once.
     pub(super) fn start_attempt(
         &mut self,
         host: &mut Host,
         owner: TaskId,
         preference: Preference,
         priority: Priority,
-        mut reservations: &[(TimelineId, Priority)],
         works: &Works,
     ) -> Result<(), Vec<(TimelineId, Refusal)>> {
         for (&timeline, work) in works {
@@ -55,12 +54,6 @@ impl Transactions {
                 descriptor: descriptor.clone(),
                 participant_index: index as u32,
                 priority,
-                reservations: reservations
-                    .split_off(..reservations.partition_point(|(other, _)| *other <= timeline))
-                    .into_iter()
-                    .flatten()
-                    .map(|(_, priority)| *priority)
-                    .collect(),
                 work: work.clone(),
             };
             routes.push((timeline, self.shared.send_request(host, timeline, Request::Prepare(prepare), false)));

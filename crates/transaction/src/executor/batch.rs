@@ -169,27 +169,20 @@ impl Transactions {
         let written_rows =
             workspace.iter_rewritten_rows().filter(is_remote).map(|(address, row)| (address.clone(), row)).collect();
         let batch = Batch { members, works: workspace.into_works(), written_rows };
-        let held = |member: &Member| {
-            member.reserved.iter().map(|&timeline| (timeline, member.priority)).collect::<smallvec::SmallVec<[_; 2]>>()
-        };
-        let mut reservations: Vec<_> =
-            batch.members.iter().flat_map(|executed| held(&executed.queued.member)).collect();
-        reservations.extend(queue.reserved.iter().filter_map(|&timeline| Some((timeline, reservation?))));
-        reservations.sort_unstable();
         let priority = reservation.map_or(priority, |reserved| reserved.min(priority));
         if batch.members.is_empty() {
             return self.release_shared_rows(host, queue, reservation);
         }
         if batch.works.keys().eq([&hot]) {
-            self.commit_local_batch(host, queue, batch, priority, &reservations);
+            self.commit_local_batch(host, queue, batch, priority);
         } else {
-            match self.start_attempt(host, queue.id, Preference::Avoid(hot), priority, &reservations, &batch.works) {
+            match self.start_attempt(host, queue.id, Preference::Avoid(hot), priority, &batch.works) {
                 Ok(()) => {
                     let counters = &mut self.shared.counters;
                     counters.batches_total += 1;
                     counters.batch_members_total += batch.members.len() as u64;
                     counters.attempts_total += batch.members.len() as u64;
-                    queue.reserved.retain(|timeline| !batch.works.contains_key(timeline));
+
                     queue.state = State::Committing(batch);
                 }
                 Err(refusals) => self.requeue_batch(host, queue, batch, refusals),
@@ -258,14 +251,7 @@ impl Transactions {
     }
 
     /// Commits a batch whose only participant is the hot timeline.
-    fn commit_local_batch(
-        &mut self,
-        host: &mut Host,
-        queue: &mut Queue,
-        batch: Batch,
-        priority: Priority,
-        reservations: &[(TimelineId, Priority)],
-    ) {
+    fn commit_local_batch(&mut self, host: &mut Host, queue: &mut Queue, batch: Batch, priority: Priority) {
         let hot = queue.address.timeline;
         let hot_row = self.describe_hot_row(host, &queue.address);
         let leader = self.leaders.get_mut(&hot).expect("a batch starts only at the leader");
@@ -273,7 +259,6 @@ impl Transactions {
             return self.requeue_batch(host, queue, batch, vec![(hot, refusal)]);
         }
         leader.commit_directly(&mut self.shared, host, &batch.works[&hot]);
-        reservations.iter().for_each(|&(_, priority)| leader.release_reservation(&mut self.shared, host, priority));
         for Executed { queued, verdict, .. } in batch.members {
             let reply = create_reply(&queued.member, MemberResult::Settled(verdict), &hot_row);
             leader.after_commit(

@@ -143,13 +143,13 @@ impl Transactions {
         }
         // A stale member aborts its whole batch. The root's rows are the likeliest to change, and reserving them is free.
         let root = transaction.get_root();
-        if let Some(leader) =
-            self.leaders.get_mut(&root).filter(|_| root != hot.timeline && !transaction.reserved.contains(&root))
-        {
+        if let Some(leader) = self.leaders.get_mut(&root).filter(|_| root != hot.timeline) {
             if !leader.try_reserve(&mut self.shared, host, transaction.priority, works[&root].clone()) {
                 return self.reserve(host, transaction, &works);
             }
-            transaction.reserved.insert(transaction.reserved.partition_point(|&other| other < root), root);
+            if !transaction.reserved.contains(&root) {
+                transaction.reserved.push(root);
+            }
         }
         transaction.round += 1;
         let member = Member {
@@ -157,7 +157,7 @@ impl Transactions {
             task: transaction.id,
             round: transaction.round,
             priority: transaction.priority,
-            reserved: transaction.reserved.clone(),
+
             invocation: transaction.invocation.clone(),
             claim: transaction.get_claim().expect("a query does not commit"),
             inputs,
@@ -196,7 +196,7 @@ impl Transactions {
                     &mut counters.cross_timeline_commits_total
                 };
                 *commit_count += u64::from(verdict.is_ok());
-                transaction.reserved.retain(|timeline| !works.contains_key(timeline));
+
                 self.settle(host, transaction, verdict, Durability::Durable);
             }
             MemberResult::Ejected { refused_rows } => {

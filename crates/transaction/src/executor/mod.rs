@@ -12,6 +12,7 @@ mod background;
 mod batch;
 mod fetching;
 mod forwarding;
+mod repeats;
 mod round;
 mod source;
 
@@ -31,7 +32,7 @@ use crate::{
     Requester,
     cells::{Fetched, Works},
     claim::Claim,
-    outcomes::Verdict,
+    outcomes::{OutcomeId, Verdict},
     wire::{Priority, TaskId},
 };
 
@@ -82,6 +83,8 @@ enum Phase {
     },
     CheckingDeploy,
     InBackground,
+    /// Until an earlier request with the same id has finished.
+    Repeating,
 }
 
 /// The state of a transaction's background job.
@@ -124,6 +127,10 @@ struct Transaction {
     is_prefetching: bool,
     has_checked_deploy: bool,
     has_timer: bool,
+    /// It is in [`Executor::originals`].
+    is_original: bool,
+    /// Later requests with the same id.
+    repeats: Vec<TaskId>,
 }
 
 impl Transaction {
@@ -157,6 +164,8 @@ pub(crate) struct Executor {
     waiting: FxHashMap<TaskId, Box<Transaction>>,
     /// Those of `waiting` that can run again. They go before `admitted`, since they may hold locks.
     resumed: VecDeque<TaskId>,
+    /// The first waiting call with each id.
+    originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     attempts: BTreeMap<AttemptId, Attempt>,
     hot_hints: HotHints,
     queues: BTreeMap<TaskId, Queue>,
@@ -172,6 +181,7 @@ impl Executor {
             admitted: VecDeque::new(),
             waiting: FxHashMap::default(),
             resumed: VecDeque::new(),
+            originals: BTreeMap::new(),
             attempts: BTreeMap::new(),
             hot_hints: HotHints::default(),
             queues: BTreeMap::new(),

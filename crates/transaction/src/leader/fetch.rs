@@ -37,8 +37,7 @@ impl Leader {
         match fetch.mode {
             FetchMode::Latest => self.reply_latest(shared, host, origin, &fetch),
             FetchMode::Reserve { priority, ref footprint, duration_ms, .. } => {
-                let previous = self.locks.remove(Owner::Reserved(priority));
-                self.insert_reservation(
+                let waiters = self.insert_reservation(
                     shared,
                     host,
                     priority,
@@ -51,7 +50,7 @@ impl Leader {
                     }
                 }
                 self.resume_fetch(shared, host, Waiter { origin, fetch });
-                self.wake_waiters(shared, host, previous.map(|holder| holder.waiters).unwrap_or_default());
+                self.wake_waiters(shared, host, waiters);
             }
             FetchMode::Snapshot { timestamp, first_contact, is_long } => {
                 if is_long {
@@ -66,17 +65,18 @@ impl Leader {
         }
     }
 
-    /// Reserves the rows of `work` that are not hot, unless that would have to wait.
-    pub fn try_reserve(&mut self, shared: &mut Shared, host: &Host, priority: Priority, work: Arc<Work>) -> bool {
+    /// Reserves the rows of `work` that are not hot, for as long as a batch may take, unless that would have to wait.
+    pub fn try_reserve(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority, work: Arc<Work>) -> bool {
         let work = self.strip_hot_rows(host, &work).unwrap_or(work);
-        let owner = Owner::Reserved(priority);
-        if self.locks.get_holder(owner).is_some() || self.locks.iter_conflicts(&work, priority).next().is_some() {
+        if self.locks.iter_conflicts(&work, priority).next().is_some() {
             return false;
         }
-        self.insert_reservation(shared, host, priority, work, Duration::ZERO);
+        let waiters = self.insert_reservation(shared, host, priority, work, shared.settings.recovery_timeout);
+        self.wake_waiters(shared, host, waiters);
         true
     }
 
+    /// Returns the waiters of the reservation that it replaces.
     fn insert_reservation(
         &mut self,
         shared: &mut Shared,
@@ -84,12 +84,14 @@ impl Leader {
         priority: Priority,
         work: Arc<Work>,
         extension: Duration,
-    ) {
+    ) -> Vec<Waiter> {
+        let previous = self.locks.remove(Owner::Reserved(priority));
         let duration = shared.settings.reservation_timeout + extension;
         let holder =
             Holder { work, timestamp: priority.start, time: host.now.monotonic + duration, waiters: Vec::new() };
         self.locks.insert(Owner::Reserved(priority), holder);
         self.schedule(shared, host, duration, LeaderTimer::ExpireReservation(priority));
+        previous.map(|holder| holder.waiters).unwrap_or_default()
     }
 
     /// Returns `work` without its hot rows, or `None` if it has none.

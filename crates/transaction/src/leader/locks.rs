@@ -3,7 +3,8 @@
 //! A prepared attempt holds its locks until its decision, and never waits for another lock: a prepare that conflicts is
 //! refused. The retry then takes a reservation, an in-memory lock that waits for prepared attempts and for older
 //! reservations, and that older transactions ignore. All waiting is thus for something older or already running to its
-//! end, so there is no deadlock, and the oldest transaction always gets its locks.
+//! end, so there is no deadlock, and the oldest transaction always gets its locks. A reservation outlives
+//! the attempts that it protects, so that nothing slips in between an aborted attempt and the next.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

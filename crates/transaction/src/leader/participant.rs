@@ -31,7 +31,7 @@ fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {
 
 impl Leader {
     pub fn handle_prepare(&mut self, shared: &mut Shared, host: &mut Host, prepare: Prepare) {
-        let Prepare { descriptor, participant_index, priority, reservations, work } = prepare;
+        let Prepare { descriptor, participant_index, priority, work } = prepare;
         let attempt = descriptor.id;
         let mut effects = Vec::new();
         self.raise_horizon(shared, host);
@@ -46,7 +46,6 @@ impl Leader {
                     self.site.vote_prepared(record.vote, &mut effects);
                     let timeout = shared.add_jitter(shared.settings.recovery_timeout);
                     self.schedule(shared, host, timeout, LeaderTimer::Recover(attempt));
-                    reservations.into_iter().for_each(|priority| self.release_reservation(shared, host, priority));
                 }
                 Err(refusal) => {
                     shared.reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal });
@@ -123,7 +122,11 @@ impl Leader {
 
     fn raise_horizon(&mut self, shared: &mut Shared, host: &Host) {
         let lag = shared.settings.horizon_lag.as_nanos() as u64;
-        self.site.raise_horizon(Timestamp(shared.clock.tick(host.now).0.saturating_sub(lag)));
+        let horizon = shared.clock.tick(host.now).0.saturating_sub(lag);
+        // Raising it in steps spares most messages the cache misses of looking at the oldest closed attempts.
+        if horizon > self.site.get_horizon().0 + lag / 2 {
+            self.site.raise_horizon(Timestamp(horizon));
+        }
     }
 
     fn execute_effects(&mut self, shared: &mut Shared, host: &mut Host, effects: Vec<Effect>) {
