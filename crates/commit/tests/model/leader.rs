@@ -70,7 +70,8 @@ pub fn get_vote_timestamp(descriptor: &Descriptor, participant: TimelineId) -> T
 
 /// Memoized, because the same few leader states recur in millions of global states.
 pub fn apply_input(leader: Intern<Leader>, input: Input) -> Intern<Step> {
-    thread_local!(static STEPS: RefCell<FxHashMap<(Intern<Leader>, Input), Intern<Step>>> = RefCell::default());
+    type Steps = FxHashMap<(Intern<Leader>, Input), Intern<Step>>;
+    thread_local!(static STEPS: RefCell<Steps> = RefCell::default());
     let compute_step = || Intern::new(Leader::clone(&leader).handle_input(input));
     STEPS.with_borrow_mut(|steps| *steps.entry((leader, input)).or_insert_with(compute_step))
 }
