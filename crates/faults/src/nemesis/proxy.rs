@@ -7,8 +7,10 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -16,9 +18,13 @@ use tokio::{
         TcpListener, TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
-    sync::watch,
+    sync::{OnceCell, watch},
     task::{JoinSet, spawn_blocking},
+    time::sleep,
 };
+
+/// The connections of most commands end before this.
+const SOURCE_LOOKUP_DELAY: Duration = Duration::from_millis(500);
 
 /// From a sending node to a receiving node.
 pub type Link = (u32, u32);
@@ -49,13 +55,26 @@ impl Network {
         let mut outbound = TcpStream::connect((Ipv4Addr::LOCALHOST, node_port)).await?;
         inbound.set_nodelay(true)?;
         outbound.set_nodelay(true)?;
-        let (network, addresses) = (self.clone(), [inbound.peer_addr()?, inbound.local_addr()?]);
-        let source = spawn_blocking(move || network.find_source_node(addresses)).await?;
+        // The lookup can be slow, so it delays bytes only while some link is cut.
+        let (source, addresses) = (OnceCell::new(), [inbound.peer_addr()?, inbound.local_addr()?]);
+        let find_source = || {
+            let network = self.clone();
+            async move { spawn_blocking(move || network.find_source_node(addresses)).await.ok().flatten() }
+        };
+        let get_source = || source.get_or_init(find_source);
+        let prefetch_source = async {
+            sleep(SOURCE_LOOKUP_DELAY).await;
+            get_source().await;
+            std::future::pending().await
+        };
         let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
             (inbound.split(), outbound.split());
+        let inbound_link = async { get_source().await.map(|source| (source, node)) }.shared();
+        let outbound_link = async { get_source().await.map(|source| (node, source)) }.shared();
         tokio::select! {
-            result = self.forward_bytes(inbound_reader, outbound_writer, source.map(|source| (source, node))) => result,
-            result = self.forward_bytes(outbound_reader, inbound_writer, source.map(|source| (node, source))) => result,
+            result = self.forward_bytes(inbound_reader, outbound_writer, inbound_link) => result,
+            result = self.forward_bytes(outbound_reader, inbound_writer, outbound_link) => result,
+            result = prefetch_source => result,
         }
     }
 
@@ -63,13 +82,16 @@ impl Network {
         &self,
         mut reader: ReadHalf<'_>,
         mut writer: WriteHalf<'_>,
-        link: Option<Link>,
+        link: impl Future<Output = Option<Link>> + Clone,
     ) -> io::Result<()> {
         let (mut buffer, mut cut_links) = (vec![0; 64 * 1024], self.cut_links.subscribe());
         loop {
             let result = reader.read(&mut buffer).await;
             // The end of the stream does not cross a cut link either.
-            let _ = cut_links.wait_for(|links| link.is_none_or(|link| !links.contains(&link))).await.map(drop);
+            let is_any_link_cut = !cut_links.borrow().is_empty();
+            if is_any_link_cut && let Some(link) = link.clone().await {
+                cut_links.wait_for(|links| !links.contains(&link)).await.map_err(io::Error::other)?;
+            }
             match result? {
                 0 => return Ok(()),
                 length => writer.write_all(&buffer[..length]).await?,
