@@ -20,8 +20,15 @@ use crate::{
 };
 
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
-/// The number of consecutive windows in which an imbalance must show, which is also the pause after shedding.
-const MIN_IMBALANCED_WINDOW_COUNT: u32 = 3;
+/// The weight of the latest window in a timeline's load, which thus averages about the last 20 s.
+const WINDOW_WEIGHT: f64 = 0.1;
+/// The pause after shedding, unless a timeline is dominant. A transfer interrupts turns and empties the row cache, and
+/// the receivers' averages need time to show it.
+const COOL_DOWN: Duration = Duration::from_secs(60);
+/// The number of consecutive windows in which an imbalance must show.
+const MIN_IMBALANCED_WINDOW_COUNT: u32 = 5;
+/// The same for a timeline that has become dominant, or has cooled.
+const MIN_DOMINANCE_WINDOW_COUNT: u32 = 3;
 /// A peer receives leaderships only if this node's load is this many times its own.
 const IMBALANCE_RATIO: f64 = 1.3;
 /// A dominant timeline has cooled when its load has fallen by this factor.
@@ -48,8 +55,9 @@ struct Isolation {
 pub struct Shedder {
     isolation: Option<Isolation>,
     window_start: Duration,
-    /// Writes per second in the last window, for the timelines that had any.
-    loads: BTreeMap<TimelineId, u64>,
+    /// The average writes per second of the led timelines that have had writes recently.
+    loads: BTreeMap<TimelineId, f64>,
+    cool_down_end: Duration,
     imbalanced_window_count: u32,
     survey: Option<ExchangeId>,
     call: Option<ExchangeId>,
@@ -57,7 +65,19 @@ pub struct Shedder {
 
 impl Shedder {
     pub fn get_load(&self) -> u64 {
-        self.loads.values().sum()
+        self.loads.values().sum::<f64>() as u64
+    }
+
+    fn get_timeline_load(&self, timeline: TimelineId) -> u64 {
+        self.loads.get(&timeline).map_or(0, |load| load.round() as u64)
+    }
+
+    fn update_loads(&mut self, context: &Context, elapsed: Duration, write_counts: Vec<(TimelineId, u64)>) {
+        self.loads.values_mut().for_each(|load| *load *= 1.0 - WINDOW_WEIGHT);
+        for (timeline, write_count) in write_counts {
+            *self.loads.entry(timeline).or_default() += WINDOW_WEIGHT * write_count as f64 / elapsed.as_secs_f64();
+        }
+        self.loads.retain(|timeline, load| *load >= 0.04 && context.led_timelines.contains(timeline));
     }
 
     pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &mut Replicator) {
@@ -75,10 +95,14 @@ impl Shedder {
             return;
         }
         self.window_start = context.now;
-        let get_rate = |write_count: u64| (write_count as f64 / elapsed.as_secs_f64()) as u64;
-        self.loads = replicator.take_write_counts().into_iter().map(|(id, count)| (id, get_rate(count))).collect();
-        self.end_cooled_isolation(context, exchanges);
-        if self.get_load() < context.settings.min_shedding_load.into() {
+        let write_counts = replicator.take_write_counts();
+        let write_rate = write_counts.iter().map(|entry| entry.1).sum::<u64>() as f64 / elapsed.as_secs_f64();
+        self.end_cooled_isolation(context, exchanges, &write_counts);
+        self.update_loads(context, elapsed, write_counts);
+        // While a peer is down, loads are not what they will be.
+        let is_peer_down =
+            replicator.suspected_peers().any(|node| context.map.get_state(node) == Some(MemberState::Active));
+        if is_peer_down || write_rate < context.settings.min_shedding_load.into() {
             self.imbalanced_window_count = 0;
         } else if self.survey.is_none() && self.call.is_none() {
             let mut peers = get_copyset_peers(&context.map, &[context.node_id]);
@@ -87,11 +111,17 @@ impl Shedder {
         }
     }
 
-    fn end_cooled_isolation(&mut self, context: &Context, exchanges: &mut Exchanges) {
+    fn end_cooled_isolation(
+        &mut self,
+        context: &Context,
+        exchanges: &mut Exchanges,
+        write_counts: &[(TimelineId, u64)],
+    ) {
         let Some(isolation) = &mut self.isolation else { return };
-        let is_cool = self.loads.get(&isolation.timeline).is_none_or(|load| load * COOLING_FACTOR < isolation.load);
+        let write_count = write_counts.iter().find(|entry| entry.0 == isolation.timeline).map_or(0, |entry| entry.1);
+        let is_cool = write_count * COOLING_FACTOR < isolation.load * LOAD_WINDOW.as_secs();
         isolation.cool_window_count = if is_cool { isolation.cool_window_count + 1 } else { 0 };
-        if isolation.cool_window_count >= MIN_IMBALANCED_WINDOW_COUNT && self.call.is_none() {
+        if isolation.cool_window_count >= MIN_DOMINANCE_WINDOW_COUNT && self.call.is_none() {
             let leaders = isolation.shed_timelines.iter().map(|&timeline| (timeline, context.node_id)).collect();
             self.call = Some(exchanges.start_call(context, Command::PreferLeaders(leaders), CALL_TIMEOUT));
             self.isolation = None;
@@ -101,17 +131,22 @@ impl Shedder {
     fn compare_loads(&mut self, context: &Context, exchanges: &mut Exchanges, peer_loads: BTreeMap<NodeId, u64>) {
         let describe_timeline = |&timeline: &TimelineId| {
             let assignment = context.map.get_assignment(timeline)?;
-            let load = self.loads.get(&timeline).copied().unwrap_or(0);
+            let load = self.get_timeline_load(timeline);
             // Leading in place of a failed node is temporary, and no reason to change any preference.
             let is_settled = assignment.hosts()[0] == context.node_id && assignment.destination().is_none();
             is_settled.then_some(LedTimeline { timeline, load, replicas: assignment.replicas() })
         };
         let (leaders, dominant) =
             choose_leaders(context.led_timelines.iter().filter_map(describe_timeline).collect(), peer_loads);
-        self.imbalanced_window_count = if leaders.is_empty() { 0 } else { self.imbalanced_window_count + 1 };
-        if self.imbalanced_window_count >= MIN_IMBALANCED_WINDOW_COUNT && self.call.is_none() {
+        let is_cooling_down = context.now < self.cool_down_end && dominant.is_none();
+        self.imbalanced_window_count =
+            if leaders.is_empty() || is_cooling_down { 0 } else { self.imbalanced_window_count + 1 };
+        let min_window_count =
+            if dominant.is_some() { MIN_DOMINANCE_WINDOW_COUNT } else { MIN_IMBALANCED_WINDOW_COUNT };
+        if self.imbalanced_window_count >= min_window_count && self.call.is_none() {
             tracing::info!(timeline_count = leaders.len(), load = self.get_load(), "shedding leaderships");
             self.imbalanced_window_count = 0;
+            self.cool_down_end = context.now + COOL_DOWN;
             if let Some((timeline, load)) = dominant {
                 let mut shed_timelines =
                     self.isolation.take().map(|earlier| earlier.shed_timelines).unwrap_or_default();

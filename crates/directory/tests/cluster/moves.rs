@@ -226,3 +226,19 @@ fn leaders_spread_by_load_and_then_stay() {
     run_load(&mut cluster, 20, &load);
     assert_eq!(vats.iter().map(|&vat| cluster.find_leader(vat).unwrap()).collect::<Vec<_>>(), leaders);
 }
+
+#[test]
+fn bursts_of_load_move_few_leaders() {
+    let settings = Settings { min_shedding_load: 100, ..Settings::default() };
+    let mut cluster = Cluster::start_with(9, 8, settings);
+    let vats = cluster.create_vats(NodeId(1), 180, None);
+    // Every 7 s, the timelines of each node get a new weight between 1 and 2.
+    for _ in 0..16 {
+        let weights: [u32; 9] = std::array::from_fn(|_| cluster.rng.random_range(1..=2));
+        let load: Vec<_> = vats.iter().map(|&vat| (vat, weights[vat.0 as usize % 9])).collect();
+        run_load(&mut cluster, 7, &load);
+    }
+    let count_transfers = |node| cluster.get_process(NodeId(node)).replicator.get_report().leadership_transfers_total;
+    let transfer_count: u64 = (1..=9).map(count_transfers).sum();
+    assert!(transfer_count < vats.len() as u64 / 4, "transfer_count={transfer_count}");
+}
