@@ -29,7 +29,7 @@ replication code and a delay of 1 ms. Only the directory's messages are counted.
 | One node creates 120,000 vats | 6.0 s | 361,407 | 118,241, at the creator |
 | One `status` | 3 ms | 1,998 | 999 |
 | Idle | 10 s | 10,000 | 23 |
-| A node dies and is rebuilt | 65 s | 68,475 | 252 |
+| A node dies and is rebuilt, with `repair_delay` at 60 s | 65 s | 68,475 | 252 |
 
 ## What went wrong
 

@@ -26,7 +26,7 @@ pub struct Config {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
-    /// How long a node is unreachable before its replicas are rebuilt elsewhere. Default 60 s, at least 1 s.
+    /// How long a node is unreachable before its replicas are rebuilt elsewhere. Default 45 s, at least 1 s.
     pub repair_delay: Duration,
     /// How long a node keeps a spare vat. The directory reclaims it after twice this time. Default 30 s, at least 1 s.
     pub spare_lifetime: Duration,
@@ -39,7 +39,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            repair_delay: Duration::from_secs(60),
+            repair_delay: Duration::from_secs(45),
             spare_lifetime: Duration::from_secs(30),
             max_concurrent_moves: 64,
             min_shedding_load: 1000,

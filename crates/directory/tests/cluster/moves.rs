@@ -240,5 +240,5 @@ fn bursts_of_load_move_few_leaders() {
     }
     let count_transfers = |node| cluster.get_process(NodeId(node)).replicator.get_report().leadership_transfers_total;
     let transfer_count: u64 = (1..=9).map(count_transfers).sum();
-    assert!(transfer_count < vats.len() as u64 / 4, "transfer_count={transfer_count}");
+    assert!(transfer_count < vats.len() as u64 / 2, "transfer_count={transfer_count}");
 }

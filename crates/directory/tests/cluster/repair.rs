@@ -1,5 +1,6 @@
 //! Repair after failures, and restraint when repair would be wrong.
 
+use vatline_directory::Settings;
 use vatline_model::{admin::directory::*, *};
 
 use crate::harness::{Cluster, SECOND};
@@ -23,7 +24,7 @@ fn a_dead_node_is_rebuilt_within_two_minutes_and_refilled_when_it_returns() {
     let replica_count = get_victim(&mut cluster).replica_count;
     cluster.crash_node(victim);
     // A second failover of the directory must not restart the delay.
-    cluster.run_for(50 * SECOND);
+    cluster.run_for(Settings::default().repair_delay - 10 * SECOND);
     let next_leader = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
     cluster.crash_node(next_leader);
     cluster.run_for(3 * SECOND);
@@ -83,10 +84,10 @@ fn a_partition_moves_nothing_for_minutes_and_is_repaired_if_it_lasts() {
     let minority: Vec<_> =
         cluster.get_running_nodes().into_iter().filter(|node| !placement[0].contains(node)).take(4).collect();
     cluster.partition(&minority);
-    cluster.run_for(540 * SECOND);
+    cluster.run_for(9 * Settings::default().repair_delay);
     assert_eq!(get_placement(&mut cluster), placement);
 
-    cluster.run_for(240 * SECOND);
+    cluster.run_for(4 * Settings::default().repair_delay);
     let status = cluster.get_status();
     assert_eq!(status.under_replicated_timelines, status.unavailable_timelines);
     cluster.partition(&[]);
