@@ -57,6 +57,10 @@ enum Command {
     /// List, retry or discard the messages whose handlers failed.
     #[command(subcommand)]
     DeadLetters(commands::dead_letters::Command),
+    /// Write one consistent snapshot of a running cluster to a directory or to S3.
+    Backup(commands::backup::Arguments),
+    /// Create a cluster of any size from a backup.
+    Restore(commands::restore::Arguments),
     /// Measure a cluster under load, and verify every answer.
     #[command(subcommand)]
     Bench(commands::bench::Command),
@@ -81,6 +85,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Logs(arguments) => block_on(commands::logs::run(arguments)),
         Command::Timeline(command) => block_on(commands::timeline::run(command)),
         Command::DeadLetters(command) => block_on(commands::dead_letters::run(command)),
+        Command::Backup(arguments) => block_on(commands::backup::run(arguments)),
+        Command::Restore(arguments) => block_on(commands::restore::run(arguments)),
         Command::Bench(command) => commands::bench::run(command),
         Command::Completions(arguments) => commands::completions::run(arguments),
     }

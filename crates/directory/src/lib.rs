@@ -18,7 +18,9 @@ mod message;
 mod operations;
 mod planning;
 mod pool;
+mod restore;
 
 pub use config::{Config, MAX_NODE_ID, Settings, StartError};
 pub use directory::{Directory, DirectoryReport, Event};
 pub use message::Message;
+pub use restore::RestoredMap;

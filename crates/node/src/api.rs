@@ -10,7 +10,7 @@ use vatline_model::{
     admin::{directory::Member, replication::ReplicationReport, transaction::TransactionReport},
     client::Response,
 };
-use vatline_replication::CheckpointJob;
+use vatline_replication::{CheckpointJob, ExportJob};
 use vatline_storage::{DiskCondition, LogBatch, LogHandle, StateStore};
 use vatline_transaction::{BackgroundJob, Fetched, JobId};
 use vatline_value::ClusterKey;
@@ -60,6 +60,8 @@ pub enum Effect<'a> {
     /// Execute the job on the checkpoint thread, and then call [`crate::Node::handle_checkpoint_done`]. At most one is
     /// outstanding.
     ApplyCheckpoint(CheckpointJob),
+    /// Execute the job on another thread, and respond with its result in JSON.
+    ExportRows { connection: ConnectionId, request_id: u64, job: ExportJob },
     /// Run the job on an engine of the background lane, and pass its result to [`crate::Node::handle_job_result`]. Its
     /// `fetch` callback goes to [`crate::Node::handle_job_fetch`].
     StartJob(Box<BackgroundJob>),

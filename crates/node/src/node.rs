@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use vatline_directory::Directory;
 use vatline_model::{
-    ConnectionId, Engine, NodeId, Now, ObjectId, TimelineEvent, TimelineId,
+    ConnectionId, Engine, NodeId, Now, ObjectId, TimelineEvent, TimelineId, Timestamp,
+    admin::backup::BackupRequest,
     client::{Request, Response, ResponseBody},
 };
-use vatline_replication::Replicator;
+use vatline_replication::{BackupReply, ExportJob, Replicator};
 use vatline_storage::{DiskCondition, LogSequence};
 use vatline_transaction::{Host, JobId, JobResult, Needs, Output, Requester, Transactions};
 use vatline_value::ClusterKey;
@@ -28,6 +29,7 @@ pub struct Node {
     outbox: Outbox,
     /// Responses that were ready as soon as their requests arrived.
     responses: Vec<(ConnectionId, Response)>,
+    export_jobs: Vec<(ConnectionId, u64, ExportJob)>,
     /// The transaction layer's requests that the next [`vatline_directory::Event::DeployChecked`] answers.
     deploy_check_tickets: Vec<u64>,
     has_copy_flag: bool,
@@ -64,6 +66,7 @@ impl Node {
             engine,
             outbox: Outbox::default(),
             responses: Vec::new(),
+            export_jobs: Vec::new(),
             deploy_check_tickets: Vec::new(),
             has_copy_flag,
         };
@@ -122,6 +125,20 @@ impl Node {
             Ok(AuthorizedRequest::Replication(request)) => {
                 let reply = self.replicator.handle_request(&request);
                 reply.map_or_else(ResponseBody::Refused, |document| ResponseBody::Admin(document.to_string()))
+            }
+            Ok(AuthorizedRequest::Backup(request)) => {
+                let cut = if let BackupRequest::Seal { cut, .. } = request { cut } else { Timestamp::default() };
+                let clock = self.transactions.advance_clock(now, cut);
+                match self.replicator.handle_backup_request(
+                    now,
+                    clock,
+                    self.directory.get_first_new_timeline(),
+                    request,
+                ) {
+                    Ok(BackupReply::Export(job)) => return self.export_jobs.push((connection, request_id, job)),
+                    Ok(BackupReply::Document(document)) => ResponseBody::Admin(document.to_string()),
+                    Err(failure) => ResponseBody::Refused(failure),
+                }
             }
             Ok(AuthorizedRequest::Topology { first_timeline, timeline_count }) => {
                 ResponseBody::Topology(self.directory.get_topology(first_timeline, timeline_count))
@@ -237,6 +254,9 @@ impl Node {
         }
         if let Some(job) = self.replicator.poll_checkpoint_job() {
             perform(Effect::ApplyCheckpoint(job));
+        }
+        for (connection, request_id, job) in self.export_jobs.drain(..) {
+            perform(Effect::ExportRows { connection, request_id, job });
         }
         while let Some((peer, message)) = self.replicator.poll_message() {
             self.outbox.push(peer, &Message::Replication(message));

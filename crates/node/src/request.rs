@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatline_model::{
     ErrorCode, Failure, TimelineId,
-    admin::{AdminRequest, directory::DirectoryRequest, replication::ReplicationRequest},
+    admin::{AdminRequest, backup::BackupRequest, directory::DirectoryRequest, replication::ReplicationRequest},
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
 use vatline_transaction::ClientRequest;
@@ -17,6 +17,7 @@ const MAX_METHOD_BYTES: usize = 1024;
 #[derive(Debug)]
 pub(crate) enum AuthorizedRequest {
     Transaction(ClientRequest),
+    Backup(BackupRequest),
     Directory(DirectoryRequest),
     Replication(ReplicationRequest),
     Topology { first_timeline: TimelineId, timeline_count: u32 },
@@ -63,6 +64,7 @@ pub(crate) fn authorize_request(
                 |cause| Failure::new(ErrorCode::InvalidRequest, format!("invalid admin request: {cause}"));
             match serde_json::from_str(&json).map_err(|error| create_failure(error.to_string()))? {
                 AdminRequest::Transaction(request) => ClientRequest::Admin(request),
+                AdminRequest::Backup(request) => return Ok(AuthorizedRequest::Backup(request)),
                 AdminRequest::Directory(request) => return Ok(AuthorizedRequest::Directory(request)),
                 AdminRequest::Replication(request) => return Ok(AuthorizedRequest::Replication(request)),
                 AdminRequest::GetNodeReport => return Ok(AuthorizedRequest::NodeReport),

@@ -3,10 +3,11 @@
 use std::{collections::HashMap, sync::Arc};
 
 use foldhash::fast::FixedState;
-use vatline_model::{Key, Row, TimelineId, admin::replication::TurnDescription};
+use vatline_model::{Key, Row, TimelineId};
 use vatline_storage::{Checkpoint, LogHandle, StateStore, StorageError};
 
 use crate::{
+    HistoryRun,
     entry::{WriteKind, apply_patch, decode_row, decode_writes},
     entry_log::EntryRun,
     record::{StoredReplica, encode_metadata},
@@ -35,9 +36,9 @@ impl FoldedRow<'_> {
 }
 
 impl CheckpointJob {
-    /// Iterates over the turns that a restart will no longer replay, for an archive. Each timeline's are in order.
-    pub fn turns(&self) -> impl Iterator<Item = (TimelineId, TurnDescription)> {
-        self.runs.iter().flat_map(|(timeline, run)| run.turns(0, run.last_index()).map(|turn| (*timeline, turn)))
+    /// Iterates over the entries that a restart will no longer replay, for an archive.
+    pub fn history_runs(&self) -> impl Iterator<Item = (TimelineId, HistoryRun)> {
+        self.runs.iter().map(|(timeline, run)| (*timeline, HistoryRun(run.clone())))
     }
 
     /// Writes the state store and truncates the log. Then call [`crate::Replicator::handle_checkpoint_done`].

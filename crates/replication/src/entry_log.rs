@@ -11,7 +11,10 @@ use std::{collections::VecDeque, mem, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::{Timestamp, admin::replication::TurnDescription};
+use vatline_model::{
+    Timestamp,
+    admin::replication::{ChainPosition, TurnDescription},
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Membership, entry::Payload, prefetch::prefetch_bytes};
@@ -33,6 +36,10 @@ pub(crate) struct AppliedState {
 impl AppliedState {
     pub fn new(membership: Arc<Membership>) -> Self {
         Self { index: 0, term: 0, turn_count: 0, digest: 0, clock: Timestamp(0), membership }
+    }
+
+    pub fn get_position(&self) -> ChainPosition {
+        ChainPosition { entry_index: self.index, turn_count: self.turn_count, digest: self.digest }
     }
 
     /// Returns true if the entry changed the membership.
@@ -125,6 +132,15 @@ impl EntryRun {
     fn truncate_after(&mut self, index: u64) {
         self.data.truncate(self.get_end_offset(index));
         self.headers.truncate((index - self.base.index) as usize);
+    }
+
+    /// Returns the position after the entry at `index`, which can be the base's.
+    pub fn compute_position(&self, index: u64) -> ChainPosition {
+        let mut state = self.base.clone();
+        for (term, data) in self.entries().take((index - self.base.index) as usize) {
+            state.apply_entry(term, data);
+        }
+        state.get_position()
     }
 
     /// Iterates over the turns of the entries up to `last_index`, starting with the turn `from_turn_index`.
@@ -276,8 +292,14 @@ impl EntryLog {
         }
     }
 
-    pub fn get_first_retained_turn_index(&self) -> u64 {
-        self.find_run(self.first_index).base.turn_count + 1
+    /// Iterates over the retained runs that checkpoints have taken, oldest first.
+    pub fn sealed_runs(&self) -> impl Iterator<Item = &Arc<EntryRun>> {
+        self.sealed.iter()
+    }
+
+    /// Returns the position before the first retained entry.
+    pub fn get_retained_start(&self) -> ChainPosition {
+        self.find_run(self.first_index).base.get_position()
     }
 
     /// Iterates over the retained, applied turns from `from_turn_index` on.

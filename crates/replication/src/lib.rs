@@ -19,8 +19,10 @@ mod config;
 mod context;
 mod entry;
 mod entry_log;
+mod export;
 #[cfg(test)]
 mod format_tests;
+mod history;
 mod identity;
 mod membership;
 mod message;
@@ -30,11 +32,15 @@ mod prefetch;
 mod record;
 mod replica;
 mod replicator;
+mod restore;
 mod row_cache;
 
 pub use checkpoint_job::CheckpointJob;
 pub use config::Config;
+pub use export::ExportJob;
+pub use history::HistoryRun;
 pub use membership::{Incarnation, Member, Membership, ReplicaId};
 pub use message::Message;
 pub use replica::ReplicaStatus;
-pub use replicator::{Replicator, StartError};
+pub use replicator::{BackupReply, Replicator, StartError};
+pub use restore::RestoredReplicas;

@@ -184,10 +184,11 @@ impl RowCache {
         self.index_spaces(scan);
         let keys = self.ordered_keys.range::<Key, _>(&scan.range.start..&scan.range.end);
         let get_cached = |key: &Key| (key.clone(), self.slots[key].row.clone());
+        let (stored, limit) = (self.scan_store(store, scan), scan.limit as usize);
         if scan.is_reverse {
-            merge_rows(keys.rev().map(get_cached), self.scan_store(store, scan), scan)
+            merge_rows(keys.rev().map(get_cached), stored, true).take(limit).collect()
         } else {
-            merge_rows(keys.map(get_cached), self.scan_store(store, scan), scan)
+            merge_rows(keys.map(get_cached), stored, false).take(limit).collect()
         }
     }
 
@@ -228,22 +229,22 @@ impl RowCache {
     }
 }
 
-/// Merges two sequences that are in the order of `scan`. A cached row hides the stored one.
-fn merge_rows(
+/// Merges two sequences that are in the same order of keys. A cached row hides the stored one.
+pub(crate) fn merge_rows(
     cached: impl Iterator<Item = (Key, Row)>,
     stored: impl Iterator<Item = (Key, Row)>,
-    scan: &Scan,
-) -> Vec<(Key, Row)> {
+    is_reverse: bool,
+) -> impl Iterator<Item = (Key, Row)> {
     let (mut cached, mut stored) = (cached.peekable(), stored.peekable());
-    let merged = std::iter::from_fn(|| {
+    let merged = std::iter::from_fn(move || {
         let Some((cached_key, _)) = cached.peek() else { return stored.next() };
-        stored.next_if(|(key, _)| key != cached_key && (key > cached_key) == scan.is_reverse).or_else(|| {
+        stored.next_if(|(key, _)| key != cached_key && (key > cached_key) == is_reverse).or_else(|| {
             let (cached_key, row) = cached.next()?;
             stored.next_if(|(key, _)| *key == cached_key);
             Some((cached_key, row))
         })
     });
-    merged.filter(|(_, row)| !row.is_empty()).take(scan.limit as usize).collect()
+    merged.filter(|(_, row)| !row.is_empty())
 }
 
 fn get_space(key: &Key) -> u8 {

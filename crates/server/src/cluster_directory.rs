@@ -189,6 +189,20 @@ impl ClusterDirectory {
         })
     }
 
+    /// Moves a cluster whose nodes have not started into `path`, which holds none. `cluster.json` arrives last.
+    pub fn move_into(self, path: &Path) -> anyhow::Result<()> {
+        let (destination, mut manifest) = (Self { path: std::path::absolute(path)? }, self.read_manifest()?);
+        for node in &mut manifest.nodes {
+            node.data_directory = destination.get_node_directory(node.id).join("data");
+        }
+        fs::remove_file(self.path.join(MANIFEST_FILE))?;
+        for entry in fs::read_dir(&self.path)?.collect::<Result<Vec<_>, _>>()? {
+            fs::rename(entry.path(), destination.path.join(entry.file_name()))?;
+        }
+        fs::remove_dir(&self.path)?;
+        destination.write_manifest(&manifest)
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

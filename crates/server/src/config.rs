@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use vatline_backup::{Location, archive};
 use vatline_model::{NodeId, admin::directory::Member};
 
 use crate::credential::CredentialDigest;
@@ -43,6 +44,7 @@ pub struct Config {
     pub placement: PlacementConfig,
     #[serde(default)]
     pub logging: LoggingConfig,
+    pub archive: Option<ArchiveConfig>,
 }
 
 fn get_default_known_members_file() -> PathBuf {
@@ -216,6 +218,26 @@ impl Default for PlacementConfig {
     }
 }
 
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveConfig {
+    pub location: Location,
+    #[serde(default = "get_default_upload_interval", with = "humantime_serde")]
+    pub upload_interval: Duration,
+    #[serde(default = "get_default_max_spool_bytes")]
+    pub max_spool_bytes: u64,
+    #[serde(default)]
+    pub when_full: archive::OverflowPolicy,
+}
+
+fn get_default_upload_interval() -> Duration {
+    Duration::from_secs(300)
+}
+
+fn get_default_max_spool_bytes() -> u64 {
+    8 << 30
+}
+
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LoggingConfig {
@@ -263,6 +285,9 @@ impl Config {
         for path in paths.into_iter().chain(&mut http.certificate_file).chain(&mut http.private_key_file) {
             *path = base_directory.join(&path);
         }
+        if let Some(ArchiveConfig { location: Location::Directory(path), .. }) = &mut config.archive {
+            *path = std::path::absolute(base_directory.join(&path))?;
+        }
         config.validate()?;
         Ok(config)
     }
@@ -291,6 +316,10 @@ impl Config {
         check_range("execution.max_running_transactions", execution.max_running_transactions, 1..=10_000_000)?;
         check_range("placement.repair_delay", placement.repair_delay, second..=hour * 24 * 365)?;
         check_range("placement.max_concurrent_moves", placement.max_concurrent_moves, 1..=100_000)?;
+        if let Some(archive) = &self.archive {
+            check_range("archive.upload_interval", archive.upload_interval, second / 10..=hour * 24)?;
+            check_range("archive.max_spool_bytes", archive.max_spool_bytes, 1 << 16..=1 << 50)?;
+        }
         ensure!(!self.members.is_empty(), "members must not be empty");
         ensure!(
             http.certificate_file.is_some() == http.private_key_file.is_some(),
@@ -303,6 +332,16 @@ impl Config {
 
     pub fn get_listen_address(&self) -> SocketAddr {
         self.listen_address.unwrap_or_else(|| self.address.get_default_listen_address())
+    }
+
+    /// A restored cluster has a new id, so its turns never mix with those of the original.
+    pub(crate) fn get_archive_options(&self) -> Option<archive::Options> {
+        self.archive.as_ref().map(|archive| archive::Options {
+            location: archive.location.join(&self.cluster_id),
+            upload_interval: archive.upload_interval,
+            max_spool_bytes: archive.max_spool_bytes,
+            overflow_policy: archive.when_full,
+        })
     }
 
     pub(crate) fn apply_to_settings(&self, mut settings: vatline_node::Settings) -> vatline_node::Settings {

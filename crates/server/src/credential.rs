@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use crate::config::read_text_file;
 
 /// Reads the key that authenticates tokens.
-pub(crate) fn read_cluster_key(path: &Path) -> anyhow::Result<[u8; 32]> {
+pub fn read_cluster_key(path: &Path) -> anyhow::Result<[u8; 32]> {
     FromHex::from_hex(read_text_file(path)?.trim())
         .map_err(|_| anyhow::anyhow!("{} must hold 64 hexadecimal digits", path.display()))
 }

@@ -5,17 +5,21 @@
 
 use std::{
     io,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::Instant,
 };
 
 use anyhow::Context;
+use vatline_backup::archive::Archiver;
 use vatline_node::CheckpointJob;
 use vatline_storage::{DataDirectory, LogBatch, LogHandle, LogWriter, StateStore};
 
-use crate::inbox::{Inbox, Input};
+use crate::{
+    config::Config,
+    inbox::{Inbox, Input},
+};
 
 enum StoreTask {
     ApplyCheckpoint(CheckpointJob),
@@ -25,19 +29,31 @@ enum StoreTask {
 pub struct DiskThreads {
     log_sender: mpsc::Sender<LogBatch>,
     store_sender: mpsc::Sender<StoreTask>,
-    threads: [JoinHandle<()>; 2],
+    archiver: Option<Archiver>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl DiskThreads {
-    pub fn start(path: PathBuf, log: LogWriter, store: Arc<dyn StateStore>, inbox: &Inbox) -> io::Result<Self> {
+    pub fn start(config: &Config, log: LogWriter, store: Arc<dyn StateStore>, inbox: &Inbox) -> anyhow::Result<Self> {
+        let path = config.data_directory.clone();
+        let start_archiver = |options| Archiver::start(&path, options).context("cannot use the archive");
+        let (archiver, archive_thread) = config.get_archive_options().map(start_archiver).transpose()?.unzip();
+        let store_archiver = archiver.clone();
         let (log_sender, batches) = mpsc::channel();
         let (store_sender, tasks) = mpsc::channel();
         let log_handle = log.get_handle();
-        let threads = [
+        let mut threads = vec![
             spawn_thread("log-sync", inbox, move |inbox| commit_log(log, &batches, inbox))?,
-            spawn_thread("checkpoint", inbox, move |inbox| update_store(&path, &*store, &log_handle, tasks, inbox))?,
+            spawn_thread("checkpoint", inbox, move |inbox| {
+                update_store(&path, &*store, &log_handle, store_archiver.as_ref(), tasks, inbox)
+            })?,
         ];
-        Ok(Self { log_sender, store_sender, threads })
+        threads.extend(archive_thread);
+        Ok(Self { log_sender, store_sender, archiver, threads })
+    }
+
+    pub fn archiver(&self) -> Option<&Archiver> {
+        self.archiver.as_ref()
     }
 
     // A send fails only after the thread has failed, and then the node is about to stop.
@@ -55,8 +71,9 @@ impl DiskThreads {
         let _ = self.store_sender.send(StoreTask::ClearCopyFlag);
     }
 
-    /// Returns when both threads have finished their queues and closed their files.
+    /// Returns when the threads have finished their queues and closed their files.
     pub fn join(self) {
+        self.archiver.iter().for_each(Archiver::stop);
         drop((self.log_sender, self.store_sender));
         for thread in self.threads {
             thread.join().expect("a disk thread panicked");
@@ -98,6 +115,7 @@ fn update_store(
     path: &Path,
     store: &dyn StateStore,
     log: &LogHandle,
+    archiver: Option<&Archiver>,
     tasks: mpsc::Receiver<StoreTask>,
     inbox: &Inbox,
 ) -> anyhow::Result<()> {
@@ -105,6 +123,11 @@ fn update_store(
         match task {
             StoreTask::ApplyCheckpoint(checkpoint) => {
                 let started_at = Instant::now();
+                if let Some(archiver) = archiver
+                    && !archiver.spool_runs(checkpoint.history_runs())?
+                {
+                    return Ok(());
+                }
                 checkpoint.execute(store, log).context("cannot apply a checkpoint")?;
                 inbox.send_input(Input::CheckpointApplied { duration: started_at.elapsed() });
             }

@@ -8,6 +8,7 @@ use std::{
 
 use mio::Waker;
 use tokio::sync::oneshot;
+use vatline_model::{ConnectionId, client::Response};
 use vatline_node::{JobId, JobResult, Needs};
 use vatline_storage::LogSequence;
 
@@ -22,6 +23,7 @@ pub enum Input {
     },
     JobFetch(JobId, Needs),
     JobFinished(JobId, Box<JobResult>),
+    Respond(ConnectionId, Box<Response>),
     GetReport(oneshot::Sender<serde_json::Value>),
     BeginShutdown,
     /// The HTTP server has answered its last request.

@@ -5,6 +5,8 @@
 //! | `protocol` | Owns the sockets, TLS, the sans-IO node and the inline engine. It never waits for a write to disk. |
 //! | `log-sync` | Commits the write-ahead log, in groups. |
 //! | `checkpoint` | Applies checkpoints to the state store. |
+//! | `archive` | Uploads spooled turns, if an archive is configured. |
+//! | `backup` | Reads rows for backups. Started on demand. |
 //! | `background` | Run the turns that exceed the inline budget. Started on demand. |
 //! | `http` | Serve the HTTP API as a client of the cluster, and health checks and metrics. |
 //!
@@ -28,6 +30,7 @@ pub mod config;
 mod console_log;
 mod credential;
 mod disk_threads;
+mod export_thread;
 mod http;
 mod inbox;
 mod known_members;
@@ -40,7 +43,7 @@ mod transport;
 
 pub use cluster_directory::{ClusterDirectory, Manifest, ManifestNode, NodePlan};
 pub use console_log::ConsoleLog;
-pub use credential::CredentialDigest;
+pub use credential::{CredentialDigest, read_cluster_key};
 pub use http::{ApiError, convert_result, describe_commit};
 pub use known_members::{KNOWN_MEMBERS_FILE, write_known_members};
 pub use process::raise_file_descriptor_limit;

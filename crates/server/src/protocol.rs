@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use vatline_backup::archive::Archiver;
 use vatline_model::{
     ConnectionId, NodeId,
     admin::{
@@ -21,6 +22,7 @@ use crate::{
     clock::Clock,
     console_log::ConsoleLog,
     disk_threads::DiskThreads,
+    export_thread::ExportThread,
     inbox::{Inbox, Input},
     known_members::KnownMembers,
     process,
@@ -93,6 +95,7 @@ pub struct ProtocolThread {
     pub known_members: KnownMembers,
     pub inbox: Inbox,
     pub disk: DiskThreads,
+    pub export: ExportThread,
     pub log: LogHandle,
     pub background: BackgroundPool,
     pub console: ConsoleLog,
@@ -107,6 +110,7 @@ impl ProtocolThread {
         self.inbox.close();
         // The sockets close first, so that peers elect new leaders even if the disk does not respond.
         drop((self.transport, self.dispatcher, self.background, self.log));
+        self.export.join();
         self.disk.join();
         result
     }
@@ -145,6 +149,9 @@ impl ProtocolThread {
             }
             Effect::AppendLog(batch) => batches.push(batch),
             Effect::ApplyCheckpoint(checkpoint) => self.disk.apply_checkpoint(checkpoint),
+            Effect::ExportRows { connection, request_id, job } => {
+                self.export.start_job(&self.inbox, (connection, request_id, job))
+            }
             Effect::StartJob(job) => self.background.start_job(job),
             Effect::ResumeJob { job, fetched } => self.background.resume_job(job, fetched),
             Effect::InstallDeploy { deploy, bundle } => self.background.set_deploy(deploy, bundle),
@@ -179,6 +186,7 @@ impl ProtocolThread {
                 node.handle_job_result(now, *result)
             }
             Input::JobFetch(..) | Input::JobFinished(..) => {}
+            Input::Respond(connection, response) => self.transport.send_response(connection, &response),
             Input::GetReport(sender) => drop(sender.send(self.build_report())),
             Input::BeginShutdown if self.shutdown.deadline.is_none() => {
                 tracing::info!("handing over leaderships");
@@ -210,6 +218,10 @@ impl ProtocolThread {
                 AdminRequest::Server(ServerRequest::ReadConsole { first_sequence }) => {
                     serde_json::json!(self.console.read_records(first_sequence))
                 }
+                AdminRequest::Server(ServerRequest::UploadArchive) => {
+                    self.disk.archiver().inspect(|archiver| archiver.request_upload());
+                    serde_json::json!(self.disk.archiver().map(Archiver::get_report))
+                }
                 _ => self.build_report(),
             };
             let body = ResponseBody::Admin(document.to_string());
@@ -222,6 +234,9 @@ impl ProtocolThread {
         let Dispatcher { node, clock, sampler, .. } = &mut self.dispatcher;
         let now = clock.read_now();
         let mut document = serde_json::json!(node.get_report(now));
+        if let Some(archiver) = self.disk.archiver() {
+            document["archive"] = serde_json::json!(archiver.get_report());
+        }
         document["server"] = serde_json::json!(ServerReport {
             is_ready: node.is_ready() && self.shutdown.deadline.is_none(),
             uptime_seconds: now.monotonic.as_secs_f64(),

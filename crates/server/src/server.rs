@@ -239,14 +239,15 @@ impl Startup {
 
         let listener = start_listening(node_socket, config.get_listen_address())?;
         let operator_digest = config.security.operator_credential_digest;
-        let transport = Transport::new(config.node_id, listener, tls, operator_digest, config.network)?;
+        let transport = Transport::new(config.node_id, listener, tls, operator_digest, config.network.clone())?;
         let inbox = Inbox::new(transport.get_waker());
         Ok(ProtocolThread {
             dispatcher: Dispatcher::new(node, clock, IdKey::new(&cluster_key)),
             transport,
             known_members,
             log: log.get_handle(),
-            disk: DiskThreads::start(config.data_directory, log, store, &inbox)?,
+            disk: DiskThreads::start(&config, log, store, &inbox)?,
+            export: Default::default(),
             background: BackgroundPool::new(
                 config.execution.background_thread_count,
                 options.stuck_timeout,

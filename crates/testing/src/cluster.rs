@@ -208,7 +208,10 @@ impl Process {
             Effect::InstallDeploy { deploy, bundle } => {
                 background_engine.install_deploy(deploy, &bundle).expect("the inline engine has loaded this bundle");
             }
-            Effect::ResumeJob { .. } | Effect::UpdateMembers { .. } | Effect::ClearCopyFlag => {}
+            Effect::ResumeJob { .. }
+            | Effect::ExportRows { .. }
+            | Effect::UpdateMembers { .. }
+            | Effect::ClearCopyFlag => {}
         });
         if !batches.is_empty() {
             log.write_batches(&batches)?;

@@ -31,7 +31,7 @@ pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use executor::{BackgroundJob, JobId, JobResult};
 use rustc_hash::FxHashMap;
-use vatline_model::{NodeId, TimelineEvent, TimelineId};
+use vatline_model::{NodeId, Now, TimelineEvent, TimelineId, Timestamp};
 pub use wire::PeerMessage;
 
 use crate::{
@@ -94,6 +94,12 @@ impl Transactions {
                 }
             }
         }
+    }
+
+    /// Returns a reading of the node's clock that is above `observed`, as every later one will be.
+    pub fn advance_clock(&mut self, now: Now, observed: Timestamp) -> Timestamp {
+        self.shared.clock.observe(now, observed);
+        self.shared.clock.tick(now)
     }
 
     pub fn handle_peer_disconnect(&mut self, _host: &mut Host, node: NodeId) {

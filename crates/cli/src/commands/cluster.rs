@@ -177,7 +177,7 @@ fn parse_host_entry(address: &str, options: &[&str]) -> anyhow::Result<HostEntry
 
 /// Numbers the nodes from 1 in the order of `host_list`. A host is its own failure domain by default, unless there are
 /// too few hosts for three replicas.
-fn plan_nodes(host_list: &str, nodes_per_host: u16, base_port: u16) -> anyhow::Result<Vec<NodePlan>> {
+pub fn plan_nodes(host_list: &str, nodes_per_host: u16, base_port: u16) -> anyhow::Result<Vec<NodePlan>> {
     let mut entries = Vec::new();
     for (line_number, line) in (1..).zip(host_list.lines()) {
         let words: Vec<_> = line.split('#').next().unwrap_or_default().split_whitespace().collect();

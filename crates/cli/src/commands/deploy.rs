@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
-use vatline_client::{Client, format_token};
+use vatline_client::{Client, Token, format_token};
 use vatline_compiler::Bundle;
 use vatline_model::{
     DeployNumber, Engine, Lane,
@@ -73,11 +73,14 @@ pub async fn deploy_application(
         let classes = format_list(&reply.orphaned_classes, 20);
         eprintln!("warning: objects of removed classes were created meanwhile; deploy these classes again: {classes}");
     }
-    let path = cluster_directory.join(ROOT_TOKEN_FILE);
-    let result = (OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path))
-        .and_then(|mut file| writeln!(file, "{}", format_token(&reply.root)))
-        .with_context(|| format!("cannot write {}", path.display()));
     // The deploy has succeeded, and the token is printed too.
-    result.unwrap_or_else(|error| eprintln!("warning: {error:#}"));
+    write_root_token(cluster_directory, &reply.root).unwrap_or_else(|error| eprintln!("warning: {error:#}"));
     Ok(reply)
+}
+
+pub fn write_root_token(cluster_directory: &Path, root: &Token) -> anyhow::Result<()> {
+    let path = cluster_directory.join(ROOT_TOKEN_FILE);
+    (OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path))
+        .and_then(|mut file| writeln!(file, "{}", format_token(root)))
+        .with_context(|| format!("cannot write {}", path.display()))
 }

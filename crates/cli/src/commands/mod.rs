@@ -1,5 +1,6 @@
 //! One module per subcommand, each with a clap `Arguments` type and a `run` function.
 
+pub mod backup;
 pub mod bench;
 pub mod cluster;
 pub mod completions;
@@ -13,7 +14,9 @@ pub mod logs;
 pub mod node;
 pub mod node_membership;
 pub mod request;
+pub mod restore;
 pub mod status;
 pub mod test;
 pub mod timeline;
+pub mod timeline_archive;
 pub mod timeline_move;

@@ -1,5 +1,7 @@
 //! Tests of the `vatline` binary on real processes, sockets and disks.
 
+mod archive;
+mod backup;
 mod bench;
 mod commands;
 mod harness;

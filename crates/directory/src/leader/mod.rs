@@ -16,6 +16,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use health::Health;
 use spares::Spares;
+pub use spares::encode_free_spare;
 use vatline_model::{
     BatchNumber, Failure, Key, KeyRange, NodeId, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
     admin::directory::MemberState,

@@ -170,10 +170,18 @@ impl Spares {
 
     pub fn write_edits(&mut self, timelines: &mut impl Timelines) {
         for (timeline, value) in std::mem::take(&mut self.edits) {
-            let key = Key::from(&[SPARE_KEY_PREFIX][..]).with_suffix(&timeline.0.to_be_bytes());
+            let key = encode_key(timeline);
             timelines.write_row(TimelineId::DIRECTORY, key, value.map(Row::from_value).unwrap_or_default());
         }
     }
+}
+
+fn encode_key(timeline: TimelineId) -> Key {
+    Key::from(&[SPARE_KEY_PREFIX][..]).with_suffix(&timeline.0.to_be_bytes())
+}
+
+pub fn encode_free_spare(timeline: TimelineId) -> (Key, Row) {
+    (encode_key(timeline), Row::from_value(FREE))
 }
 
 /// Returns true if that is a change.

@@ -11,7 +11,7 @@ pub use deploy::check_application;
 use locate::Locator;
 use serde::Serialize;
 use vatline_model::{
-    ConnectionId, ErrorCode, Failure, ObjectId, Reference, Timelines, Token,
+    ConnectionId, ErrorCode, Failure, ObjectId, Reference, TimelineId, Timelines, Token,
     admin::directory::{DeployDescription, DirectoryRequest},
     client::{Response, ResponseBody},
 };
@@ -21,6 +21,7 @@ use crate::{
     context::Context,
     exchanges::{CALL_TIMEOUT, Exchanges},
     message::{Command, ExchangeId, Question, Reply},
+    restore::build_catalog,
 };
 
 const MAX_RUNNING_OPERATIONS: usize = 64;
@@ -36,6 +37,8 @@ enum Operation {
     Deploy(Box<Deployment>),
     /// A command whose reply is a `Progress`.
     Command(ExchangeId),
+    /// Waits until the cache is current.
+    Catalog(ExchangeId, TimelineId),
 }
 
 pub struct Operations {
@@ -75,6 +78,13 @@ impl Operations {
             DirectoryRequest::Deploy { id, application } => {
                 Operation::Deploy(Box::new(Deployment::start(context, exchanges, id, application, self.root_object)))
             }
+            DirectoryRequest::ReadCatalog { first_timeline, is_cached: false } => {
+                Operation::Catalog(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT), first_timeline)
+            }
+            DirectoryRequest::ReadCatalog { first_timeline, is_cached: true } => {
+                let catalog = encode_json(&build_catalog(&context.map, first_timeline));
+                return respond(context, connection, request_id, Ok(catalog));
+            }
             DirectoryRequest::ListMembers => {
                 let members = encode_json(&context.map.members().collect::<Vec<_>>());
                 return respond(context, connection, request_id, Ok(members));
@@ -101,6 +111,9 @@ impl Operations {
                 Operation::Deploy(deployment) => {
                     deployment.poll(context, exchanges, timelines, &self.sign_reference).map(encode_result)
                 }
+                Operation::Catalog(id, first_timeline) => exchanges
+                    .take_reply(context, *id)
+                    .map(|result| encode_result(result.map(|_| build_catalog(&context.map, *first_timeline)))),
                 Operation::Command(id) => exchanges.take_reply(context, *id).map(|result| match result? {
                     Reply::Progress(progress) => Ok(encode_json(&progress)),
                     reply => refuse_request(format!("the directory sent an unexpected reply={reply:?}")),

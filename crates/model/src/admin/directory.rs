@@ -31,6 +31,8 @@ pub enum DirectoryRequest {
     ListMembers,
     /// Answered with a [`DeployDescription`] from the receiving node's cache, or `null` before the first deploy.
     DescribeDeploy,
+    /// Answered with a [`Catalog`] that reflects every earlier change, or if `is_cached`, from the node's cache.
+    ReadCatalog { first_timeline: TimelineId, is_cached: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +75,7 @@ pub struct Class {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
     /// The output of the compiler. Base64 in JSON.
-    #[serde(with = "bundle_encoding")]
+    #[serde(with = "super::base64_encoding")]
     pub bundle: Bytes,
     /// Every persistent class, including the root class.
     pub classes: Vec<Class>,
@@ -154,24 +156,30 @@ pub struct NodeStatus {
     pub transactions: Option<TransactionReport>,
 }
 
-mod bundle_encoding {
-    use base64::prelude::*;
-    use bytes::Bytes;
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+/// What a backup needs from the directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub timeline_count: u32,
+    /// A page of consecutive timelines, from the requested one on.
+    pub timelines: Vec<CatalogTimeline>,
+    pub deploy_number: DeployNumber,
+    /// Only in the page that starts at timeline 0.
+    pub code: Option<DeployedCode>,
+}
 
-    pub fn serialize<S: Serializer>(bundle: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            BASE64_STANDARD.encode(bundle).serialize(serializer)
-        } else {
-            bundle.serialize(serializer)
-        }
-    }
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CatalogTimeline {
+    pub replicas: Vec<NodeId>,
+    /// Empty unless the timeline is moving.
+    pub destination: Vec<NodeId>,
+    pub requested_replica_count: u8,
+    /// A spare that has not started, because a founding node failed first.
+    pub is_abandoned: bool,
+}
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
-        if deserializer.is_human_readable() {
-            BASE64_STANDARD.decode(String::deserialize(deserializer)?).map(Bytes::from).map_err(de::Error::custom)
-        } else {
-            Bytes::deserialize(deserializer)
-        }
-    }
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeployedCode {
+    pub number: DeployNumber,
+    pub root: Reference,
+    pub application: Application,
 }

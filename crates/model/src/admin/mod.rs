@@ -1,5 +1,7 @@
 //! Operator requests. They travel as JSON, and each layer answers its own.
 
+pub mod backup;
+mod base64_encoding;
 pub mod directory;
 pub mod replication;
 pub mod server;
@@ -10,6 +12,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AdminRequest {
+    Backup(backup::BackupRequest),
     Directory(directory::DirectoryRequest),
     Replication(replication::ReplicationRequest),
     Transaction(transaction::TransactionRequest),

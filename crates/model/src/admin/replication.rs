@@ -34,8 +34,19 @@ pub struct TurnPage {
     pub turns: Vec<TurnDescription>,
     /// The oldest turn that this replica can return.
     pub first_retained_index: u64,
+    /// Where the retained entries start, and so where an archive must end in order to continue with them.
+    pub retained_after: ChainPosition,
     /// The index of the last turn that this replica has applied.
     pub turn_count: u64,
+}
+
+/// A timeline's digest chain after the log entry `entry_index`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainPosition {
+    pub entry_index: u64,
+    pub turn_count: u64,
+    #[serde(with = "hexadecimal_encoding")]
+    pub digest: u128,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,4 +94,16 @@ pub struct ReplicationReport {
     pub membership_changes_total: u64,
     /// How often a peer proved that this node's disk was old.
     pub old_disk_detections_total: u64,
+}
+
+mod hexadecimal_encoding {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(digest: &u128, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&format!("{digest:032x}"))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u128, D::Error> {
+        u128::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(de::Error::custom)
+    }
 }

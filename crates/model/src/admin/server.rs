@@ -9,6 +9,8 @@ use crate::TimelineId;
 pub enum ServerRequest {
     /// Answered with the node's retained [`ConsoleRecord`]s from `first_sequence` on, oldest first.
     ReadConsole { first_sequence: u64 },
+    /// Starts to upload the spooled turns now. Answered with an `Option` of [`super::backup::ArchiveReport`].
+    UploadArchive,
 }
 
 /// One call of a `console` method by application code.

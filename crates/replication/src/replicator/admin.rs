@@ -37,7 +37,8 @@ impl Replicator {
                 digest: format_digest(log.applied.digest),
             }),
             ReplicationRequest::ReadTurns { from_index, limit, .. } => {
-                let first_retained_index = log.get_first_retained_turn_index();
+                let retained_after = log.get_retained_start();
+                let first_retained_index = retained_after.turn_count + 1;
                 let from_index = from_index.map_or(first_retained_index, |index| index.max(1));
                 if from_index < first_retained_index {
                     let message = format!(
@@ -47,7 +48,12 @@ impl Replicator {
                     return Err(Failure::new(ErrorCode::InvalidRequest, message));
                 }
                 let turns = log.turns(from_index).take(limit.min(MAX_PAGE_TURN_COUNT) as usize).collect();
-                serde_json::to_value(TurnPage { turns, first_retained_index, turn_count: log.applied.turn_count })
+                serde_json::to_value(TurnPage {
+                    turns,
+                    first_retained_index,
+                    retained_after,
+                    turn_count: log.applied.turn_count,
+                })
             }
         };
         Ok(answer.expect("an answer is serializable"))

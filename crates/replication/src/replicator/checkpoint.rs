@@ -141,6 +141,7 @@ impl Replicator {
         };
         if is_due {
             self.capture_changes(&mut job);
+            self.extend_pins(&job.runs);
         }
         self.snapshots.take_queued_chunks(&mut job.checkpoint);
         let runs = job.runs.iter().map(|(timeline, run)| RetainedRun {

@@ -48,6 +48,10 @@ impl Creations {
         self.pending.values().flat_map(|creation| creation.nodes.iter().copied())
     }
 
+    pub fn timelines(&self) -> impl Iterator<Item = TimelineId> {
+        self.pending.keys().copied()
+    }
+
     pub fn cancel(&mut self, timeline: TimelineId) {
         self.pending.remove(&timeline);
     }

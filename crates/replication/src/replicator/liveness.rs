@@ -205,6 +205,7 @@ impl Replicator {
         self.creations.handle_tick();
         self.tick_snapshots();
         self.tick_checkpoints();
+        self.expire_pins();
     }
 
     fn send_inquiries(&mut self) {

@@ -1,6 +1,7 @@
 //! The inputs and outputs of replication. Each submodule adds one concern to [`Replicator`].
 
 mod admin;
+mod backup;
 mod checkpoint;
 mod creation;
 mod liveness;
@@ -8,12 +9,15 @@ mod recovery;
 mod rows;
 mod snapshot;
 
-use std::{borrow::Cow, cmp::Reverse, mem, sync::Arc, time::Duration};
+use std::{borrow::Cow, cmp::Reverse, collections::BTreeMap, mem, sync::Arc, time::Duration};
 
+pub use backup::BackupReply;
 use bytes::Bytes;
 pub use recovery::StartError;
+pub(crate) use recovery::decode_metadata;
 use rustc_hash::FxHashMap;
-use vatline_model::{Key, NodeId, Now, Row, TimelineEvent, TimelineId};
+pub(crate) use snapshot::get_full_range;
+use vatline_model::{Key, NodeId, Now, Row, TimelineEvent, TimelineId, admin::backup::BackupId};
 use vatline_storage::{LogBatch, LogSequence};
 
 use crate::{
@@ -45,6 +49,7 @@ pub struct Replicator {
     creations: creation::Creations,
     checkpoints: checkpoint::Checkpoints,
     snapshots: snapshot::Snapshots,
+    pins: BTreeMap<BackupId, backup::Pin>,
     eviction_cursor: usize,
     recovered_node_values: Vec<(Key, Bytes)>,
 }

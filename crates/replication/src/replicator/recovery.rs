@@ -45,7 +45,7 @@ fn check_format_version(found: u8) -> Result<(), StartError> {
     if found == FORMAT_VERSION { Ok(()) } else { Err(StartError::UnsupportedFormat { found }) }
 }
 
-fn decode_metadata<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, StartError> {
+pub(crate) fn decode_metadata<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, StartError> {
     let (format_version, remaining) = postcard::take_from_bytes(encoded)?;
     check_format_version(format_version)?;
     Ok(postcard::from_bytes(remaining)?)
@@ -157,6 +157,7 @@ impl Replicator {
             creations: Default::default(),
             checkpoints,
             snapshots: Default::default(),
+            pins: BTreeMap::new(),
             eviction_cursor: 0,
             recovered_node_values: all_values
                 .into_iter()

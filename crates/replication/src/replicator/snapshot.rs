@@ -31,7 +31,7 @@ const FIRST_PAGE_ROW_COUNT: u32 = 4;
 const MAX_PAGE_ROW_COUNT: u32 = 256;
 
 /// Returns the range of all keys.
-pub(super) fn get_full_range() -> KeyRange {
+pub(crate) fn get_full_range() -> KeyRange {
     KeyRange { start: Key::default(), end: Key::from(&[0xff; MAX_KEY_BYTES + 1][..]) }
 }
 

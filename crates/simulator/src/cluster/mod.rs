@@ -306,7 +306,7 @@ impl Cluster {
                     events.push(ProcessEvent::Input(Input::Job(process.jobs.resume(job, fetched))));
                 }
                 Effect::InstallDeploy { deploy, .. } => process.jobs.deploy = deploy,
-                Effect::UpdateMembers { .. } => {}
+                Effect::UpdateMembers { .. } | Effect::ExportRows { .. } => {}
                 Effect::ClearCopyFlag => machine.data_directory.condition = DiskCondition::Intact,
             }
         });

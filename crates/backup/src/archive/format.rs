@@ -1,0 +1,80 @@
+//! The bytes and the names of archived objects and of spool files.
+//!
+//! ```text
+//! block      = length:u32le blake3:32 payload       the hash covers the payload, which is LZ4 after its size as a u32le
+//! object     = "VLARCH01" block*                    each block is a `HistoryRun`, and none leaves a gap
+//! spool file = "VLSPOOL1" block block*              the first block is a `Vec<BlockRecord>` in postcard
+//! name       = <timeline>/<last entry>-<first entry>-<last turn>      20 decimal digits each, except the timeline
+//! ```
+
+use anyhow::{Context, Result, ensure};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use vatline_model::TimelineId;
+
+pub const OBJECT_MAGIC: &[u8; 8] = b"VLARCH01";
+pub const SPOOL_MAGIC: &[u8; 8] = b"VLSPOOL1";
+pub const BLOCK_HEADER_BYTES: usize = 4 + blake3::OUT_LEN;
+
+/// Consecutive entries of one timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Extent {
+    pub first_entry_index: u64,
+    pub last_entry_index: u64,
+    /// The number of turns of the timeline up to the last entry.
+    pub last_turn_index: u64,
+}
+
+/// Describes a block of a spool file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BlockRecord {
+    pub timeline: TimelineId,
+    pub extent: Extent,
+    pub turn_count: u64,
+    pub byte_count: usize,
+}
+
+impl Extent {
+    /// Names sort by their last entry, so that a listing can start at the objects that reach a given entry.
+    pub fn to_path(self, timeline: TimelineId) -> Path {
+        let Self { first_entry_index, last_entry_index, last_turn_index } = self;
+        format!("{timeline}/{last_entry_index:020}-{first_entry_index:020}-{last_turn_index:020}").into()
+    }
+
+    pub fn from_path(path: &Path) -> Option<Self> {
+        let numbers: Vec<u64> = path.filename()?.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
+        let [last_entry_index, first_entry_index, last_turn_index] = numbers.try_into().ok()?;
+        Some(Self { first_entry_index, last_entry_index, last_turn_index })
+    }
+}
+
+/// Appends a block to `output`, and returns its size.
+pub fn append_block(output: &mut Vec<u8>, content: &[u8]) -> usize {
+    let payload = lz4_flex::compress_prepend_size(content);
+    output.extend_from_slice(&u32::try_from(payload.len()).expect("a checkpoint is below 4 GiB").to_le_bytes());
+    output.extend_from_slice(blake3::hash(&payload).as_bytes());
+    output.extend_from_slice(&payload);
+    BLOCK_HEADER_BYTES + payload.len()
+}
+
+/// Returns the size of the block that starts with `header`.
+pub fn get_block_bytes(header: &[u8]) -> Result<usize> {
+    Ok(BLOCK_HEADER_BYTES + u32::from_le_bytes(*header.first_chunk().context("a block is truncated")?) as usize)
+}
+
+/// Removes a block from the start of `remaining`, and returns its verified payload.
+pub fn split_block<'a>(remaining: &mut &'a [u8]) -> Result<&'a [u8]> {
+    let block = remaining.split_off(..get_block_bytes(remaining)?).context("a block is truncated")?;
+    let (header, payload) = block.split_at(BLOCK_HEADER_BYTES);
+    ensure!(blake3::hash(payload) == header[4..], "a block does not match its checksum");
+    Ok(payload)
+}
+
+pub fn decompress_payload(payload: &[u8]) -> Result<Vec<u8>> {
+    Ok(lz4_flex::decompress_size_prepended(payload)?)
+}
+
+pub fn strip_magic<'a>(bytes: &'a [u8], magic: &[u8; 8]) -> Result<&'a [u8]> {
+    let (found, expected) = (bytes[..bytes.len().min(8)].escape_ascii(), magic.escape_ascii());
+    bytes.strip_prefix(magic).with_context(|| format!("it has format={found}, but this release supports {expected}"))
+}

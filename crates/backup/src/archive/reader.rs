@@ -1,0 +1,125 @@
+//! Reads the archived turns of one timeline in order, and verifies them.
+//!
+//! A turn's digest is never read from the archive. It is recomputed from the entries, and each run must continue the
+//! digest of the one before. So if the last digest equals that of a live replica, no entry in between differs.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use object_store::{ObjectStore, ObjectStoreExt};
+use vatline_model::{
+    TimelineId,
+    admin::replication::{ChainPosition, TurnDescription},
+};
+use vatline_replication::HistoryRun;
+
+use super::{
+    format::{OBJECT_MAGIC, decompress_payload, split_block, strip_magic},
+    upload::list_extents,
+};
+use crate::Location;
+
+pub struct TurnReader {
+    location: Location,
+    store: Arc<dyn ObjectStore>,
+    timeline: TimelineId,
+    /// `None` starts with the oldest archived turn.
+    from_turn_index: Option<u64>,
+    /// The end of the verified entries.
+    position: Option<ChainPosition>,
+}
+
+impl TurnReader {
+    /// `location` is the archive of one cluster.
+    pub fn new(location: &Location, timeline: TimelineId, from_turn_index: Option<u64>) -> Result<Self> {
+        Ok(Self {
+            location: location.clone(),
+            store: location.open_store()?,
+            timeline,
+            from_turn_index,
+            position: None,
+        })
+    }
+
+    pub fn position(&self) -> Option<ChainPosition> {
+        self.position
+    }
+
+    /// Passes the next turns to `visit`, as far as the archive has them or up to `end`, where the chain must match.
+    /// Stops at a gap, which a later upload may fill, and then returns the index of the first turn after it.
+    pub async fn read_turns(
+        &mut self,
+        end: Option<ChainPosition>,
+        mut visit: impl FnMut(TurnDescription) -> Result<()>,
+    ) -> Result<Option<u64>> {
+        let next_entry_index = self.position.map_or(0, |position| position.entry_index + 1);
+        let extents = list_extents(&*self.store, self.timeline, next_entry_index).await;
+        for extent in extents.with_context(|| format!("cannot list {}", self.location))? {
+            let is_skipped = match self.position {
+                Some(position) => extent.last_entry_index <= position.entry_index || Some(position) == end,
+                None => Some(extent.last_turn_index) < self.from_turn_index,
+            };
+            if is_skipped {
+                continue;
+            }
+            let path = extent.to_path(self.timeline);
+            let describe_object = || format!("cannot use {}/{path}", self.location);
+            let object = async { self.store.get(&path).await?.bytes().await }.await.with_context(describe_object)?;
+            let description = describe_object();
+            let mut remaining = strip_magic(&object, OBJECT_MAGIC).context(description.clone())?;
+            while !remaining.is_empty() && (end.is_none() || self.position != end) {
+                let run = split_run(&mut remaining).context(description.clone())?;
+                let start = run.get_start();
+                let is_continuous = match self.position {
+                    Some(position) => start.entry_index <= position.entry_index,
+                    None => self.from_turn_index.is_none_or(|index| start.turn_count < index),
+                };
+                if !is_continuous {
+                    return Ok(Some(start.turn_count + 1));
+                }
+                if let Some(turns) = self.verify_run(&run, end).context(description.clone())? {
+                    turns.into_iter().try_for_each(&mut visit)?;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Advances the position through `run`, and returns its new turns, if it has any new entries.
+    fn verify_run<'a>(
+        &mut self,
+        run: &'a HistoryRun,
+        end: Option<ChainPosition>,
+    ) -> Result<Option<impl Iterator<Item = TurnDescription> + use<'a>>> {
+        let position = self.position.unwrap_or(run.get_start());
+        let last_entry_index = run.get_last_entry_index().min(end.map_or(u64::MAX, |end| end.entry_index));
+        if last_entry_index <= position.entry_index {
+            return Ok(None);
+        }
+        check_position(position, run.compute_position(position.entry_index), "the previous run")?;
+        let last_position = run.compute_position(last_entry_index);
+        if let Some(end) = end.filter(|end| end.entry_index == last_entry_index) {
+            check_position(end, last_position, "the live replica")?;
+        }
+        self.position = Some(last_position);
+        Ok(Some(run.turns(self.from_turn_index.unwrap_or(0).max(position.turn_count + 1), last_entry_index)))
+    }
+}
+
+fn split_run(remaining: &mut &[u8]) -> Result<HistoryRun> {
+    Ok(HistoryRun::decode(&decompress_payload(split_block(remaining)?)?)?)
+}
+
+fn check_position(expected: ChainPosition, actual: ChainPosition, source: &str) -> Result<()> {
+    ensure!(
+        expected == actual,
+        "the digest chain is broken at entry_index={}: {source} has turn_count={} and digest={:032x}, and this run has \
+         turn_count={} and digest={:032x}",
+        expected.entry_index,
+        expected.turn_count,
+        expected.digest,
+        actual.turn_count,
+        actual.digest
+    );
+    Ok(())
+}

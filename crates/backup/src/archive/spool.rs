@@ -1,0 +1,138 @@
+//! The local files, one per checkpoint, in which runs wait for their upload.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use anyhow::{Context, Result, ensure};
+use vatline_model::TimelineId;
+use vatline_replication::HistoryRun;
+
+use super::format::{
+    BlockRecord, Extent, SPOOL_MAGIC, append_block, decompress_payload, get_block_bytes, split_block, strip_magic,
+};
+
+const EXTENSION: &str = "spool";
+/// The one file that is being written. A crash leaves it behind, and the log still has its entries.
+const TEMPORARY_NAME: &str = "next.tmp";
+
+pub struct Spool {
+    directory: PathBuf,
+    next_number: AtomicU64,
+}
+
+/// A file that is synced, and not yet part of the spool.
+pub struct WrittenFile<'a> {
+    spool: &'a Spool,
+    pub byte_count: u64,
+}
+
+pub struct SpooledBlock {
+    pub record: BlockRecord,
+    file: Arc<File>,
+    offset: u64,
+}
+
+impl Spool {
+    /// Also returns the size of the existing files.
+    pub fn open(directory: PathBuf) -> Result<(Self, u64)> {
+        fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        directory.parent().map_or(Ok(()), sync_directory)?;
+        let spool = Self { directory, next_number: AtomicU64::new(0) };
+        let files = spool.list_files()?;
+        let last_number = files.last().and_then(|(path, _)| path.file_stem()?.to_str()?.parse::<u64>().ok());
+        spool.next_number.store(last_number.unwrap_or(0) + 1, Ordering::Relaxed);
+        let byte_count = files.iter().map(|(_, byte_count)| byte_count).sum();
+        Ok((spool, byte_count))
+    }
+
+    /// Returns each file's path and size, oldest first.
+    pub fn list_files(&self) -> Result<Vec<(PathBuf, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+                files.push((path.clone(), path.metadata()?.len()));
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+
+    /// Only one thread may write.
+    pub fn write_file(&self, runs: &[(TimelineId, HistoryRun)]) -> Result<WrittenFile<'_>> {
+        let (mut head, mut blocks) = (SPOOL_MAGIC.to_vec(), Vec::new());
+        let append_run = |(timeline, run): &(TimelineId, HistoryRun)| {
+            let (start, turn_count) = (run.get_start(), run.count_turns());
+            let extent = Extent {
+                first_entry_index: start.entry_index + 1,
+                last_entry_index: run.get_last_entry_index(),
+                last_turn_index: start.turn_count + turn_count,
+            };
+            BlockRecord {
+                timeline: *timeline,
+                extent,
+                turn_count,
+                byte_count: append_block(&mut blocks, &run.encode()),
+            }
+        };
+        let records: Vec<_> = runs.iter().map(append_run).collect();
+        append_block(&mut head, &postcard::to_stdvec(&records)?);
+        let mut file = File::create(self.directory.join(TEMPORARY_NAME))?;
+        file.write_all(&head)?;
+        file.write_all(&blocks)?;
+        file.sync_all()?;
+        Ok(WrittenFile { spool: self, byte_count: (head.len() + blocks.len()) as u64 })
+    }
+}
+
+impl WrittenFile<'_> {
+    pub fn publish(self) -> Result<()> {
+        let Spool { directory, next_number } = self.spool;
+        let name = format!("{:020}.{EXTENSION}", next_number.fetch_add(1, Ordering::Relaxed));
+        fs::rename(directory.join(TEMPORARY_NAME), directory.join(name))?;
+        sync_directory(directory)
+    }
+}
+
+/// Reads only the index of `file`, which has `byte_count` bytes.
+pub fn list_blocks(file: File, byte_count: u64) -> Result<Vec<SpooledBlock>> {
+    let file = Arc::new(file);
+    let start = read_bytes(&file, 0, SPOOL_MAGIC.len() + 4)?;
+    let index_bytes = get_block_bytes(strip_magic(&start, SPOOL_MAGIC)?)?;
+    let mut offset = (SPOOL_MAGIC.len() + index_bytes) as u64;
+    ensure!(offset <= byte_count, "the index is truncated");
+    let index = read_bytes(&file, SPOOL_MAGIC.len() as u64, index_bytes)?;
+    let records: Vec<BlockRecord> = postcard::from_bytes(&decompress_payload(split_block(&mut &index[..])?)?)?;
+    let locate_block = |record: BlockRecord| {
+        offset += record.byte_count as u64;
+        SpooledBlock { record, file: file.clone(), offset: offset - record.byte_count as u64 }
+    };
+    Ok(records.into_iter().map(locate_block).collect())
+}
+
+impl SpooledBlock {
+    /// Returns the whole block, verified.
+    pub fn read(&self) -> Result<Vec<u8>> {
+        let block = read_bytes(&self.file, self.offset, self.record.byte_count)?;
+        split_block(&mut &block[..])?;
+        Ok(block)
+    }
+}
+
+fn read_bytes(file: &File, offset: u64, byte_count: usize) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; byte_count];
+    file.read_exact_at(&mut bytes, offset)?;
+    Ok(bytes)
+}
+
+fn sync_directory(path: &Path) -> Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot sync {}", path.display()))
+}

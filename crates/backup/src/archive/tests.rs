@@ -1,0 +1,111 @@
+//! The reader, on archives that are assembled from hand-encoded runs.
+
+use object_store::ObjectStoreExt;
+use tempfile::TempDir;
+use vatline_model::{
+    Key, ObjectId, Timestamp, TurnRecord,
+    admin::replication::{ChainPosition, TurnDescription},
+};
+
+use super::{format::*, *};
+
+const TIMELINE: TimelineId = TimelineId(7);
+
+/// Encodes a run with one entry for each of `methods`, which has one turn and no write.
+fn encode_run(start: ChainPosition, methods: &[&str]) -> Vec<u8> {
+    let (mut headers, mut data) = (Vec::new(), Vec::<u8>::new());
+    for method in methods {
+        let (object, method) = (ObjectId([0; 12]), Key::from(method.as_bytes()));
+        let turn = TurnRecord { timestamp: Timestamp(1), root: TIMELINE, object, method, error: None };
+        let entry = (1u8, [0u8; 8], 1u8, postcard::to_stdvec(&turn).unwrap());
+        data.extend(postcard::to_stdvec(&entry).unwrap());
+        headers.push((1u64, data.len()));
+    }
+    let (term, clock, empty_membership) = (1u64, 0u64, [0u8; 4]);
+    let base = (start.entry_index, term, start.turn_count, start.digest, clock, empty_membership);
+    postcard::to_stdvec(&(1u8, base, headers, data)).unwrap()
+}
+
+fn compute_position(methods: &[&str]) -> ChainPosition {
+    HistoryRun::decode(&encode_run(ChainPosition::default(), methods)).unwrap().compute_position(methods.len() as u64)
+}
+
+/// Each object is one run: the methods before it, and its own. Returns the methods read, and the turn after a gap.
+async fn read_objects(
+    objects: &[(&[&str], &[&str])],
+    from_turn_index: Option<u64>,
+    end: Option<ChainPosition>,
+) -> Result<(String, Option<u64>)> {
+    let directory = TempDir::new()?;
+    let location = Location::Directory(directory.path().into());
+    for (earlier, methods) in objects {
+        let mut object = OBJECT_MAGIC.to_vec();
+        append_block(&mut object, &encode_run(compute_position(earlier), methods));
+        let (first, last) = (earlier.len() as u64 + 1, (earlier.len() + methods.len()) as u64);
+        let extent = Extent { first_entry_index: first, last_entry_index: last, last_turn_index: last };
+        location.open_store()?.put(&extent.to_path(TIMELINE), object.into()).await?;
+    }
+    let mut methods = String::new();
+    let mut reader = TurnReader::new(&location, TIMELINE, from_turn_index)?;
+    let append_method = |turn: TurnDescription| {
+        methods.push_str(&turn.method);
+        Ok(())
+    };
+    let gap = reader.read_turns(end, append_method).await?;
+    Ok((methods, gap))
+}
+
+#[tokio::test]
+async fn overlapping_objects_yield_each_turn_once() {
+    let objects: &[(&[_], &[_])] = &[(&[], &["a", "b"]), (&["a"], &["b", "c", "d"]), (&["a", "b"], &["c"])];
+    assert_eq!(read_objects(objects, None, None).await.unwrap(), ("abcd".into(), None));
+    assert_eq!(read_objects(objects, Some(3), None).await.unwrap(), ("cd".into(), None));
+    let end = Some(compute_position(&["a", "b", "c"]));
+    assert_eq!(read_objects(objects, Some(2), end).await.unwrap(), ("bc".into(), None));
+}
+
+#[tokio::test]
+async fn reading_stops_at_a_gap() {
+    let objects: &[(&[_], &[_])] = &[(&[], &["a"]), (&["a", "b"], &["c"])];
+    assert_eq!(read_objects(objects, None, None).await.unwrap(), ("a".into(), Some(3)));
+    assert_eq!(read_objects(objects, Some(2), None).await.unwrap(), (String::new(), Some(3)));
+    assert_eq!(read_objects(objects, Some(3), None).await.unwrap(), ("c".into(), None));
+}
+
+#[tokio::test]
+async fn an_altered_turn_with_a_valid_checksum_breaks_the_chain() {
+    let error = read_objects(&[(&[], &["a", "x"]), (&["a", "b"], &["c"])], None, None).await.unwrap_err();
+    assert!(format!("{error:#}").contains("broken at entry_index=2: the previous run"), "{error:#}");
+    let error = read_objects(&[(&[], &["a", "x"])], None, Some(compute_position(&["a", "b"]))).await.unwrap_err();
+    assert!(format!("{error:#}").contains("broken at entry_index=2: the live replica"), "{error:#}");
+}
+
+#[test]
+fn a_damaged_spool_file_does_not_hold_back_the_others() {
+    let directory = TempDir::new().unwrap();
+    let (spool, _) = Spool::open(directory.path().join(SPOOL_DIRECTORY)).unwrap();
+    let run = HistoryRun::decode(&encode_run(ChainPosition::default(), &["a"])).unwrap();
+    for timeline in 1..=3 {
+        spool.write_file(&[(TimelineId(timeline), run.clone())]).unwrap().publish().unwrap();
+    }
+    // The index of the first file, and the block of the second.
+    for ((path, byte_count), is_index) in spool.list_files().unwrap().into_iter().zip([true, false]) {
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[if is_index { 20 } else { byte_count as usize - 1 }] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    let archive_path = directory.path().join("archive");
+    let options = Options {
+        location: Location::Directory(archive_path.clone()),
+        upload_interval: Duration::from_secs(60),
+        max_spool_bytes: 1 << 20,
+        overflow_policy: OverflowPolicy::RefuseWrites,
+    };
+    let (archiver, thread) = Archiver::start(directory.path(), options).unwrap();
+    let shared = &archiver.shared;
+    drop(shared.spool_change.wait_while(shared.lock_state(), |state| state.report.spooled_bytes > 0));
+    archiver.stop();
+    thread.join().unwrap();
+    assert_eq!([1, 2, 3].map(|timeline| archive_path.join(timeline.to_string()).exists()), [false, false, true]);
+    assert_eq!(archiver.get_report().discarded_turns_total, 1);
+}

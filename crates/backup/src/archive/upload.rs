@@ -1,0 +1,145 @@
+//! Moves spooled runs to the archive, as about one object per timeline and interval.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use tokio::time::{sleep, timeout};
+use vatline_model::TimelineId;
+
+use super::{
+    Shared,
+    format::{Extent, OBJECT_MAGIC},
+    spool::{SpooledBlock, list_blocks},
+};
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Bounds the open files and the indexes in memory.
+const MAX_FILES_PER_ROUND: usize = 64;
+const MAX_CONCURRENT_TIMELINES: usize = 8;
+/// An object ends with the block that reaches this size.
+const OBJECT_BYTES: usize = 8 << 20;
+
+pub(super) async fn run_uploads(shared: &Shared, store: &dyn ObjectStore) {
+    loop {
+        while let Err(error) = upload_spool(shared, store).await {
+            if !std::mem::replace(&mut shared.lock_state().report.is_failing, true) {
+                let location = &shared.options.location;
+                tracing::warn!(%location, "cannot upload to the archive; the turns stay in the spool: {error:#}");
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        if std::mem::take(&mut shared.lock_state().report.is_failing) {
+            tracing::info!("uploads to the archive have resumed");
+        }
+        // Replicas that upload at different times find each other's objects, and do not repeat them.
+        let fraction = 0.5 + (crate::generate_random_number() % 1024) as f64 / 2048.0;
+        let _ = timeout(shared.options.upload_interval.mul_f64(fraction), shared.upload_request.notified()).await;
+    }
+}
+
+async fn upload_spool(shared: &Shared, store: &dyn ObjectStore) -> Result<()> {
+    for files in shared.spool.list_files()?.chunks(MAX_FILES_PER_ROUND) {
+        let mut blocks_by_timeline = BTreeMap::<TimelineId, Vec<SpooledBlock>>::new();
+        let mut damaged_paths = Vec::new();
+        for (path, byte_count) in files {
+            let blocks = list_blocks(File::open(path)?, *byte_count).unwrap_or_else(|error| {
+                tracing::error!(?path, "a spool file is damaged; only other replicas can archive its turns: {error:#}");
+                damaged_paths.push(path);
+                Vec::new()
+            });
+            blocks
+                .into_iter()
+                .for_each(|block| blocks_by_timeline.entry(block.record.timeline).or_default().push(block));
+        }
+        stream::iter(blocks_by_timeline)
+            .map(|(timeline, blocks)| upload_timeline(shared, store, timeline, blocks))
+            .buffer_unordered(MAX_CONCURRENT_TIMELINES)
+            .try_collect::<()>()
+            .await?;
+        for (path, byte_count) in files {
+            if damaged_paths.contains(&path) {
+                fs::rename(path, path.with_extension("damaged"))?;
+            } else {
+                fs::remove_file(path)?;
+            }
+            let report = &mut shared.lock_state().report;
+            report.spooled_bytes = report.spooled_bytes.saturating_sub(*byte_count);
+            shared.spool_change.notify_all();
+        }
+    }
+    Ok(())
+}
+
+/// Returns the objects of `timeline` that end at or after `entry_index`, in order of their first entry.
+pub(super) async fn list_extents(
+    store: &dyn ObjectStore,
+    timeline: TimelineId,
+    entry_index: u64,
+) -> Result<Vec<Extent>> {
+    let (prefix, offset) = (Path::from(timeline.to_string()), Path::from(format!("{timeline}/{entry_index:020}")));
+    let objects = store.list_with_offset(Some(&prefix), &offset);
+    let mut extents: Vec<_> =
+        objects.try_filter_map(async |object| Ok(Extent::from_path(&object.location))).try_collect().await?;
+    extents.sort_unstable();
+    Ok(extents)
+}
+
+/// Returns true if the sorted `extents` together have every entry of `extent`.
+fn is_covered(extent: Extent, extents: &[Extent]) -> bool {
+    let mut next_index = extent.first_entry_index;
+    for other in extents {
+        if other.first_entry_index <= next_index {
+            next_index = next_index.max(other.last_entry_index + 1);
+        }
+    }
+    next_index > extent.last_entry_index
+}
+
+async fn upload_timeline(
+    shared: &Shared,
+    store: &dyn ObjectStore,
+    timeline: TimelineId,
+    mut blocks: Vec<SpooledBlock>,
+) -> Result<()> {
+    // Runs overlap after a restart, and leave a gap after a snapshot.
+    blocks.sort_by_key(|block| block.record.extent);
+    let archived = list_extents(store, timeline, blocks[0].record.extent.first_entry_index).await?;
+    let put_object = async |(extent, object): (Extent, Vec<u8>)| {
+        let byte_count = object.len() as u64;
+        store.put(&extent.to_path(timeline), object.into()).await?;
+        shared.lock_state().report.uploaded_bytes_total += byte_count;
+        anyhow::Ok(())
+    };
+    let mut pending: Option<(Extent, Vec<u8>)> = None;
+    for block in blocks.iter().filter(|block| !is_covered(block.record.extent, &archived)) {
+        let next = block.record.extent;
+        let bytes = match block.read() {
+            Ok(bytes) => bytes,
+            Err(error) => {
+                tracing::error!(%timeline, ?next, "a spooled run is damaged; only other replicas can archive it: {error:#}");
+                shared.lock_state().report.discarded_turns_total += block.record.turn_count;
+                continue;
+            }
+        };
+        let is_finished = |(extent, object): &mut (Extent, Vec<u8>)| {
+            object.len() >= OBJECT_BYTES || next.first_entry_index > extent.last_entry_index + 1
+        };
+        if let Some(finished) = pending.take_if(is_finished) {
+            put_object(finished).await?;
+        }
+        let (extent, object) = pending.get_or_insert_with(|| (next, OBJECT_MAGIC.to_vec()));
+        extent.last_entry_index = extent.last_entry_index.max(next.last_entry_index);
+        extent.last_turn_index = extent.last_turn_index.max(next.last_turn_index);
+        object.extend_from_slice(&bytes);
+    }
+    match pending {
+        Some(finished) => put_object(finished).await,
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,255 @@
+//! Agrees with the nodes on a cut: of each timeline, the longest prefix of entries with no clock above a timestamp.
+//!
+//! Every entry and every message between timelines carries a hybrid clock, and what depends on an entry is sent after it
+//! commits. So the cut contains the causes of everything in it. It equals a power loss of all nodes, and the restored
+//! cluster resolves its prepared attempts and delivers its messages by ordinary recovery. See `journal/backup.md`.
+//!
+//! # Invariants
+//! - The timestamp is at least the clock of every entry on a majority of each timeline, and so of every acknowledged one.
+//! - A timeline is read only where it is sealed: an entry above the timestamp is committed, so its prefix is final.
+//! - No entry in the cut depends on a timeline that is not in it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use tokio::time::{Instant, sleep};
+use vatline_client::{Client, Destination, Error};
+use vatline_model::{
+    DeployNumber, NodeId, TimelineId, Timestamp,
+    admin::{
+        AdminRequest,
+        backup::{BackupId, BackupRequest, CutState, PinnedReplica},
+        directory::{Catalog, CatalogTimeline, ClusterStatus, DeployedCode, DirectoryRequest, MemberState, Membership},
+    },
+};
+
+const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// A node that does not answer within this time takes no part in the backup.
+const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+const SEAL_TIMEOUT: Duration = Duration::from_secs(20);
+const SEAL_INTERVAL: Duration = Duration::from_millis(150);
+const MAX_LISTED_TIMELINES: usize = 12;
+
+/// The nodes that have pinned their replicas for one attempt.
+pub(crate) struct Pins {
+    pub client: Client,
+    pub id: BackupId,
+    nodes: Vec<NodeId>,
+}
+
+pub(crate) struct Cut {
+    pub timestamp: Timestamp,
+    /// Indexed by timeline id.
+    pub timelines: Vec<CutTimeline>,
+    pub code: Option<DeployedCode>,
+}
+
+pub(crate) struct CutTimeline {
+    pub entry: CatalogTimeline,
+    pub source: Source,
+}
+
+/// Where the rows of a timeline are read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    Unknown,
+    /// No majority has a replica yet, so nothing is committed. Unlike the later variants, this can change.
+    Uncreated,
+    /// The replica whose log ends at the highest term and index. Only for a timeline without a majority.
+    Salvaged {
+        term: u64,
+        entry_index: u64,
+        node: NodeId,
+    },
+    /// Any replica that is sealed. This is one.
+    Sealed(NodeId),
+    /// There are no rows.
+    Empty,
+}
+
+impl Pins {
+    pub fn new(client: Client) -> Self {
+        Self { client, id: BackupId(crate::generate_random_number() as u32), nodes: Vec::new() }
+    }
+
+    pub async fn renew(&self) {
+        self.broadcast::<IgnoredAny>(BackupRequest::Renew { id: self.id }).await;
+    }
+
+    /// A pin that misses this request expires.
+    pub async fn release(&self) {
+        self.broadcast::<IgnoredAny>(BackupRequest::End { id: self.id }).await;
+    }
+
+    async fn broadcast<Reply: DeserializeOwned>(&self, request: BackupRequest) -> Vec<(NodeId, Result<Reply, Error>)> {
+        let (client, request) = (&self.client.with_timeout(NODE_TIMEOUT), &AdminRequest::Backup(request));
+        let ask_node = |&node| async move { (node, client.send_admin_request(Destination::Node(node), request).await) };
+        stream::iter(&self.nodes).map(ask_node).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
+    }
+
+    async fn ask_directory<Reply: DeserializeOwned>(&self, request: DirectoryRequest) -> Result<Reply> {
+        Ok(self.client.send_admin_request(Destination::AnyNode, &AdminRequest::Directory(request)).await?)
+    }
+
+    /// With `is_salvage`, a timeline without a majority is taken from its most recent replica.
+    pub async fn establish_cut(&mut self, is_salvage: bool) -> Result<Cut> {
+        let mut lost_timelines = BTreeSet::new();
+        if is_salvage {
+            let status: ClusterStatus = self.ask_directory(DirectoryRequest::GetStatus).await?;
+            lost_timelines.extend(status.unavailable_timelines);
+        }
+        let is_cached = lost_timelines.contains(&TimelineId::DIRECTORY);
+        let mut cut = Cut { timestamp: Timestamp::default(), timelines: Vec::new(), code: None };
+        self.extend_catalog(&mut cut, is_cached).await?;
+        let refusal;
+        (cut.timestamp, refusal) = self.pin_nodes().await?;
+        let deadline = Instant::now() + SEAL_TIMEOUT;
+        loop {
+            let has_new_rows = self.seal_timelines(&mut cut, &lost_timelines).await;
+            self.check_majorities(&cut, &lost_timelines, refusal.as_ref())?;
+            // An entry in the cut can depend only on timelines that had started when its own was sealed.
+            if has_new_rows {
+                self.extend_catalog(&mut cut, is_cached).await?;
+            }
+            let unsealed = cut.find_timelines(|_, timeline| timeline.source == Source::Unknown);
+            if !unsealed.is_empty() {
+                ensure!(
+                    Instant::now() < deadline,
+                    "no replica was sealed within timeout={SEAL_TIMEOUT:?} for {}",
+                    describe_timelines(&unsealed)
+                );
+                sleep(SEAL_INTERVAL).await;
+            } else if !has_new_rows {
+                return Ok(cut);
+            }
+        }
+    }
+
+    /// Appends the timelines that `cut` lacks. The deploy must not change, or the code might not fit the rows.
+    async fn extend_catalog(&self, cut: &mut Cut, is_cached: bool) -> Result<()> {
+        loop {
+            let first_timeline = TimelineId(cut.timelines.len() as u32);
+            let request = DirectoryRequest::ReadCatalog { first_timeline, is_cached };
+            let catalog: Catalog = self.ask_directory(request).await.context("cannot read the directory")?;
+            cut.code = cut.code.take().or(catalog.code);
+            let deploy_number = cut.code.as_ref().map_or(DeployNumber(0), |code| code.number);
+            ensure!(catalog.deploy_number == deploy_number, "deploy={} arrived meanwhile", catalog.deploy_number);
+            cut.timelines
+                .extend(catalog.timelines.into_iter().map(|entry| CutTimeline { entry, source: Source::Unknown }));
+            // A restore builds the directory's rows anew.
+            cut.timelines.first_mut().context("the node has no cluster map yet")?.source = Source::Empty;
+            if cut.timelines.len() >= catalog.timeline_count as usize {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the highest clock of the nodes that answered, and the error of one that did not.
+    async fn pin_nodes(&mut self) -> Result<(Timestamp, Option<Error>)> {
+        let members: Vec<Membership> = self.ask_directory(DirectoryRequest::ListMembers).await?;
+        let members = members.iter().filter(|membership| membership.state != MemberState::Removed);
+        self.nodes = members.map(|membership| membership.member.id).collect();
+        let (mut timestamp, mut refusal) = (Timestamp::default(), None);
+        for (node, reply) in self.broadcast(BackupRequest::Begin { id: self.id }).await {
+            match reply {
+                Ok(clock) => timestamp = timestamp.max(clock),
+                Err(error) => {
+                    self.nodes.retain(|other| *other != node);
+                    refusal = Some(error);
+                }
+            }
+        }
+        Ok((timestamp, refusal))
+    }
+
+    fn check_majorities(
+        &self,
+        cut: &Cut,
+        lost_timelines: &BTreeSet<TimelineId>,
+        refusal: Option<&Error>,
+    ) -> Result<()> {
+        let has_majority = |nodes: &[NodeId]| {
+            nodes.is_empty() || 2 * nodes.iter().filter(|node| self.nodes.contains(node)).count() > nodes.len()
+        };
+        let timelines = cut.find_timelines(|id, CutTimeline { entry, source }| {
+            let is_exempt = id == TimelineId::DIRECTORY || *source == Source::Uncreated || lost_timelines.contains(&id);
+            !(is_exempt || (has_majority(&entry.replicas) && has_majority(&entry.destination)))
+        });
+        let cause = refusal.map(|refusal| format!(" ({refusal})")).unwrap_or_default();
+        ensure!(timelines.is_empty(), "no majority answers for {}{cause}", describe_timelines(&timelines));
+        Ok(())
+    }
+
+    /// Asks each node once. Returns true if a timeline with rows has found its source.
+    async fn seal_timelines(&self, cut: &mut Cut, lost_timelines: &BTreeSet<TimelineId>) -> bool {
+        let count_sources = |cut: &Cut| cut.timelines.iter().filter(|timeline| timeline.source.has_rows()).count();
+        let previous_count = count_sources(cut);
+        let mut states = vec![Vec::new(); cut.timelines.len()];
+        let request = BackupRequest::Seal { id: self.id, cut: cut.timestamp };
+        for (node, reply) in self.broadcast::<Vec<PinnedReplica>>(request).await {
+            for PinnedReplica { timeline, state } in reply.unwrap_or_default() {
+                states.get_mut(timeline.0 as usize).into_iter().for_each(|states| states.push((node, state)));
+            }
+        }
+        for ((id, timeline), states) in (0..).map(TimelineId).zip(&mut cut.timelines).zip(states) {
+            timeline.update_source(&states, lost_timelines.contains(&id));
+        }
+        count_sources(cut) > previous_count
+    }
+}
+
+impl Source {
+    pub fn has_rows(self) -> bool {
+        matches!(self, Self::Salvaged { .. } | Self::Sealed(_))
+    }
+}
+
+impl Cut {
+    pub fn find_timelines(&self, is_match: impl Fn(TimelineId, &CutTimeline) -> bool) -> Vec<TimelineId> {
+        let timelines = (0..).map(TimelineId).zip(&self.timelines);
+        timelines.filter(|(id, timeline)| is_match(*id, timeline)).map(|(id, _)| id).collect()
+    }
+}
+
+impl CutTimeline {
+    fn update_source(&mut self, states: &[(NodeId, CutState)], is_lost: bool) {
+        let founders = &self.entry.replicas;
+        let is_waiting = |node: &&NodeId| states.contains(&(**node, CutState::Uncreated));
+        let is_uncreated = 2 * founders.iter().filter(is_waiting).count() >= founders.len()
+            || (self.entry.is_abandoned && states.iter().all(|(_, state)| *state == CutState::Uncreated));
+        if self.source <= Source::Uncreated {
+            self.source = if is_uncreated { Source::Uncreated } else { Source::Unknown };
+        }
+        for &(node, state) in states {
+            self.source = match state {
+                // Preferred leaders are spread evenly over the nodes.
+                CutState::Sealed if founders.first() == Some(&node) => Source::Sealed(node),
+                CutState::Sealed if !matches!(self.source, Source::Sealed(_)) => Source::Sealed(node),
+                CutState::Empty => Source::Empty,
+                CutState::Open { term, entry_index } if is_lost => {
+                    self.source.max(Source::Salvaged { term, entry_index, node })
+                }
+                _ => self.source,
+            };
+        }
+    }
+
+    /// Returns the nodes to read from, in order of preference.
+    pub fn list_source_nodes(&self) -> Vec<NodeId> {
+        match self.source {
+            Source::Unknown | Source::Uncreated | Source::Empty => Vec::new(),
+            Source::Salvaged { node, .. } => vec![node],
+            Source::Sealed(node) => {
+                let hosts = self.entry.replicas.iter().chain(&self.entry.destination).copied();
+                std::iter::once(node).chain(hosts.filter(|host| *host != node)).collect()
+            }
+        }
+    }
+}
+
+fn describe_timelines(timelines: &[TimelineId]) -> String {
+    let listed: Vec<_> = timelines.iter().take(MAX_LISTED_TIMELINES).map(|timeline| timeline.0).collect();
+    format!("timeline_count={}, such as {listed:?}", timelines.len())
+}

@@ -1,0 +1,24 @@
+//! Copies of a cluster's data outside the cluster, in a [`Location`]. See `docs/backup.md`.
+//!
+//! - [`take_backup`] agrees on a consistent cut with the nodes (`cut`), and copies the rows at that cut (`take`).
+//! - [`Backup`] verifies a backup, and writes the data directories of a new cluster from it (`restore`).
+//! - [`archive`] keeps every log entry after the nodes have dropped it.
+
+pub mod archive;
+mod cut;
+mod format;
+mod location;
+mod restore;
+mod take;
+
+pub use format::{ChunkRecord, Manifest, TimelineRecord};
+pub use location::Location;
+pub use restore::{Backup, RestoredNode};
+pub use take::{BackupOptions, Progress, take_backup};
+
+/// The file in which a backup in a directory keeps the cluster key.
+pub const CLUSTER_KEY_FILE: &str = "cluster.key";
+
+fn generate_random_number() -> u64 {
+    getrandom::u64().expect("the operating system provides random bytes")
+}

@@ -1,0 +1,126 @@
+//! A directory, or a prefix in an S3-compatible store.
+
+use std::{fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use object_store::{
+    ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    local::LocalFileSystem,
+    path::Path,
+    prefix::PrefixStore,
+};
+use serde::Deserialize;
+
+/// How long a failing request to S3 is repeated.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each of these selects a source of credentials.
+const CREDENTIAL_KEYS: [AmazonS3ConfigKey; 5] = [
+    AmazonS3ConfigKey::AccessKeyId,
+    AmazonS3ConfigKey::WebIdentityTokenFile,
+    AmazonS3ConfigKey::ContainerCredentialsRelativeUri,
+    AmazonS3ConfigKey::ContainerCredentialsFullUri,
+    AmazonS3ConfigKey::MetadataEndpoint,
+];
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub enum Location {
+    Directory(PathBuf),
+    /// The endpoint, the region and the credentials come from the `AWS_*` environment variables.
+    S3 {
+        bucket: String,
+        prefix: Path,
+    },
+}
+
+impl Location {
+    #[must_use]
+    pub fn join(&self, name: &str) -> Self {
+        match self {
+            Self::Directory(path) => Self::Directory(path.join(name)),
+            Self::S3 { bucket, prefix } => Self::S3 { bucket: bucket.clone(), prefix: prefix.clone().join(name) },
+        }
+    }
+
+    /// Does no I/O on the location itself. A write to the result is atomic, and durable when it returns.
+    pub(crate) fn open_store(&self) -> Result<Arc<dyn ObjectStore>> {
+        match self {
+            Self::Directory(path) => {
+                let prefix = Path::from_absolute_path(resolve_path(path)?)?;
+                Ok(Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)))
+            }
+            Self::S3 { bucket, prefix } => {
+                let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+                // The library would otherwise ask the instance metadata service, and time out where there is none.
+                ensure!(
+                    CREDENTIAL_KEYS.iter().any(|key| builder.get_config_value(key).is_some()),
+                    "{self} needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or \
+                     AWS_METADATA_ENDPOINT to use an instance's role"
+                );
+                // An error means that the process has a provider already.
+                #[allow(deprecated, reason = "the rest of the process uses ring too")]
+                let _ = rustls::crypto::ring::default_provider().install_default();
+                let store = builder.with_retry(RetryConfig { retry_timeout: RETRY_TIMEOUT, ..Default::default() });
+                Ok(Arc::new(PrefixStore::new(store.build()?, prefix.clone())))
+            }
+        }
+    }
+}
+
+/// Returns an absolute path without `..`, which an object's name cannot have. Its end need not exist.
+fn resolve_path(path: &std::path::Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let resolve_ancestor =
+        |ancestor: &std::path::Path| Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?));
+    path.ancestors().find_map(resolve_ancestor).with_context(|| format!("cannot resolve {}", path.display()))
+}
+
+impl FromStr for Location {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        ensure!(!text.is_empty(), "the location is empty: expected a directory or s3://BUCKET/PREFIX");
+        match text.split_once("://") {
+            None => Ok(Self::Directory(text.into())),
+            Some(("s3", remaining)) => {
+                let (bucket, prefix) = remaining.split_once('/').unwrap_or((remaining, ""));
+                ensure!(!bucket.is_empty(), "location={text} has no bucket");
+                Ok(Self::S3 { bucket: bucket.to_owned(), prefix: Path::parse(prefix)? })
+            }
+            Some((scheme, _)) => bail!("scheme={scheme} is not supported: expected a directory or s3://BUCKET/PREFIX"),
+        }
+    }
+}
+
+impl TryFrom<String> for Location {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Directory(path) => path.display().fmt(formatter),
+            Self::S3 { bucket, prefix } => write!(formatter, "s3://{bucket}/{prefix}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_directories_and_s3_urls() {
+        for (text, expected) in [("s3://b/x/y/", "s3://b/x/y/z"), ("s3://b", "s3://b/z"), ("../é f", "../é f/z")] {
+            assert_eq!(text.parse::<Location>().unwrap().join("z").to_string(), expected);
+        }
+        for (text, expected) in [("", "is empty"), ("s3:///x", "no bucket"), ("gs://b", "scheme=gs")] {
+            assert!(text.parse::<Location>().unwrap_err().to_string().contains(expected), "{text}");
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Verifies a backup, and writes the data directories of a new cluster from it. No node runs meanwhile.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use object_store::{ObjectStore, ObjectStoreExt};
+use vatline_directory::RestoredMap;
+use vatline_model::{Key, KeySpace, NodeId, Row, TimelineId, admin::directory::Member};
+use vatline_replication::RestoredReplicas;
+use vatline_storage::{Checkpoint, DataDirectory, DataDirectoryOptions, DiskCondition, LogSequence, StateStore};
+
+use crate::{
+    Location, Manifest,
+    format::{MANIFEST_NAME, ManifestFile, decode_chunk},
+};
+
+/// The rows that wait for all nodes together. Above it, those of the node with the most are written.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+
+/// A backup whose manifest is intact.
+pub struct Backup {
+    location: Location,
+    store: Arc<dyn ObjectStore>,
+    file: ManifestFile,
+}
+
+pub struct RestoredNode {
+    /// As in the founding members of the new cluster.
+    pub member: Member,
+    /// It must not have data yet.
+    pub data_directory: PathBuf,
+}
+
+impl Backup {
+    pub async fn open(location: &Location) -> Result<Self> {
+        let store = location.open_store()?;
+        let encoded = match store.get(&MANIFEST_NAME.into()).await {
+            Err(object_store::Error::NotFound { .. }) => {
+                bail!("{location} has no {MANIFEST_NAME}: it is not a backup, or the backup did not finish")
+            }
+            result => result.with_context(|| format!("cannot read {location}"))?.bytes().await?,
+        };
+        let file =
+            ManifestFile::decode(&encoded).with_context(|| format!("cannot use {}", location.join(MANIFEST_NAME)))?;
+        Ok(Self { location: location.clone(), store, file })
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.file.manifest
+    }
+
+    /// Returns true if `cluster_key` is that of the backed-up cluster, and nobody without it has changed the backup.
+    pub fn is_authenticated_by(&self, cluster_key: &[u8; 32]) -> bool {
+        self.file.is_authenticated_by(cluster_key)
+    }
+
+    /// Reads every row. `report_progress` is called after each chunk.
+    pub async fn verify(&self, report_progress: &dyn Fn()) -> Result<()> {
+        self.visit_rows(report_progress, |_, _| Ok(())).await
+    }
+
+    async fn visit_rows(
+        &self,
+        report_progress: &dyn Fn(),
+        mut visit: impl FnMut(TimelineId, Vec<(Key, Row)>) -> Result<()>,
+    ) -> Result<()> {
+        let manifest = self.manifest();
+        let mut row_counts = vec![0; manifest.timelines.len()];
+        for chunk in &manifest.chunks {
+            let read_pages =
+                async { decode_chunk(chunk, &self.store.get(&chunk.name.as_str().into()).await?.bytes().await?) };
+            let pages = read_pages.await.with_context(|| format!("cannot use {}/{}", self.location, chunk.name))?;
+            for (timeline, encoded) in pages {
+                let rows: Vec<(Key, Row)> = postcard::from_bytes(&encoded)?;
+                let row_count = row_counts.get_mut(timeline.0 as usize);
+                *row_count.with_context(|| format!("the manifest lacks timeline={timeline}"))? += rows.len() as u64;
+                visit(timeline, rows)?;
+            }
+            report_progress();
+        }
+        for (timeline, (record, actual)) in manifest.timelines.iter().zip(row_counts).enumerate() {
+            let expected = record.row_count;
+            ensure!(actual == expected, "timeline={timeline} has row_count={actual}, and the manifest has {expected}");
+        }
+        Ok(())
+    }
+
+    /// Places the timelines on `nodes`, which are all the founding members of the cluster `cluster_id`. After an error
+    /// the data directories are incomplete, and no node may be started on them.
+    pub async fn write_data_directories(
+        &self,
+        cluster_id: &str,
+        nodes: &[RestoredNode],
+        report_progress: &dyn Fn(),
+    ) -> Result<()> {
+        let manifest = self.manifest();
+        let members: Vec<_> = nodes.iter().map(|node| node.member.clone()).collect();
+        let replica_counts: Vec<_> = manifest.timelines.iter().map(|record| record.requested_replica_count).collect();
+        let map = RestoredMap::new(&members, &replica_counts, manifest.code.clone());
+        let mut writer = StoreWriter::open(cluster_id, nodes)?;
+        let mut claimed_timelines = BTreeSet::new();
+        self.visit_rows(report_progress, |timeline, rows| {
+            claimed_timelines.extend(rows.iter().any(|(key, _)| key.is_in(KeySpace::VatClaim)).then_some(timeline));
+            writer.write_rows(map.get_replicas(timeline), timeline, &rows)
+        })
+        .await?;
+        let directory_rows = map.encode_rows(|timeline| claimed_timelines.contains(&timeline));
+        writer.write_rows(map.get_replicas(TimelineId::DIRECTORY), TimelineId::DIRECTORY, &directory_rows)?;
+
+        let node_ids = members.iter().map(|member| member.id);
+        let replicas = RestoredReplicas::new(node_ids, manifest.cut, crate::generate_random_number());
+        for timeline in (0..map.get_timeline_count()).map(TimelineId) {
+            let position = manifest.timelines.get(timeline.0 as usize).map(|record| record.position);
+            let hosts = map.get_replicas(timeline);
+            for &node in hosts {
+                let checkpoint = &mut writer.stores.get_mut(&node).expect("the map has only these nodes").checkpoint;
+                replicas.write_replica(checkpoint, (node, timeline), hosts, position.unwrap_or_default());
+            }
+        }
+        let node_values = map.encode_node_values();
+        for (node, mut store) in writer.stores {
+            replicas.write_node(&mut store.checkpoint, node, &node_values);
+            store.flush_checkpoint()?;
+        }
+        Ok(())
+    }
+}
+
+struct BufferedStore {
+    store: Arc<dyn StateStore>,
+    checkpoint: Checkpoint,
+    byte_count: usize,
+}
+
+impl BufferedStore {
+    /// Returns the number of bytes that are no longer buffered.
+    fn flush_checkpoint(&mut self) -> Result<usize> {
+        self.store.apply_checkpoint(mem::replace(&mut self.checkpoint, Checkpoint::new(LogSequence::FIRST)))?;
+        Ok(mem::take(&mut self.byte_count))
+    }
+}
+
+struct StoreWriter {
+    stores: BTreeMap<NodeId, BufferedStore>,
+    byte_count: usize,
+}
+
+impl StoreWriter {
+    fn open(cluster_id: &str, nodes: &[RestoredNode]) -> Result<Self> {
+        let open_store = |RestoredNode { member, data_directory }: &RestoredNode| {
+            let options =
+                DataDirectoryOptions { cache_bytes: 1 << 20, ..DataDirectoryOptions::new(cluster_id, member.id) };
+            let DataDirectory { condition, store, .. } = DataDirectory::open(data_directory, &options)?;
+            ensure!(condition == DiskCondition::Fresh, "data_directory={} has data", data_directory.display());
+            Ok((member.id, BufferedStore { store, checkpoint: Checkpoint::new(LogSequence::FIRST), byte_count: 0 }))
+        };
+        Ok(Self { stores: nodes.iter().map(open_store).collect::<Result<_>>()?, byte_count: 0 })
+    }
+
+    fn write_rows(&mut self, nodes: &[NodeId], timeline: TimelineId, rows: &[(Key, Row)]) -> Result<()> {
+        let get_row_bytes =
+            |(key, row): &(Key, Row)| size_of::<(TimelineId, Key, Row)>() + key.len() + row.as_bytes().len();
+        let byte_count: usize = rows.iter().map(get_row_bytes).sum();
+        for node in nodes {
+            let store = self.stores.get_mut(node).expect("the map has only these nodes");
+            rows.iter().for_each(|(key, row)| store.checkpoint.write_row(timeline, key.clone(), row.clone()));
+            store.byte_count += byte_count;
+            self.byte_count += byte_count;
+        }
+        while self.byte_count > MAX_BUFFERED_BYTES {
+            let fullest = self.stores.values_mut().max_by_key(|store| store.byte_count).expect("there is a node");
+            self.byte_count -= fullest.flush_checkpoint()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,254 @@
+//! Copies the rows at a cut from the nodes to a location. Memory is bounded by the pages in flight and one chunk.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeSet,
+    fs::{DirBuilder, File, OpenOptions},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use tokio::{sync::mpsc, time::sleep};
+use vatline_client::{Client, Destination};
+use vatline_model::{
+    Key, NodeId, Row, TimelineId,
+    admin::{
+        AdminRequest,
+        backup::{BackupRequest, RowPage},
+    },
+};
+
+use crate::{
+    CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
+    cut::{Cut, CutTimeline, Pins, Source},
+    format::{CHUNK_DIRECTORY, MANIFEST_NAME, ManifestFile, Page, encode_chunk},
+};
+
+const MAX_ATTEMPT_COUNT: u32 = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const CHUNK_BYTES: usize = 8 << 20;
+const MAX_CONCURRENT_TIMELINES: usize = 16;
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct BackupOptions {
+    /// Authenticates the manifest.
+    pub cluster_key: [u8; 32],
+    /// Whether a backup in a directory also holds the key, readable by its owner alone.
+    pub is_key_stored: bool,
+    /// Takes each timeline that has no majority from its most recent replica, at the risk of partial transactions.
+    pub is_salvage: bool,
+}
+
+pub enum Progress<'a> {
+    Copied {
+        timeline_count: usize,
+        total_count: usize,
+    },
+    /// An attempt failed, and another follows with a new cut.
+    Retrying(&'a anyhow::Error),
+}
+
+/// Writes one consistent snapshot of the cluster. `client` needs the operator's credential. After an error, `location`
+/// has no manifest, and can be used again.
+pub async fn take_backup(
+    client: &Client,
+    location: &Location,
+    options: &BackupOptions,
+    report_progress: &dyn Fn(Progress),
+) -> Result<Manifest> {
+    let store = &*location.open_store()?;
+    check_unused(store).await.with_context(|| format!("cannot use {location}"))?;
+    if let Location::Directory(path) = location {
+        prepare_directory(path, options).with_context(|| format!("cannot write to {location}"))?;
+    }
+    let mut attempt_count = 0;
+    let manifest = loop {
+        attempt_count += 1;
+        let mut pins = Pins::new(client.clone());
+        let result = attempt_backup(&mut pins, store, options, report_progress).await;
+        pins.release().await;
+        match result {
+            Ok(manifest) => break manifest,
+            Err(error) if attempt_count == MAX_ATTEMPT_COUNT => return Err(error),
+            Err(error) => report_progress(Progress::Retrying(&error)),
+        }
+        sleep(RETRY_DELAY).await;
+    };
+    let file = ManifestFile::new(manifest, &options.cluster_key);
+    (store.put_opts(&MANIFEST_NAME.into(), file.encode().into(), PutMode::Create.into()).await)
+        .with_context(|| format!("cannot write {}", location.join(MANIFEST_NAME)))?;
+    Ok(file.manifest)
+}
+
+/// Accepts an empty location, or what an interrupted backup has left.
+async fn check_unused(store: &dyn ObjectStore) -> Result<()> {
+    let listing = store.list_with_delimiter(None).await?;
+    let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
+    let mut names: BTreeSet<_> = paths.filter_map(Path::filename).collect();
+    ensure!(!names.contains(MANIFEST_NAME), "it already holds a backup; choose a new location");
+    if names.remove(CHUNK_DIRECTORY) {
+        names.remove(CLUSTER_KEY_FILE);
+    }
+    ensure!(names.is_empty(), "it is not empty: it has {:?}", names.first().unwrap_or(&""));
+    Ok(())
+}
+
+/// Writing the manifest later syncs the directory.
+fn prepare_directory(path: &std::path::Path, options: &BackupOptions) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path.join(CHUNK_DIRECTORY))?;
+    path.canonicalize()?.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())?;
+    let key_path = path.join(CLUSTER_KEY_FILE);
+    if options.is_key_stored {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(key_path)?;
+        writeln!(file, "{}", hex::encode(options.cluster_key))?;
+        file.sync_all()?;
+    }
+    Ok(())
+}
+
+async fn attempt_backup(
+    pins: &mut Pins,
+    store: &dyn ObjectStore,
+    options: &BackupOptions,
+    report_progress: &dyn Fn(Progress),
+) -> Result<Manifest> {
+    let start_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let cut = pins.establish_cut(options.is_salvage).await?;
+    let renew_pins = async {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            pins.renew().await;
+        }
+    };
+    let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_TIMELINES);
+    let mut writer = ChunkWriter { store, name_prefix: format!("{:08x}", pins.id.0), chunks: Vec::new() };
+    let copy_rows =
+        async { tokio::try_join!(read_timelines(pins, &cut, sender, report_progress), writer.write_pages(receiver)) };
+    let result = tokio::select! {
+        result = copy_rows => result,
+        never = renew_pins => never,
+    };
+    if result.is_err() {
+        writer.delete_chunks().await;
+    }
+    Ok(Manifest {
+        start_time_ms,
+        cut: cut.timestamp,
+        salvaged_timelines: cut.find_timelines(|_, timeline| matches!(timeline.source, Source::Salvaged { .. })),
+        timelines: result?.0,
+        chunks: writer.chunks,
+        code: cut.code,
+    })
+}
+
+async fn read_timelines(
+    pins: &Pins,
+    cut: &Cut,
+    sender: mpsc::Sender<Page>,
+    report_progress: &dyn Fn(Progress),
+) -> Result<Vec<TimelineRecord>> {
+    let reader = &RowReader { pins, sender, failed_nodes: RefCell::default() };
+    let mut reads = stream::iter((0..).map(TimelineId).zip(&cut.timelines))
+        .map(|(id, timeline)| async move { anyhow::Ok((id, reader.read_timeline(id, timeline).await?)) })
+        .buffer_unordered(MAX_CONCURRENT_TIMELINES);
+    let (mut records, mut timeline_count) = (vec![TimelineRecord::default(); cut.timelines.len()], 0);
+    while let Some((id, record)) = reads.try_next().await? {
+        records[id.0 as usize] = record;
+        timeline_count += 1;
+        report_progress(Progress::Copied { timeline_count, total_count: records.len() });
+    }
+    Ok(records)
+}
+
+struct RowReader<'a> {
+    pins: &'a Pins,
+    sender: mpsc::Sender<Page>,
+    /// These are asked last, so that a dead node costs one timeout and not one for each of its timelines.
+    failed_nodes: RefCell<BTreeSet<NodeId>>,
+}
+
+impl RowReader<'_> {
+    async fn read_timeline(&self, id: TimelineId, timeline: &CutTimeline) -> Result<TimelineRecord> {
+        let requested_replica_count = timeline.entry.requested_replica_count;
+        let mut record = TimelineRecord { requested_replica_count, ..TimelineRecord::default() };
+        let mut next_start = timeline.source.has_rows().then(Key::default);
+        while let Some(start) = next_start {
+            let page = self.read_page(id, timeline, &start).await?;
+            ensure!(
+                start.is_empty() || page.position == record.position,
+                "the cut of timeline={id} was at {:?}, and is now at {:?}",
+                record.position,
+                page.position
+            );
+            let rows: Vec<(Key, Row)> = postcard::from_bytes(&page.rows)?;
+            record.position = page.position;
+            record.row_count += rows.len() as u64;
+            next_start = rows.last().filter(|_| !page.is_last).map(|(key, _)| key.get_successor());
+            self.sender.send((id, page.rows)).await?;
+        }
+        Ok(record)
+    }
+
+    /// All sealed replicas have the same rows, so any can continue where another has failed.
+    async fn read_page(&self, id: TimelineId, timeline: &CutTimeline, start: &Key) -> Result<RowPage> {
+        let is_salvage = matches!(timeline.source, Source::Salvaged { .. });
+        let start = Bytes::copy_from_slice(start);
+        let request =
+            AdminRequest::Backup(BackupRequest::ReadRows { id: self.pins.id, timeline: id, start, is_salvage });
+        let mut nodes = timeline.list_source_nodes();
+        nodes.sort_by_key(|node| self.failed_nodes.borrow().contains(node));
+        let mut causes = Vec::new();
+        for node in nodes {
+            match self.pins.client.send_admin_request(Destination::Node(node), &request).await {
+                Ok(page) => return Ok(page),
+                Err(error) => causes.push(format!("node={node}: {error}")),
+            }
+            self.failed_nodes.borrow_mut().insert(node);
+        }
+        Err(anyhow!("cannot read timeline={id}: {}", causes.join("; ")))
+    }
+}
+
+struct ChunkWriter<'a> {
+    store: &'a dyn ObjectStore,
+    /// Keeps apart the chunks of different attempts.
+    name_prefix: String,
+    chunks: Vec<ChunkRecord>,
+}
+
+impl ChunkWriter<'_> {
+    async fn write_pages(&mut self, mut receiver: mpsc::Receiver<Page>) -> Result<()> {
+        loop {
+            let (mut pages, mut byte_count) = (Vec::new(), 0);
+            while byte_count < CHUNK_BYTES
+                && let Some(page) = receiver.recv().await
+            {
+                byte_count += page.1.len();
+                pages.push(page);
+            }
+            if pages.is_empty() {
+                return Ok(());
+            }
+            let name = format!("{CHUNK_DIRECTORY}/{}-{:06}", self.name_prefix, self.chunks.len());
+            let (record, encoded) = encode_chunk(name, &pages);
+            let path = Path::from(record.name.as_str());
+            self.store.put(&path, encoded.into()).await.with_context(|| format!("cannot write {path}"))?;
+            self.chunks.push(record);
+        }
+    }
+
+    /// A chunk that remains only wastes space, since no manifest names it.
+    async fn delete_chunks(&self) {
+        for chunk in &self.chunks {
+            if self.store.delete(&chunk.name.as_str().into()).await.is_err() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! `vatline backup`.
+
+use std::time::Instant;
+
+use anyhow::Context;
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use serde_json::json;
+use vatline_backup::{BackupOptions, CLUSTER_KEY_FILE, Location, Manifest, Progress, take_backup};
+use vatline_server::ClusterDirectory;
+
+use crate::{
+    options::ClusterOptions,
+    output::{format_list, format_wall_time, print_json, print_line},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A new or empty directory, or s3://BUCKET/PREFIX.
+    #[arg(value_name = "LOCATION")]
+    location: Location,
+    /// Leave the cluster key out of a directory. A backup to S3 never has it.
+    #[arg(long = "omit-cluster-key")]
+    is_key_omitted: bool,
+    /// Take each timeline that has no majority from a surviving replica, which can lack its last commits.
+    #[arg(long = "salvage")]
+    is_salvage: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn run(Arguments { location, is_key_omitted, is_salvage, cluster }: Arguments) -> anyhow::Result<()> {
+    let client = cluster.create_operator_client()?;
+    let cluster_key = ClusterDirectory::open(&cluster.directory)?.read_cluster_key()?;
+    let is_key_stored = !is_key_omitted && matches!(location, Location::Directory(_));
+    let (bar, start_time) = (create_progress_bar("timelines")?, Instant::now());
+    let report_progress = |progress: Progress| match progress {
+        Progress::Copied { timeline_count, total_count } => {
+            bar.set_length(total_count as u64);
+            bar.set_position(timeline_count as u64);
+        }
+        Progress::Retrying(error) => bar.suspend(|| eprintln!("warning: starting again: {error:#}")),
+    };
+    let options = BackupOptions { cluster_key, is_key_stored, is_salvage };
+    let result = take_backup(&client, &location, &options, &report_progress).await;
+    bar.finish_and_clear();
+    let manifest = result.context("no backup was made")?;
+    eprintln!("Backed up in {:.1?}.", start_time.elapsed());
+    if is_key_stored {
+        eprintln!("Keep it private: its {CLUSTER_KEY_FILE} can forge any token of this cluster.");
+    } else {
+        let path = cluster.directory.join(CLUSTER_KEY_FILE);
+        eprintln!("Keep a copy of {} elsewhere: a restore needs it for tokens to work.", path.display());
+    }
+    print_summary(&cluster, &location, &manifest)
+}
+
+pub fn create_progress_bar(unit: &str) -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{bar:30} {pos}/{len} {msg}, {elapsed}")?;
+    Ok(ProgressBar::new(0).with_style(style).with_message(unit.to_owned()))
+}
+
+pub fn print_summary(cluster: &ClusterOptions, location: &Location, manifest: &Manifest) -> anyhow::Result<()> {
+    let Manifest { start_time_ms, salvaged_timelines, timelines, .. } = manifest;
+    if !salvaged_timelines.is_empty() {
+        eprintln!(
+            "warning: these timelines had no majority, and may lack their last commits or parts of them: {}",
+            format_list(salvaged_timelines, 20)
+        );
+    }
+    let (time, row_count, byte_count) =
+        (format_wall_time(*start_time_ms), manifest.count_rows(), manifest.count_chunk_bytes());
+    if cluster.is_json {
+        return print_json(&json!({
+            "location": location.to_string(),
+            "time": time,
+            "timeline_count": timelines.len(),
+            "row_count": row_count,
+            "byte_count": byte_count,
+            "version": manifest.code.as_ref().map(|code| code.number),
+            "salvaged_timelines": salvaged_timelines,
+        }));
+    }
+    let (timeline_count, size) = (timelines.len(), HumanBytes(byte_count));
+    print_line(format!("{location}: {timeline_count} timelines, {row_count} rows and {size}, as of {time}"))
+}

@@ -1,0 +1,165 @@
+//! `vatline restore`.
+//!
+//! The cluster is written in a subdirectory and moved up when it is complete, so that no node can start on a part of it.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use vatline_backup::{Backup, CLUSTER_KEY_FILE, Location, RestoredNode};
+use vatline_server::{
+    ClusterDirectory,
+    config::{Config, read_text_file},
+    read_cluster_key,
+};
+use vatline_value::ClusterKey;
+
+use super::{
+    backup::{create_progress_bar, print_summary},
+    cluster::{DEFAULT_BASE_PORT, plan_nodes},
+    deploy::write_root_token,
+};
+use crate::{
+    local_cluster::{self, LocalCluster},
+    options::ClusterOptions,
+};
+
+const STAGING_DIRECTORY: &str = "restore.partial";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A directory or s3://BUCKET/PREFIX that `vatline backup` wrote.
+    #[arg(value_name = "LOCATION")]
+    location: Location,
+    /// The number of nodes to start on this machine.
+    #[arg(long = "nodes", value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    node_count: u16,
+    /// Write the nodes of these hosts, listed as for `cluster init`, and start none.
+    #[arg(long, value_name = "FILE", conflicts_with = "node_count")]
+    hosts_file: Option<PathBuf>,
+    /// The first port. Each node takes two.
+    #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT, value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: u16,
+    /// The cluster.key of the backed-up cluster [default: the one in the backup].
+    #[arg(long = "cluster-key", value_name = "FILE")]
+    cluster_key_path: Option<PathBuf>,
+    /// Generate a key, so that old tokens do not work, and new ones do not work on the old cluster.
+    #[arg(long = "new-cluster-key", conflicts_with = "cluster_key_path")]
+    is_key_replaced: bool,
+    /// Only check that the backup is complete and intact.
+    #[arg(long = "verify-only", conflicts_with_all = ["node_count", "hosts_file", "is_key_replaced"])]
+    is_verification: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { location, cluster, .. } = &arguments;
+    let backup = Backup::open(location).await?;
+    let cluster_key = find_cluster_key(&arguments, &backup)?;
+    let bar = create_progress_bar("chunks")?;
+    bar.set_length(backup.manifest().chunks.len() as u64);
+    let result = if arguments.is_verification {
+        backup.verify(&|| bar.inc(1)).await
+    } else {
+        write_cluster(&arguments, &backup, cluster_key, &|| bar.inc(1)).await
+    };
+    bar.finish_and_clear();
+    result?;
+
+    let path = cluster.directory.display();
+    if arguments.is_verification {
+        eprintln!("The backup is complete and intact.");
+    } else if arguments.hosts_file.is_some() {
+        eprintln!("Copy each directory in {path}/nodes to its host, and run `vatline node --config DIRECTORY` there.");
+    } else {
+        (LocalCluster::new(ClusterDirectory::open(&cluster.directory)?).start_nodes(None).await)
+            .context("the data is restored; start the nodes with `vatline cluster start`")?;
+        eprintln!("{} node(s) are serving; {path}/cluster.json lists them.", arguments.node_count);
+    }
+    print_summary(cluster, location, backup.manifest())
+}
+
+/// Returns `None` if the old key is not needed.
+fn find_cluster_key(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Option<[u8; 32]>> {
+    let Arguments { location, cluster_key_path, is_key_replaced, is_verification, .. } = arguments;
+    let stored_path = match location {
+        Location::Directory(path) if !is_key_replaced => Some(path.join(CLUSTER_KEY_FILE)).filter(|path| path.exists()),
+        _ => None,
+    };
+    let Some(path) = cluster_key_path.clone().or(stored_path) else {
+        ensure!(
+            *is_key_replaced || *is_verification,
+            "{location} has no {CLUSTER_KEY_FILE}: pass that of the backed-up cluster with --cluster-key, or give up \
+             all of its tokens with --new-cluster-key"
+        );
+        return Ok(None);
+    };
+    let cluster_key = read_cluster_key(&path)?;
+    ensure!(
+        backup.is_authenticated_by(&cluster_key),
+        "{} is not the key of the backed-up cluster, or the backup was altered",
+        path.display()
+    );
+    Ok(Some(cluster_key))
+}
+
+async fn write_cluster(
+    arguments: &Arguments,
+    backup: &Backup,
+    cluster_key: Option<[u8; 32]>,
+    report_progress: &dyn Fn(),
+) -> anyhow::Result<()> {
+    let path = &std::path::absolute(&arguments.cluster.directory)?;
+    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+    let lock = File::open(path)?;
+    lock.try_lock().with_context(|| format!("another command is using {}", path.display()))?;
+    for entry in fs::read_dir(path)? {
+        let name = entry?.file_name();
+        ensure!(
+            name == STAGING_DIRECTORY,
+            "{} has {name:?}: a restore needs an empty --cluster directory",
+            path.display()
+        );
+    }
+    let staging_path = path.join(STAGING_DIRECTORY);
+    if staging_path.exists() {
+        fs::remove_dir_all(&staging_path)?;
+    }
+    match write_staged_cluster(arguments, backup, cluster_key, &staging_path, report_progress).await {
+        Ok(staged) => staged.move_into(path),
+        Err(error) => {
+            // The next restore removes whatever remains.
+            let _ = fs::remove_dir_all(&staging_path);
+            Err(error.context("nothing was restored"))
+        }
+    }
+}
+
+async fn write_staged_cluster(
+    arguments: &Arguments,
+    backup: &Backup,
+    cluster_key: Option<[u8; 32]>,
+    path: &Path,
+    report_progress: &dyn Fn(),
+) -> anyhow::Result<ClusterDirectory> {
+    let directory = match &arguments.hosts_file {
+        Some(hosts_path) => {
+            let nodes = plan_nodes(&read_text_file(hosts_path)?, 1, arguments.base_port)?;
+            ClusterDirectory::create(path, &nodes, cluster_key)?
+        }
+        None => local_cluster::create_directory(path, arguments.node_count, arguments.base_port, cluster_key)?,
+    };
+    let listed_nodes = directory.read_manifest()?.nodes;
+    let Config { cluster_id, members, .. } = Config::load(&directory.get_config_path(listed_nodes[0].id))?;
+    let nodes = members.iter().zip(listed_nodes);
+    let nodes =
+        nodes.map(|(member, listed)| RestoredNode { member: member.into(), data_directory: listed.data_directory });
+    backup.write_data_directories(&cluster_id, &nodes.collect::<Vec<_>>(), report_progress).await?;
+    if let Some(code) = &backup.manifest().code {
+        write_root_token(path, &ClusterKey::new(directory.read_cluster_key()?).issue_token(code.root))?;
+    }
+    Ok(directory)
+}

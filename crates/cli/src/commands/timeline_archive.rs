@@ -1,0 +1,78 @@
+//! The part of `vatline timeline turns` that reads the archive.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use vatline_backup::{Location, archive::TurnReader};
+use vatline_client::Client;
+use vatline_model::{
+    TimelineId,
+    admin::{
+        AdminRequest,
+        backup::ArchiveReport,
+        replication::{ChainPosition, TurnDescription},
+        server::ServerRequest,
+    },
+};
+
+use crate::{
+    options::{ask_nodes, list_node_ids},
+    output::print_line,
+};
+
+/// How long the archive may make no progress while nodes upload their spools.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+fn print_turn(turn: TurnDescription) -> anyhow::Result<()> {
+    print_line(serde_json::to_string(&turn)?)
+}
+
+/// Prints what the archive has, without a cluster.
+pub async fn print_archive(location: &Location, timeline: TimelineId, from_index: Option<u64>) -> anyhow::Result<()> {
+    let mut reader = TurnReader::new(location, timeline, from_index)?;
+    if let Some(index) = reader.read_turns(None, print_turn).await? {
+        bail!("{location} has a gap before turn index={index}; continue with --from {index}");
+    }
+    reader.position().map(drop).with_context(|| {
+        format!("{location} has no such turns of timeline={timeline}; an archive's location ends in its cluster's id")
+    })
+}
+
+/// Prints the turns from `from_index` up to `end`, where a replica's retained entries start. Returns false if the
+/// cluster has no archive.
+pub async fn print_dropped_turns(
+    client: &Client,
+    timeline: TimelineId,
+    from_index: u64,
+    end: ChainPosition,
+) -> anyhow::Result<bool> {
+    let Some(location) = find_archive(client).await? else { return Ok(false) };
+    let mut reader = TurnReader::new(&location, timeline, Some(from_index))?;
+    let mut deadline = Instant::now() + UPLOAD_TIMEOUT;
+    loop {
+        let previous_position = reader.position();
+        let index_after_gap = reader.read_turns(Some(end), print_turn).await?;
+        if reader.position() == Some(end) {
+            return Ok(true);
+        } else if reader.position() != previous_position {
+            deadline = Instant::now() + UPLOAD_TIMEOUT;
+        } else if Instant::now() >= deadline {
+            let missing_index = reader.position().map_or(from_index, |position| position.turn_count + 1);
+            let next_index = index_after_gap.unwrap_or(end.turn_count + 1);
+            bail!(
+                "the turns from index={missing_index} of timeline={timeline} are not in {location}, and no node has \
+                 uploaded them in timeout={UPLOAD_TIMEOUT:?}; continue with --from {next_index}"
+            );
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Also has the nodes upload their spools. Any of them may have hosted the timeline within the upload interval.
+async fn find_archive(client: &Client) -> anyhow::Result<Option<Location>> {
+    let nodes = list_node_ids(client).await?.into_iter();
+    let requests = nodes.map(|node| (node, AdminRequest::Server(ServerRequest::UploadArchive)));
+    let replies = ask_nodes::<Option<ArchiveReport>>(client, requests).await;
+    replies.into_iter().find_map(|(_, reply)| reply.ok()?).map(|report| report.location.parse()).transpose()
+}

@@ -1,0 +1,129 @@
+//! The turn archive of a running cluster.
+
+use std::{fs, io::Write, path::PathBuf};
+
+use serde_json::Value as Json;
+
+use crate::{
+    backup::LEDGER_PATH,
+    harness::{TestCluster, wait_until},
+};
+
+/// Returns a cluster that checkpoints often, and the directory of its archive, whose parent is `archive`.
+fn start_archiving_cluster(node_count: u16, settings: &str) -> (TestCluster, PathBuf) {
+    let cluster = TestCluster::start(node_count);
+    cluster.run(&["cluster", "stop"]);
+    for node in 1..=node_count {
+        let path = cluster.path.join(format!("nodes/{node}/node.toml"));
+        let lines =
+            format!("[storage]\ncheckpoint_interval = '100ms'\n[archive]\nlocation = '../../archive'\n{settings}");
+        fs::OpenOptions::new().append(true).open(path).unwrap().write_all(lines.as_bytes()).unwrap();
+    }
+    cluster.run(&["cluster", "start"]);
+    cluster.run(&["deploy", LEDGER_PATH]);
+    let founding = fs::read_to_string(cluster.path.join("founding.toml")).unwrap();
+    let archive_path = cluster.path.join("archive").join(founding.split('"').nth(1).unwrap());
+    (cluster, archive_path)
+}
+
+fn open_account(cluster: &TestCluster) -> (String, String) {
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    let timeline = cluster.run_json(&["locate", &account])["timeline"].to_string();
+    (account, timeline)
+}
+
+fn read_metric(cluster: &TestCluster, name: &str) -> f64 {
+    let (_, text) = cluster.send_http(1, "GET", "/metrics", b"").unwrap();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+}
+
+/// Restarts the cluster until it retains no turn of `timeline`.
+fn drop_retained_turns(cluster: &TestCluster, timeline: &str) {
+    wait_until(|| {
+        cluster.run(&["cluster", "stop"]);
+        cluster.run(&["cluster", "start"]);
+        cluster.run(&["timeline", "turns", timeline]).is_empty()
+    });
+}
+
+#[test]
+fn dropped_turns_are_read_from_the_archive_and_verified() {
+    let (cluster, archive_path) = start_archiving_cluster(3, "");
+    let (account, timeline) = open_account(&cluster);
+    let mut expected = Vec::new();
+    for _ in 0..3 {
+        (0..10).for_each(|_| drop(cluster.run(&["call", &account, "credit", "1"])));
+        let from_index = (expected.len() + 1).to_string();
+        expected
+            .extend(cluster.run(&["timeline", "turns", &timeline, "--from", &from_index]).lines().map(String::from));
+        drop_retained_turns(&cluster, &timeline);
+    }
+    assert_eq!(expected.len(), 31);
+    cluster.run(&["call", &account, "credit", "1"]);
+    let turns = cluster.run(&["timeline", "turns", &timeline, "--from", "5"]);
+    let (dropped, retained) = turns.rsplit_once('\n').unwrap();
+    assert_eq!(dropped, expected[4..].join("\n"));
+    assert_eq!(serde_json::from_str::<Json>(retained).unwrap()["index"], 32);
+
+    cluster.run(&["cluster", "stop"]);
+    let read_archive = ["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()];
+    assert!(cluster.run(&read_archive).starts_with(&expected.join("\n")));
+    for entry in fs::read_dir(archive_path.join(&timeline)).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    cluster.assert_failure(&read_archive, "does not match its checksum");
+}
+
+/// Fills the spool of a node whose archive cannot be written, and returns an account and its timeline.
+fn fill_spool(cluster: &TestCluster) -> (String, String) {
+    let (account, timeline) = open_account(cluster);
+    for seed in 1..=4u64 {
+        let text: String = (0..4000u64)
+            .map(|index| format!("{:x}", (seed << 20 | index).wrapping_mul(0x9e37_79b9_7f4a_7c15)))
+            .collect();
+        cluster.run(&["call", &account, "setDescription", &format!("text {text}")]);
+    }
+    wait_until(|| read_metric(cluster, "vatline_archive_spooled_bytes") >= 65536.0);
+    (account, timeline)
+}
+
+#[test]
+fn an_unreachable_archive_loses_no_turn() {
+    let (cluster, archive_path) = start_archiving_cluster(1, "max_spool_bytes = 65536");
+    let obstacle = archive_path.parent().unwrap();
+    fs::write(obstacle, "not a directory").unwrap();
+    let (account, timeline) = fill_spool(&cluster);
+    wait_until(|| read_metric(&cluster, "vatline_archive_is_failing") == 1.0);
+    cluster.run(&["call", &account, "credit", "1"]);
+    wait_until(|| cluster.read_node_log(1).contains("checkpoints wait"));
+    let expected = cluster.run(&["timeline", "turns", &timeline, "--from", "1"]);
+    assert_eq!(expected.lines().count(), 6);
+
+    cluster.run(&["cluster", "stop"]);
+    cluster.run(&["cluster", "start"]);
+    fs::remove_file(obstacle).unwrap();
+    drop_retained_turns(&cluster, &timeline);
+    assert_eq!(cluster.run(&["timeline", "turns", &timeline, "--from", "1"]), expected);
+}
+
+#[test]
+fn discarded_turns_are_counted_and_reported_as_a_gap() {
+    let (cluster, archive_path) = start_archiving_cluster(1, "max_spool_bytes = 65536\nwhen_full = 'discard_turns'");
+    let obstacle = archive_path.parent().unwrap();
+    fs::write(obstacle, "not a directory").unwrap();
+    let (account, timeline) = fill_spool(&cluster);
+    cluster.run(&["call", &account, "credit", "1"]);
+    wait_until(|| read_metric(&cluster, "vatline_archive_discarded_turns_total") > 0.0);
+    drop_retained_turns(&cluster, &timeline);
+
+    fs::remove_file(obstacle).unwrap();
+    wait_until(|| read_metric(&cluster, "vatline_archive_spooled_bytes") == 0.0);
+    cluster.run(&["call", &account, "credit", "1"]);
+    drop_retained_turns(&cluster, &timeline);
+    assert_eq!(cluster.run(&["timeline", "turns", &timeline, "--from", "7"]).lines().count(), 1);
+    let read_archive = ["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()];
+    cluster.assert_failure(&read_archive, "has a gap before turn index=7");
+}

@@ -1,0 +1,236 @@
+//! Backups of running clusters, and their restores.
+
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
+
+use futures_util::{StreamExt, future::join_all, stream};
+use rustix::process::Signal;
+use serde_json::json;
+use vatline_client::{CallOptions, Client, ClientConfig, Outcome, Token, TransactionId, parse_token};
+
+use crate::harness::{TestCluster, find_free_ports, wait_until};
+
+pub const LEDGER_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/ledger.ts");
+const ACCOUNT_COUNT: usize = 24;
+const CONCURRENCY: usize = 48;
+
+#[derive(Clone)]
+struct Payment {
+    id: TransactionId,
+    sender: usize,
+    receiver: usize,
+    amount: i64,
+    is_acknowledged: bool,
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
+
+fn create_client(cluster: &TestCluster) -> Client {
+    Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap().with_timeout(std::time::Duration::from_secs(60))
+}
+
+fn get_backup_path(cluster: &TestCluster, name: &str) -> String {
+    cluster.temporary_directory.path().join(name).to_str().unwrap().to_owned()
+}
+
+fn restore_cluster(backup_path: &str, node_count: u16, extra_arguments: &[&str]) -> TestCluster {
+    let (cluster, base_port) = (TestCluster::new(), find_free_ports(2 * node_count).to_string());
+    let arguments = ["restore", backup_path, "--nodes", &node_count.to_string(), "--base-port", &base_port];
+    cluster.run(&[&arguments, extra_arguments].concat());
+    cluster
+}
+
+/// Each payment is listed before it is sent. New vats are created meanwhile.
+async fn send_payments(
+    client: Client,
+    root: Token,
+    accounts: &[Token],
+    payments: &Mutex<Vec<Payment>>,
+    is_stopped: &AtomicBool,
+) {
+    let client = &client;
+    let send_serially = |task: usize| async move {
+        for step in (task..).step_by(CONCURRENCY + 1).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
+            if task == 0 && step < 200 * CONCURRENCY {
+                let _ = client.call(root, "openAccount", &[]).await;
+            }
+            let (sender, receiver, amount) = (step % ACCOUNT_COUNT, step / 7 % ACCOUNT_COUNT, 1 + step as i64 % 97);
+            let method = ["transfer", "transfer", "transfer", "sendAmount", "scheduleAmount"][step % 5];
+            let arguments = [accounts[receiver].into(), (amount as i32).into()];
+            let mut call = client.prepare_call(accounts[sender], method, &arguments, CallOptions::default()).unwrap();
+            let index = {
+                let mut payments = payments.lock().unwrap();
+                payments.push(Payment { id: call.id().clone(), sender, receiver, amount, is_acknowledged: false });
+                payments.len() - 1
+            };
+            let is_acknowledged = call.send().await.is_ok();
+            payments.lock().unwrap()[index].is_acknowledged = is_acknowledged;
+        }
+    };
+    join_all((0..CONCURRENCY).map(send_serially)).await;
+}
+
+/// Every account must reach exactly the state that the payments with the outcome `committed` give it. `earlier` is
+/// the start of `payments`, as it was when the backup began.
+fn check_payments(cluster: &TestCluster, accounts: &[Token], earlier: &[Payment], payments: &[Payment]) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let client = create_client(cluster);
+    let outcomes = stream::iter(payments).map(|payment| client.get_outcome(accounts[payment.sender], &payment.id));
+    let outcomes: Vec<_> = runtime.block_on(outcomes.buffered(256).map(Result::unwrap).collect());
+    let mut expected = [[0; 2]; ACCOUNT_COUNT];
+    for (index, (payment, outcome)) in payments.iter().zip(outcomes).enumerate() {
+        if outcome == Outcome::Committed {
+            expected[payment.sender][0] -= payment.amount;
+            expected[payment.receiver][0] += payment.amount;
+            expected[payment.receiver][1] += 1;
+        } else {
+            assert!(!earlier.get(index).is_some_and(|payment| payment.is_acknowledged), "payment {index} was lost");
+        }
+    }
+    let read_states = || {
+        let read_state = |&account| runtime.block_on(client.query(account, "getState", &[])).unwrap();
+        accounts
+            .iter()
+            .map(read_state)
+            .map(|state| [0, 1].map(|index| state[index].as_i64().unwrap()))
+            .collect::<Vec<_>>()
+    };
+    wait_until(|| {
+        let status = cluster.run_json(&["status"]);
+        let mut reports = status["nodes"].as_array().unwrap().iter().map(|node| &node["transactions"]);
+        let count_credits = |states: &[[i64; 2]]| states.iter().map(|state| state[1]).sum::<i64>();
+        let is_idle =
+            reports.all(|report| report["undelivered_message_count"] == 0 && report["next_timer_due_ms"].is_null());
+        is_idle && status["prepared_count"] == 0 && count_credits(&read_states()) >= count_credits(&expected)
+    });
+    assert_eq!(read_states(), expected);
+}
+
+#[test]
+fn a_backup_under_load_restores_exactly_on_another_size() {
+    let cluster = TestCluster::start(4);
+    let root = parse_token(cluster.run_json(&["deploy", LEDGER_PATH])["root"].as_str().unwrap()).unwrap();
+    let tokens: Vec<_> = (0..ACCOUNT_COUNT).map(|_| cluster.run(&["call", "root", "openAccount"])).collect();
+    let accounts: Vec<_> = tokens.iter().map(|token| parse_token(token).unwrap()).collect();
+    // Several pages of one timeline.
+    cluster.run(&["call", &tokens[0], "storeDocuments", "0", "300", "10000"]);
+
+    let (payments, is_stopped) = (Mutex::new(Vec::new()), AtomicBool::new(false));
+    let take_backup = |name| {
+        let start_count = payments.lock().unwrap().len();
+        wait_until(|| payments.lock().unwrap().len() > start_count + 1000);
+        let (path, earlier) = (get_backup_path(&cluster, name), payments.lock().unwrap().clone());
+        cluster.run(&["backup", &path]);
+        (path, earlier, payments.lock().unwrap().clone())
+    };
+    let backups = thread::scope(|scope| {
+        scope.spawn(|| block_on(send_payments(create_client(&cluster), root, &accounts, &payments, &is_stopped)));
+        let backups = scope.spawn(|| {
+            let first = take_backup("first");
+            cluster.signal_node(cluster.find_leader(&tokens[0]), Signal::KILL);
+            [first, take_backup("with a dead node")]
+        });
+        let backups = backups.join();
+        is_stopped.store(true, Ordering::Relaxed);
+        backups.unwrap()
+    });
+    cluster.run(&["cluster", "stop"]);
+
+    for ((path, earlier, payments), node_count) in backups.iter().zip([6, 1]) {
+        let restored = restore_cluster(path, node_count, &[]);
+        check_payments(&restored, &accounts, earlier, payments);
+        assert_eq!(restored.run_json(&["query", &tokens[0], "countDocuments", "10000"])["result"], 300);
+        let account = restored.run(&["call", "root", "openAccount"]);
+        restored.run(&["call", &account, "transfer", &tokens[1], "5"]);
+        assert_eq!(restored.run_json(&["deploy", LEDGER_PATH])["version"], 2);
+    }
+}
+
+#[test]
+fn a_restored_node_that_loses_its_disk_is_rebuilt() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let (account, path) = (cluster.open_account(70), get_backup_path(&cluster, "backup"));
+    cluster.run(&["backup", &path]);
+    let restored = restore_cluster(&path, 3, &[]);
+    restored.run(&["cluster", "stop", "--node", "1"]);
+    fs::remove_dir_all(restored.read_node(1)["data_directory"].as_str().unwrap()).unwrap();
+    restored.run(&["cluster", "start"]);
+    wait_until(|| restored.run_json(&["status"])["under_replicated_timelines"] == json!([]));
+    restored.signal_node(2, Signal::KILL);
+    wait_until(|| restored.try_run(&["query", &account, "getBalance"]).stdout == b"70\n");
+}
+
+#[test]
+fn a_lost_majority_is_salvaged_only_on_request() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let (account, path) = (cluster.open_account(70), get_backup_path(&cluster, "backup"));
+    let survivor = cluster.find_leader(&account);
+    (1..=3).filter(|node| *node != survivor).for_each(|node| cluster.signal_node(node, Signal::KILL));
+    wait_until(|| cluster.run_json(&["status"])["unavailable_timelines"][0] == 0);
+    cluster.assert_failure(&["backup", &path], "no backup was made");
+    TestCluster::new().assert_failure(&["restore", &path], "the backup did not finish");
+
+    let timeline = parse_token(&account).unwrap().reference.timeline;
+    let summary = cluster.run_json(&["backup", &path, "--salvage"]);
+    assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timeline)), "{summary}");
+    assert_eq!(restore_cluster(&path, 3, &[]).run(&["query", &account, "getBalance"]), "70");
+}
+
+#[test]
+fn damaged_backups_and_wrong_keys_are_refused() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let (account, path) = (cluster.open_account(70), get_backup_path(&cluster, "bäck up"));
+    let directory = Path::new(&path);
+    cluster.run(&["backup", &path]);
+    assert_eq!(directory.join("cluster.key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    cluster.assert_failure(&["backup", &path], "already holds a backup");
+    cluster.assert_failure(&["backup", cluster.path.to_str().unwrap()], "is not empty");
+    cluster.assert_failure(&["restore", &path], "needs an empty --cluster directory");
+
+    let (restored, base_port) = (TestCluster::new(), find_free_ports(2).to_string());
+    let restore = ["restore", &path, "--nodes", "1", "--base-port", &base_port];
+    let assert_edit_is_refused = |file: &Path, edit: &dyn Fn(&mut Vec<u8>), expected| {
+        let original = fs::read(file).unwrap();
+        let mut edited = original.clone();
+        edit(&mut edited);
+        fs::write(file, edited).unwrap();
+        restored.assert_failure(&restore, expected);
+        restored.assert_failure(&["restore", &path, "--verify-only"], expected);
+        assert!(fs::read_dir(&restored.path).into_iter().flatten().next().is_none());
+        fs::write(file, original).unwrap();
+    };
+    let replace_text = |old: &'static str, new: &'static str| {
+        move |bytes: &mut Vec<u8>| *bytes = String::from_utf8_lossy(bytes).replacen(old, new, 1).into_bytes()
+    };
+    let chunk = fs::read_dir(directory.join("chunks")).unwrap().next().unwrap().unwrap().path();
+    let manifest = directory.join("manifest.json");
+    assert_edit_is_refused(&chunk, &|bytes| bytes[50] ^= 1, "does not match its checksum");
+    assert_edit_is_refused(&chunk, &|bytes| bytes.truncate(50), "byte_count=50");
+    assert_edit_is_refused(&manifest, &replace_text("\"row_count\": 0", "\"row_count\": 1"), "their checksum");
+    assert_edit_is_refused(&manifest, &replace_text("version\": 1", "version\": 2"), "format_version=2");
+    assert_edit_is_refused(&directory.join("cluster.key"), &|bytes| *bytes = vec![b'0'; 64], "is not the key");
+    restored.run(&["restore", &path, "--verify-only"]);
+
+    let keyless_path = get_backup_path(&cluster, "keyless");
+    cluster.run(&["backup", &keyless_path, "--omit-cluster-key"]);
+    restored.assert_failure(&["restore", &keyless_path], "pass that of the backed-up cluster with --cluster-key");
+    let key_path = cluster.path.join("cluster.key");
+    let with_old_key = restore_cluster(&keyless_path, 1, &["--cluster-key", key_path.to_str().unwrap()]);
+    assert_eq!(with_old_key.run(&["query", &account, "getBalance"]), "70");
+    let with_new_key = restore_cluster(&keyless_path, 1, &["--new-cluster-key"]);
+    with_new_key.assert_failure(&["query", &account, "getBalance"], "invalid_reference");
+    assert_eq!(with_new_key.run(&["query", "root", "echo", "1"]), "1");
+}

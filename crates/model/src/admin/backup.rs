@@ -1,0 +1,89 @@
+//! The requests with which `vatline backup` reads a consistent cut from the nodes. Every one can be repeated safely.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{base64_encoding, replication::ChainPosition};
+use crate::{TimelineId, Timestamp};
+
+/// Chosen at random for each attempt to take a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BackupId(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackupRequest {
+    /// Pins the state of the node's replicas until [`Self::End`], or until no request has named `id` for 30 s.
+    /// Answered with a [`Timestamp`] that no pinned log entry exceeds.
+    Begin {
+        id: BackupId,
+    },
+    /// Makes each led timeline commit an entry above `cut`, which is the maximum of the answers to [`Self::Begin`].
+    /// Answered with a list of [`PinnedReplica`]; repeat the request until they are sealed.
+    Seal {
+        id: BackupId,
+        cut: Timestamp,
+    },
+    /// Only keeps the pin from expiring.
+    Renew {
+        id: BackupId,
+    },
+    /// Answered with a [`RowPage`] of the rows at the cut, from the key `start` on. The replica must be sealed, unless
+    /// `is_salvage` accepts whatever its log holds.
+    ReadRows {
+        id: BackupId,
+        timeline: TimelineId,
+        #[serde(with = "base64_encoding")]
+        start: Bytes,
+        is_salvage: bool,
+    },
+    End {
+        id: BackupId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedReplica {
+    pub timeline: TimelineId,
+    pub state: CutState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CutState {
+    /// The node is one of the founders of a new timeline, and has never had a replica of it.
+    Uncreated,
+    /// The replica knows of no committed entry above the cut. Its log ends at this term and index.
+    Open {
+        term: u64,
+        entry_index: u64,
+    },
+    Sealed,
+    /// Sealed, and no entry in the cut has a write or a turn.
+    Empty,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RowPage {
+    /// The last entry in the cut. It is the same on every sealed replica.
+    pub position: ChainPosition,
+    /// A `Vec<(Key, Row)>` in postcard, in ascending order of key.
+    #[serde(with = "base64_encoding")]
+    pub rows: Bytes,
+    pub is_last: bool,
+}
+
+/// The `archive` field of a node report. Fields that end in `_total` count from the start of the process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveReport {
+    /// The directory or URL of this cluster's archive.
+    pub location: String,
+    /// Turns on this node's disk that wait for their upload.
+    pub spooled_bytes: u64,
+    pub max_spool_bytes: u64,
+    /// Whether the latest upload failed.
+    pub is_failing: bool,
+    pub uploaded_bytes_total: u64,
+    /// Turns that this node gave up, because its spool was full or damaged. Other replicas may archive them.
+    pub discarded_turns_total: u64,
+}
