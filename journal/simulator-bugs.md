@@ -1,0 +1,33 @@
+# Bugs that the simulator found
+
+A seed applies to the commit at which it was found. The first 5,200 seeds of the composed node had 8 failures.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1890, 7854 | **An acknowledged commit was lost** | A leader counts its own sync before any peer has witnessed it. Back on a copy without that entry, it voted for the replica that also lacked it | A restarted replica first asks where the others' logs end (`replica-identity.md`) |
+| 441, 861, with a stub for transactions | A timeline was unavailable for good | A reordered rejection counted as proof that a healthy voter had lost entries. It was removed just after the third voter had lost its disk | The follower decides whether it has lost anything |
+| 3115, and about 1 seed in 1,500 | The same | A vat that was founded on two nodes, while the third was down, lost one disk | The survivor takes over, and serves when a second voter has joined |
+| 2822 | The same | As above, with the promotion of the third voter in the log and not known to be committed | The survivor commits the promotion, and holds an ordinary election |
+| 847 | The same | Only a learner knew that the removal of a voter was committed. The voters still needed three votes of four, and two nodes were gone | A replica without a leader tells the others its commit index |
+| 13325 | The same | A leader committed its own removal. Its node was no longer watched, so it was never suspected | A removed leader does not count as live |
+| 4599 | Promise 5: cells stayed locked | An acceptor answered each recovery ballot to the dead leader of a timeline that it did not host. Nothing waits for such an answer, so nothing probed. Acknowledgements of messages had the same fault. On a large cluster this is the usual case | A request names its sender as the leader |
+| 15459, 21099 | Promise 5: cells stayed in doubt after the loss of one timeline | The witness was a spare vat that had been placed on a dead node and had never started | Witnesses come from the founding vats |
+| 4560, 4527, 4054, 2678 | Group commit never finished | Once a queue's delay passed the roots' timeout, each member was forwarded again. The queue executed only abandoned copies, whose batches were refused | A queue ejects a member at half that timeout |
+| 2947 | Two channels stopped for good | Each handler sent to the other's full outbox | A full outbox refuses only calls |
+| 9626 | A timer was a minute late after a clock step | Distant timers were checked once a minute | Every 10 s |
+
+Only the first bug gave a wrong answer. None was in Paxos Commit, locking or validation; most were in membership changes
+and in finding leaders.
+
+## Options for two voters
+
+Not founding a vat on two nodes would have been one line. But a cluster of three with one node down could then create no
+vat, which is far more common than the loss of a second disk. A survivor that serves alone was rejected, because it would
+acknowledge commits with one copy. The first version of the fix missed that membership changes take effect when applied;
+a review found that, not the simulator.
+
+## Regression tests
+
+The scenarios for seeds 1890, 3115, 4599, 15459 and 2947 were each seen to fail with the fix removed. The scenario of a
+long queue passes without its fix, because the livelock also needs stale copies from clients. That bug, and those of seeds
+2822, 847 and 13325, are guarded only by random seeds, which hit them between once in 1,300 and once in 20,000.
