@@ -35,7 +35,7 @@ pub enum FaultKind {
     GracefulStop,
     Pause,
     Isolation,
-    /// Only the peers see their connections reset, so they elect new leaders while the node still believes that it leads.
+    /// Only the peers see a reset, so they elect new leaders while the node still believes that it leads.
     UnnoticedIsolation,
     OneWayIsolation,
     PartialPartition,
@@ -87,6 +87,22 @@ const COMBINABLE_KINDS: [FaultKind; 25] = [
     Drain,
     AddNode,
     Deploy,
+];
+
+/// Changes of membership, and the faults that interrupt them most severely.
+pub const MEMBERSHIP_KINDS: [FaultKind; 12] = [
+    Move,
+    Move,
+    Move,
+    Move,
+    Drain,
+    EmptyDisk,
+    EmptyDisk,
+    CopiedDisk,
+    CrashWithinFlush,
+    CrashWithinFlush,
+    UnnoticedIsolation,
+    NetworkNoise,
 ];
 
 pub fn draw_fault_kinds(rng: &mut SmallRng) -> Vec<FaultKind> {

@@ -22,9 +22,12 @@ struct Arguments {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The number of consecutive seeds.
+    /// The number of seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// The distance between seeds. With 20, every seed runs the same kind of scenario.
+    #[arg(long, default_value_t = 1)]
+    stride: u64,
     /// The default is the number of cores.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -60,14 +63,15 @@ fn main() -> ExitCode {
     }));
 
     let started_at = Instant::now();
-    let (next_seed, failure_count) = (AtomicU64::new(arguments.seed), AtomicU64::new(0));
+    let (next_index, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let totals = Mutex::new(Statistics::default());
     let run_seeds = || {
         while failure_count.load(Ordering::Relaxed) < arguments.max_failures {
-            let seed = next_seed.fetch_add(1, Ordering::Relaxed);
-            if seed - arguments.seed >= arguments.count {
+            let index = next_index.fetch_add(1, Ordering::Relaxed);
+            if index >= arguments.count {
                 return;
             }
+            let seed = arguments.seed.wrapping_add(index.wrapping_mul(arguments.stride));
             CURRENT_SEED.set(seed);
             let result = std::panic::catch_unwind(|| match arguments.scale {
                 Some(node_count) => run_scale_scenario(seed, node_count),

@@ -1,6 +1,6 @@
 //! Recovery of a timeline that has two voters, one of which has lost its disk.
 //!
-//! A timeline has two voters while it is repaired, and when it was founded while a node was down. Every commit and every
+//! A timeline has two voters while it is repaired, and when it was founded while a node was down. Every commit and
 //! election needed both, so the survivor has all committed entries and no other leader can exist. It therefore votes
 //! and acknowledges in place of the lost voter until it has removed it. It does not serve before a second voter has
 //! joined, so nothing is reported as committed with one copy.

@@ -16,18 +16,27 @@ use crate::{
     Simulation,
     checker::Violation,
     draw_duration,
-    faults::{FaultInjector, draw_fault_kinds},
+    faults::{FaultInjector, MEMBERSHIP_KINDS, draw_fault_kinds},
 };
 
-/// Runs the outage scenario for one seed in 20, and random faults for the others.
+/// Of 20 seeds, one takes a timeline's majority, one concentrates on membership, and the others draw their faults.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
-    if seed % 20 == 19 { run_outage_scenario(seed) } else { run_fault_scenario(seed) }
+    match seed % 20 {
+        19 => run_outage_scenario(seed),
+        remainder => run_fault_scenario(seed, remainder == 18),
+    }
 }
 
 /// Sends bursts of requests, and injects most faults in the middle of a burst.
-pub fn run_fault_scenario(seed: u64) -> Result<Statistics, Violation> {
+fn run_fault_scenario(seed: u64, is_changing_membership: bool) -> Result<Statistics, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let (options, fault_kinds) = (settings::draw_options(&mut rng), draw_fault_kinds(&mut rng));
+    let mut options = settings::draw_options(&mut rng);
+    let (fault_kinds, max_burst_fault_count) = if is_changing_membership {
+        options.node_count = options.node_count.max(4);
+        (MEMBERSHIP_KINDS.to_vec(), 10)
+    } else {
+        (draw_fault_kinds(&mut rng), 3)
+    };
     tracing::info!(?options, ?fault_kinds, "scenario");
     let round_trip = options.network_latency * 2 + options.max_sync_time;
     let mut simulation = Simulation::new(rng.random(), options);
@@ -46,7 +55,7 @@ pub fn run_fault_scenario(seed: u64) -> Result<Statistics, Violation> {
         for _ in 0..request_count {
             simulation.submit_random_program(time + rng.random_range(Duration::ZERO..length));
         }
-        for _ in 0..rng.random_range(0..=3) {
+        for _ in 0..rng.random_range(0..=max_burst_fault_count) {
             if let Some(&kind) = fault_kinds.choose(&mut rng) {
                 injector.schedule_fault(time + rng.random_range(Duration::ZERO..length + round_trip * 4), kind);
             }

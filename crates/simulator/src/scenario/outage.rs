@@ -76,7 +76,6 @@ pub fn run_outage_scenario(seed: u64) -> Result<Statistics, Violation> {
     simulation.run_for(timeout + Duration::from_millis(500))?;
     let create_probe = |&(program, is_touching_lost_timeline, task)| {
         let task = simulation.clients.get_task(task);
-        let is_refusal = |body: &ResponseBody| matches!(body, ResponseBody::Aborted { failure, .. } if failure.code == ErrorCode::TimelineUnavailable);
         let executed_at = task.result.as_ref().filter(|(_, body)| !is_refusal(body)).map(|(time, _)| *time);
         OutageProbe {
             description: format!("{program:?} with lost_timeline={lost_timeline}, result={:?}", task.result),
@@ -88,6 +87,10 @@ pub fn run_outage_scenario(seed: u64) -> Result<Statistics, Violation> {
     check_fault_isolation(&tasks.iter().map(create_probe).collect::<Vec<_>>(), timeout)?;
     simulation.verify()?;
     Ok(Statistics::collect(&simulation))
+}
+
+fn is_refusal(body: &ResponseBody) -> bool {
+    matches!(body, ResponseBody::Aborted { failure, .. } if failure.code == ErrorCode::TimelineUnavailable)
 }
 
 impl Simulation {

@@ -24,7 +24,8 @@ const IDLE_PERIOD: Duration = Duration::from_secs(10);
 /// Heartbeats to about a dozen peers. Any work per timeline or per cluster member exceeds it.
 const MAX_IDLE_FRAMES_PER_NODE_AND_SECOND: u64 = 80;
 
-/// Creates vats until there are 120 timelines per node, sends traffic while 1% of the nodes crash, and then measures the idle cluster.
+/// Creates vats until there are 120 timelines per node, sends traffic while 1% of the nodes crash, and then measures
+/// the idle cluster.
 pub fn run_scale_scenario(seed: u64, node_count: u32) -> Result<Statistics, Violation> {
     let mut simulation = Simulation::new(seed, ClusterOptions::new(node_count));
     simulation.deploy(MAX_ROOT_COUNT)?;

@@ -216,7 +216,6 @@ impl Generator {
                 }
             }
             Send | SetTimer => {
-                // A timer fires in the timeline of its sender or in another; both are delivered exactly once.
                 let destination = self.draw_timeline();
                 let delay_ms = if kind == SetTimer { self.rng.random_range(1..2000) } else { 0 };
                 let handler = self.draw_handler(timeline, destination);
