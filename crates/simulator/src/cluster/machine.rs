@@ -88,6 +88,7 @@ pub(super) struct Process {
     pub checkpoint: Option<CheckpointJob>,
     /// The time of the one `Run` event that counts.
     pub next_run_at: Duration,
+    pub busy_run_count: u32,
     pub is_paused: bool,
     pub is_stopping: bool,
     /// The process crashes in the middle of a flush, after this many more effects.
@@ -164,6 +165,7 @@ impl Machine {
             is_syncing: false,
             checkpoint: None,
             next_run_at: Duration::MAX,
+            busy_run_count: 0,
             is_paused: false,
             is_stopping: false,
             remaining_effect_count: None,

@@ -32,6 +32,8 @@ use crate::{draw_duration, queue::EventQueue};
 
 /// The simulated cost of one iteration of a node's loop. Inputs that arrive within it share a flush.
 const MIN_LOOP_TIME: Duration = Duration::from_micros(20);
+/// A node that asks for this many flushes in a row, each without waiting, is in a busy loop.
+const MAX_BUSY_RUN_COUNT: u32 = 100;
 const SUPERVISOR_DELAY: Duration = Duration::from_secs(1);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -316,6 +318,8 @@ impl Cluster {
             return self.crash_node(node, crash);
         }
         let deadline = process.started_at.saturating_add(process.node.get_deadline());
+        process.busy_run_count = if deadline <= self.time { process.busy_run_count + 1 } else { 0 };
+        assert!(process.busy_run_count < MAX_BUSY_RUN_COUNT, "node={node} spins at time={:?}", self.time);
         self.request_run(node, deadline.max(self.time + MIN_LOOP_TIME));
         for event in events {
             let delay = draw_duration(&mut self.rng, MIN_LOOP_TIME, Duration::from_millis(50));

@@ -241,8 +241,12 @@ impl Transactions {
         for (timeline, refusal) in refusals {
             match refusal {
                 Refusal::Conflict(rows) => {
-                    let addresses =
-                        rows.into_iter().filter(|(_, is_hot)| !is_hot).map(|(key, _)| RowAddress { timeline, key });
+                    // Without an exact lock, an addition that escrow refuses would get its reservation at once, and spin.
+                    let is_batched = transaction.can_join_batch();
+                    let addresses = rows
+                        .into_iter()
+                        .filter(|(_, is_hot)| !(*is_hot && is_batched))
+                        .map(|(key, _)| RowAddress { timeline, key });
                     transaction.exact_rows.extend(addresses);
                 }
                 Refusal::OutboxFull { destination } => {
