@@ -21,6 +21,7 @@ pub use history::{Fault, History};
 pub use load::LoadOptions;
 pub use nemesis::FaultKind;
 pub use report::format_report;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -34,6 +35,8 @@ use crate::{
 
 /// The load runs without a fault for this long before and after each one.
 const QUIET_DURATION: Duration = Duration::from_secs(1);
+/// During an outage, each waiting HTTP request has a connection.
+const FILE_DESCRIPTOR_COUNT: u64 = 10_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LocalOptions {
@@ -52,6 +55,7 @@ pub async fn run_local_test(
     options: LoadOptions,
     faults: &[FaultKind],
 ) -> anyhow::Result<History> {
+    reserve_file_descriptors()?;
     let operator = Arc::new(Operator::new(binary, cluster_directory.to_owned()));
     let mut cluster = LocalCluster::start(operator.clone(), local.node_count, local.base_port).await?;
     let mut history = record_history(operator, options, async |nemesis, history| {
@@ -83,6 +87,7 @@ pub async fn run_external_test(
     faults: &[FaultKind],
     fault_interval: Duration,
 ) -> anyhow::Result<History> {
+    reserve_file_descriptors()?;
     let operator = Arc::new(Operator::new(binary, cluster_directory.to_owned()));
     record_history(operator, options, async |nemesis, history| {
         let deadline = Instant::now() + duration;
@@ -120,4 +125,15 @@ async fn record_history(
         history.incidents.push(format!("{error:#}"));
     }
     Ok(history)
+}
+
+/// Raises the limit and grows the table now. Linux blocks every thread that opens a socket while it grows the table,
+/// which can take seconds on a busy machine and would stall the proxies.
+fn reserve_file_descriptors() -> std::io::Result<()> {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let count = maximum.map_or(FILE_DESCRIPTOR_COUNT, |maximum| maximum.min(FILE_DESCRIPTOR_COUNT));
+    setrlimit(Resource::Nofile, Rlimit { current: current.map(|current| current.max(count)), maximum })?;
+    // This fails only if the descriptor is in use, and then the table is large enough.
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32 - 1).ok();
+    Ok(())
 }
