@@ -10,6 +10,7 @@ vatline=${CARGO_TARGET_DIR:-target}/release/vatline
 work_directory=$(mktemp -d)
 export VATLINE_CLUSTER=$work_directory/cluster
 progress_log=$work_directory/progress.log
+report=$work_directory/report.txt
 plot=${CARGO_TARGET_DIR:-target}/demo.svg
 
 stop_demo() {
@@ -29,12 +30,13 @@ read_number() {
 "$vatline" cluster start --nodes 5 ${BASE_PORT:+--base-port "$BASE_PORT"}
 touch "$progress_log"
 "$vatline" bench furlong --scale 0.02 --rate 2000 --duration "$duration_seconds" --plot "$plot" \
-  2> >(tee "$progress_log" >&2) &
+  >"$report" 2>>"$progress_log" &
 bench_pid=$!
+tail -n +1 -f "$progress_log" >&2 &
 
 until grep -q 'measuring for' "$progress_log"; do
   if ! kill -0 "$bench_pid" 2>/dev/null; then
-    echo "error: the benchmark ended before its measurement" >&2
+    echo "error: the benchmark ended before its measurement: $(tail -n 1 "$progress_log")" >&2
     exit 1
   fi
   sleep 0.1
@@ -48,4 +50,7 @@ leader_pid=$(read_number pid <"$VATLINE_CLUSTER/cluster.json" | sed -n "${leader
 echo "Killing node $leader (pid $leader_pid), the leader of the hot timeline" >&2
 kill -KILL "$leader_pid"
 
-wait "$bench_pid"
+status=0
+wait "$bench_pid" || status=$?
+cat "$report"
+exit "$status"
