@@ -13,12 +13,18 @@ use std::{
 };
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::Exp1;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tokio::{runtime::Runtime, sync::mpsc, time::sleep};
+use tokio::{
+    runtime::Runtime,
+    sync::{Semaphore, mpsc},
+    task::unconstrained,
+    time::{sleep, timeout_at},
+};
 use vatline_client::{
     CallOptions, Client, ClientConfig, Error, ErrorCode, Failure, Outcome, PreparedCall, Token, Value,
 };
@@ -29,8 +35,9 @@ use crate::{
     violations::Violations,
 };
 
-/// Bounds a worker's memory. A request beyond it is not sent, and has infinite latency.
-const MAX_OUTSTANDING_REQUEST_COUNT: usize = 250_000;
+/// Per worker. Further requests wait in a queue, at no cost, and that wait is part of their latency. Without the limit,
+/// the timers of a backlog keep a worker too busy to clear it.
+const MAX_OUTSTANDING_REQUEST_COUNT: u32 = 20_000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -247,20 +254,21 @@ impl<W: Workload> Worker<W> {
         });
         let client = self.client.with_timeout(plan.timeout);
         let context = Arc::new(Context { workload, client, plan, observation, records });
-        // Each outstanding request holds one reference to `context`.
+        let slots = Arc::new(Semaphore::new(MAX_OUTSTANDING_REQUEST_COUNT as usize));
         self.runtime.block_on(async {
             while let Some(batch) = batches.recv().await {
                 for (scheduled_time, operation) in batch {
-                    if Arc::strong_count(&context) > MAX_OUTSTANDING_REQUEST_COUNT {
+                    // Acquiring is unconstrained, so that a batch is started whole and shares its writes.
+                    let acquire_slot = unconstrained(slots.clone().acquire_owned());
+                    let Ok(slot) = timeout_at((scheduled_time + plan.timeout).into(), acquire_slot).await else {
                         context.record_timing(&operation, scheduled_time, None, None);
                         continue;
-                    }
-                    tokio::spawn(context.clone().run_operation(operation, scheduled_time));
+                    };
+                    let request = context.clone().run_operation(operation, scheduled_time);
+                    tokio::spawn(request.map(|()| drop(slot)));
                 }
             }
-            while Arc::strong_count(&context) > 1 {
-                sleep(Duration::from_millis(10)).await;
-            }
+            drop(slots.acquire_many(MAX_OUTSTANDING_REQUEST_COUNT).await);
         });
         let records = Arc::into_inner(context).expect("no request is outstanding").records.into_inner();
         self.ledger = records.ledger;

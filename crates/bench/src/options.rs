@@ -5,7 +5,7 @@ use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
 use crate::driver::Plan;
 
 /// The rate that one thread sustains with ample headroom.
-const RATE_PER_THREAD: f64 = 50_000.0;
+const RATE_PER_THREAD: f64 = 15_000.0;
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 
 #[derive(Clone, Debug, clap::Args)]
