@@ -13,7 +13,7 @@ use vatline_client::{
 };
 use vatline_model::admin::{
     AdminRequest,
-    directory::{Application, Class, DirectoryRequest, Location},
+    directory::{Application, DirectoryRequest, Location},
 };
 
 use crate::progress::{finish_phase, start_phase};
@@ -72,12 +72,7 @@ impl Cluster {
 }
 
 pub fn compile_application(sources: &[(&str, &str)]) -> Result<Application> {
-    let bundle = vatline_compiler::compile_sources(sources)?;
-    Ok(Application {
-        classes: bundle.classes.iter().map(|class| Class { name: class.name.clone(), id: class.id }).collect(),
-        root_class: bundle.get_class(bundle.root_class).context("the bundle has no root class")?.name.clone(),
-        bundle: bundle.encode(),
-    })
+    Ok(vatline_compiler::compile_sources(sources)?.to_application())
 }
 
 /// Returns true for an error that says nothing about the application's state.

@@ -14,7 +14,7 @@ mod source_map;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::ClassId;
+use vatline_model::{ClassId, admin::directory};
 
 pub use guard::*;
 pub use source_map::*;
@@ -134,6 +134,13 @@ impl Bundle {
         let bundle: Self = postcard::from_bytes(body)?;
         bundle.check_indexes()?;
         Ok(bundle)
+    }
+
+    /// Returns the bundle as the directory stores it.
+    pub fn to_application(&self) -> directory::Application {
+        let classes = self.classes.iter().map(|class| directory::Class { name: class.name.clone(), id: class.id });
+        let root_class = self.get_class(self.root_class).expect("a bundle has its root class").name.clone();
+        directory::Application { bundle: self.encode(), classes: classes.collect(), root_class }
     }
 
     pub fn get_class(&self, id: ClassId) -> Option<&Class> {

@@ -14,7 +14,7 @@ use vatline_client::{Client, Token, format_token};
 use vatline_compiler::Bundle;
 use vatline_model::{
     DeployNumber, Engine, Lane,
-    admin::directory::{Application, Class, DeployReply, MAX_BUNDLE_BYTES},
+    admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
 };
 use vatline_script::ScriptEngine;
 
@@ -48,15 +48,13 @@ pub async fn run(Arguments { entry_path, cluster }: Arguments) -> anyhow::Result
 
 /// Loads `bundle` in a local engine first, so that an error in its top-level code never reaches the cluster.
 pub fn build_application(bundle: &Bundle) -> anyhow::Result<Application> {
-    let encoded = bundle.encode();
-    let byte_count = encoded.len();
+    let application = bundle.to_application();
+    let byte_count = application.bundle.len();
     ensure!(byte_count <= MAX_BUNDLE_BYTES, "bundle_bytes={byte_count} exceeds max_bundle_bytes={MAX_BUNDLE_BYTES}");
-    ScriptEngine::new(Lane::Background).install_deploy(DeployNumber(1), &encoded).map_err(|failure| {
+    ScriptEngine::new(Lane::Background).install_deploy(DeployNumber(1), &application.bundle).map_err(|failure| {
         anyhow!("the application fails to load: {}\n{}", failure.message, failure.stack.unwrap_or_default())
     })?;
-    let classes = bundle.classes.iter().map(|class| Class { name: class.name.clone(), id: class.id }).collect();
-    let root_class = bundle.get_class(bundle.root_class).expect("a bundle has its root class").name.clone();
-    Ok(Application { bundle: encoded, classes, root_class })
+    Ok(application)
 }
 
 /// Deploys, prints warnings, and keeps the root's token in `cluster_directory`.
