@@ -96,9 +96,7 @@ impl<'a> Delivery<'a> {
             }
             now = Instant::now();
             if now >= deadline {
-                let is_refusal = self.outstanding.is_empty() && self.can_refuse();
-                let refusal = is_refusal.then(|| Error::Refused(self.router.describe_outage(self.timeline)));
-                return Err(refusal.unwrap_or(Error::Timeout { id: None, timeout }));
+                return Err(Error::Timeout { id: None, timeout });
             }
         }
     }

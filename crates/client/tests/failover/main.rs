@@ -143,6 +143,13 @@ async fn call_that_may_have_been_proposed_is_never_refused() {
 }
 
 #[tokio::test]
+async fn timeout_before_a_connection_does_not_blame_the_timeline() {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let error = send_call(&cluster.create_client().with_timeout(Duration::ZERO)).await;
+    assert!(matches!(error, Err(Error::Timeout { id: Some(_), .. })), "{error:?}");
+}
+
+#[tokio::test]
 async fn refusal_by_a_minority_is_not_reported() {
     let cluster = MockCluster::start([Refusing(ErrorCode::TimelineUnavailable), Leader, Follower(Some(2))]).await;
     let client = cluster.create_client();
