@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{DeployNumber, Failure, Key, ObjectId, Reference, Row, RowAddress, Scan, TimelineId};
+use crate::{CellValue, DeployNumber, Failure, Key, ObjectId, Reference, Row, RowAddress, Scan, TimelineId};
 
 /// The encoding of `undefined` in the value format. Every other value is opaque below the engine.
 pub const ENCODED_UNDEFINED: &[u8] = &[0];
@@ -123,7 +123,7 @@ pub enum AddError {
 /// [`NotFetched`].
 pub trait Turn {
     /// Reads one cell. It conflicts only with writes of that cell.
-    fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<Bytes>, NotFetched>;
+    fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<CellValue>, NotFetched>;
 
     /// Reads all cells of a row. It conflicts with every write of the row.
     fn read_row(&mut self, row: &RowAddress) -> Result<Row, NotFetched>;
@@ -138,7 +138,7 @@ pub trait Turn {
     fn create_row(&mut self, row: &RowAddress);
 
     /// Sets a cell, or removes it if `value` is `None`. The row need not be fetched.
-    fn write_cell(&mut self, row: &RowAddress, column: &[u8], value: Option<Bytes>);
+    fn write_cell(&mut self, row: &RowAddress, column: &[u8], value: Option<CellValue>);
 
     /// Removes all cells of a row. The row need not be fetched.
     fn delete_row(&mut self, row: &RowAddress);

@@ -2,10 +2,9 @@
 
 use std::{fmt, ops::Deref};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smallvec::SmallVec;
+use serde::{Deserialize, Serialize};
 
-use crate::{ObjectId, TimelineId};
+use crate::{ObjectId, SmallBytes, TimelineId};
 
 /// The maximum length of a row key, in bytes.
 pub const MAX_KEY_BYTES: usize = 4096;
@@ -41,17 +40,10 @@ pub enum KeySpace {
     ClassCount = 0x13,
 }
 
-/// A short byte string, stored inline up to 32 bytes: a row key or a column name.
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key(SmallVec<[u8; 32]>);
-
-/// The derived implementation copies byte by byte.
-impl Clone for Key {
-    #[inline]
-    fn clone(&self) -> Self {
-        Self(SmallVec::from_slice(&self.0))
-    }
-}
+/// A row key or a column name.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Key(SmallBytes);
 
 impl Key {
     #[inline]
@@ -66,9 +58,8 @@ impl Key {
 
     #[must_use]
     #[inline]
-    pub fn with_suffix(mut self, suffix: &[u8]) -> Self {
-        self.0.extend_from_slice(suffix);
-        self
+    pub fn with_suffix(self, suffix: &[u8]) -> Self {
+        Self(self.0.with_suffix(suffix))
     }
 
     pub fn is_in(&self, space: KeySpace) -> bool {
@@ -84,7 +75,7 @@ impl Key {
 impl From<&[u8]> for Key {
     #[inline]
     fn from(bytes: &[u8]) -> Self {
-        Self(SmallVec::from_slice(bytes))
+        Self(bytes.into())
     }
 }
 
@@ -99,19 +90,7 @@ impl Deref for Key {
 
 impl fmt::Debug for Key {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "\"{}\"", self.escape_ascii())
-    }
-}
-
-impl Serialize for Key {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self)
-    }
-}
-
-impl<'de> Deserialize<'de> for Key {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        <&[u8] as de::Deserialize>::deserialize(deserializer).map(Self::from)
+        self.0.fmt(formatter)
     }
 }
 

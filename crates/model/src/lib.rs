@@ -13,6 +13,7 @@ mod ids;
 mod key;
 mod placement;
 mod row;
+mod small_bytes;
 mod time;
 mod timelines;
 
@@ -22,5 +23,6 @@ pub use ids::*;
 pub use key::*;
 pub use placement::*;
 pub use row::*;
+pub use small_bytes::*;
 pub use time::*;
 pub use timelines::*;

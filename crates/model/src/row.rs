@@ -5,15 +5,19 @@
 
 use std::fmt;
 
-use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::SmallBytes;
 
 /// The maximum encoded size of a row, in bytes.
 pub const MAX_ROW_BYTES: usize = 16 << 20;
 
-/// An immutable set of columns. Cloning does not copy them. The default is the empty, or absent, row.
+/// An immutable set of columns. Cloning takes constant time. The default is the empty, or absent, row.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub struct Row(Bytes);
+pub struct Row(SmallBytes);
+
+/// The content of one cell.
+pub type CellValue = SmallBytes;
 
 #[derive(Debug, thiserror::Error)]
 #[error("row of {byte_count} bytes has a truncated or unsorted column")]
@@ -32,7 +36,7 @@ impl Row {
                 _ => return Err(MalformedRow { byte_count: encoded.len() }),
             }
         }
-        Ok(Self(Bytes::copy_from_slice(encoded)))
+        Ok(Self(encoded.into()))
     }
 
     /// Returns a row whose only column has the empty name.
@@ -45,10 +49,12 @@ impl Row {
         self.get_column(&[])
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -60,12 +66,14 @@ impl Row {
     }
 
     pub fn get_column(&self, name: &[u8]) -> Option<&[u8]> {
-        self.columns().find(|column| column.0 == name).map(|column| column.1)
+        // Most names differ in their length or their first byte, which saves a call of `memcmp`.
+        let is_named = |other: &[u8]| other.len() == name.len() && other.first() == name.first() && other == name;
+        self.columns().find(|column| is_named(column.0)).map(|column| column.1)
     }
 
-    /// Like [`Self::get_column`], but the result shares ownership of the row's buffer.
-    pub fn share_column(&self, name: &[u8]) -> Option<Bytes> {
-        self.get_column(name).map(|value| self.0.slice_ref(value))
+    /// Like [`Self::get_column`], with an owned result.
+    pub fn copy_column(&self, name: &[u8]) -> Option<CellValue> {
+        self.get_column(name).map(CellValue::from)
     }
 
     /// Returns this row with columns set (`Some`) or removed (`None`). `changes` must ascend strictly by name.
@@ -97,7 +105,8 @@ impl Row {
                 encoded.extend_from_slice(part);
             }
         }
-        Self([&encoded, remaining].concat().into())
+        encoded.extend_from_slice(remaining);
+        Self(encoded[..].into())
     }
 }
 

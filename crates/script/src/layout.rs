@@ -13,9 +13,10 @@
 
 use std::num::NonZeroU64;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::{Bounds, DeployNumber, FacetId, Key, KeySpace, ObjectId, Reference, RowAddress, TimelineId};
+use vatline_model::{
+    Bounds, CellValue, DeployNumber, FacetId, Key, KeySpace, ObjectId, Reference, RowAddress, TimelineId,
+};
 use vatline_value::MAX_SAFE_INTEGER;
 
 const FORMAT_VERSION: u8 = 1;
@@ -42,7 +43,7 @@ pub struct Header {
 }
 
 impl Header {
-    pub fn encode(&self) -> Bytes {
+    pub fn encode(&self) -> CellValue {
         encode_tagged(FORMAT_VERSION, self)
     }
 
@@ -63,7 +64,7 @@ pub enum Descriptor {
 }
 
 impl Descriptor {
-    pub fn encode(&self) -> Bytes {
+    pub fn encode(&self) -> CellValue {
         encode_tagged(DESCRIPTOR_TAG, self)
     }
 
@@ -106,7 +107,7 @@ pub struct FacetRecord<'a> {
 }
 
 impl<'a> FacetRecord<'a> {
-    pub fn encode(&self) -> Bytes {
+    pub fn encode(&self) -> CellValue {
         encode_tagged(FORMAT_VERSION, self)
     }
 
@@ -115,9 +116,9 @@ impl<'a> FacetRecord<'a> {
     }
 }
 
-fn encode_tagged(tag: u8, value: &impl Serialize) -> Bytes {
+fn encode_tagged(tag: u8, value: &impl Serialize) -> CellValue {
     let prefix = smallvec::SmallVec::<[u8; 64]>::from_slice(&[tag]);
-    Bytes::copy_from_slice(&postcard::to_extend(value, prefix).expect("writing to a vector cannot fail"))
+    CellValue::copy_from_slice(&postcard::to_extend(value, prefix).expect("writing to a vector cannot fail"))
 }
 
 fn decode_tagged<'a, T: Deserialize<'a>>(tag: u8, cell: &'a [u8]) -> Option<T> {

@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use vatline_model::{
-    AddError, Bounds, Engine, Execution, Invocation, InvocationKind, Key, KeyRange, Message, NotFetched, ObjectId, Row,
-    RowAddress, Scan, TimelineId, Turn, decode_counter, encode_counter,
+    AddError, Bounds, CellValue, Engine, Execution, Invocation, InvocationKind, Key, KeyRange, Message, NotFetched,
+    ObjectId, Row, RowAddress, Scan, TimelineId, Turn, decode_counter, encode_counter,
 };
 
 /// How the rows outside the target's timeline become available.
@@ -153,8 +152,8 @@ fn get_addresses(timeline: TimelineId, range: &KeyRange) -> std::ops::Range<RowA
 }
 
 impl Turn for MemoryTurn<'_> {
-    fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<Bytes>, NotFetched> {
-        let cell = self.require_row(row)?.share_column(column);
+    fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<CellValue>, NotFetched> {
+        let cell = self.require_row(row)?.copy_column(column);
         self.trace.reads.push((row.clone(), Some(column.into())));
         Ok(cell)
     }
@@ -185,7 +184,7 @@ impl Turn for MemoryTurn<'_> {
         }
     }
 
-    fn write_cell(&mut self, row: &RowAddress, column: &[u8], value: Option<Bytes>) {
+    fn write_cell(&mut self, row: &RowAddress, column: &[u8], value: Option<CellValue>) {
         self.trace.writes.push((row.clone(), Some(column.into())));
         self.update_row(row, |previous| previous.with_changes([(column, value.as_deref())]));
     }

@@ -1,6 +1,5 @@
 //! The cell in the root that makes a turn happen exactly once, and one execution of a turn under it.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{
     DeployNumber, ENCODED_UNDEFINED, Engine, Execution, Invocation, Key, KeySpace, Message, RowAddress, TimelineId,
@@ -61,7 +60,7 @@ impl Claim {
         }
         let root = invocation.target.timeline;
         let address = RowAddress { timeline: root, key: self.get_key() };
-        let put = |value: Vec<u8>| Write::Put(Some(Bytes::from(value)));
+        let put = |value: Vec<u8>| Write::Put(Some(value[..].into()));
         match *self {
             Self::Outcome { id, retention } => {
                 let is_stored = retention != Retention::UntilAcknowledged || self.needs_acknowledgement(verdict);

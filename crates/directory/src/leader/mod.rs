@@ -58,7 +58,7 @@ impl Leader {
     pub fn load(context: &Context, timelines: &mut impl Timelines) -> Self {
         let rows = scan_prefix(timelines, RECORD_KEY_PREFIX);
         let mut map = context.map.clone();
-        let records = rows.iter().map(|(_, row)| row.share_column(&[]).unwrap_or_default());
+        let records = rows.iter().map(|(_, row)| bytes::Bytes::copy_from_slice(row.get_value().unwrap_or_default()));
         if let Err(error) = map.apply_records(records) {
             panic!("cannot read the rows of the directory timeline: {error}");
         }

@@ -161,7 +161,7 @@ impl Replicator {
             eviction_cursor: 0,
             recovered_node_values: all_values
                 .into_iter()
-                .filter_map(|(key, row)| Some((key, row.share_column(&[])?)))
+                .filter_map(|(key, row)| Some((key, bytes::Bytes::copy_from_slice(row.get_value()?))))
                 .collect(),
         };
         let context = &mut replicator.context;

@@ -5,8 +5,7 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
-use vatline_model::{ErrorCode, Key, KeyRange, NotFetched, RowAddress, Scan};
+use vatline_model::{CellValue, ErrorCode, Key, KeyRange, NotFetched, RowAddress, Scan};
 
 use super::{Runner, Step, counters::Attachment, scheduler::Operation};
 use crate::{
@@ -25,7 +24,7 @@ pub enum CollectionOperation {
     Get(Key),
     Has(Key),
     /// Sets an entry, or deletes it.
-    Write(Key, Option<Bytes>),
+    Write(Key, Option<CellValue>),
     GetSize,
     Scan(Box<ScanProgress>),
 }
@@ -86,7 +85,7 @@ impl Runner<'_> {
         self.require_changeable(&collection)?;
         let key = self.encode_map_key(&collection, key)?;
         let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
-        self.charge_write(key.len() + cell.as_ref().map_or(0, Bytes::len))?;
+        self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
         self.post_operation(Operation::Collection { collection, operation: CollectionOperation::Write(key, cell) })
     }
 
@@ -159,8 +158,9 @@ impl Runner<'_> {
         self.submit_operation(Operation::Collection { collection, operation: CollectionOperation::Scan(progress) })
     }
 
-    fn encode_entry(&self, collection: &Attachment, value: &Value) -> JsResult<Bytes> {
-        self.encode_value(value, MAX_STORED_VALUE_BYTES, &|| format!("{}[...]", self.describe_attachment(collection)))
+    fn encode_entry(&self, collection: &Attachment, value: &Value) -> JsResult<CellValue> {
+        let describe_entry = || format!("{}[...]", self.describe_attachment(collection));
+        self.with_encoding(value, MAX_STORED_VALUE_BYTES, &describe_entry, CellValue::copy_from_slice)
     }
 
     fn encode_map_key(&self, map: &Attachment, key: &Value) -> JsResult<Key> {
@@ -184,7 +184,7 @@ impl Runner<'_> {
         row
     }
 
-    fn read_entry(&self, collection: &Attachment, key: &Key) -> Result<Option<Bytes>, NotFetched> {
+    fn read_entry(&self, collection: &Attachment, key: &Key) -> Result<Option<CellValue>, NotFetched> {
         let row = self.declare_entry_row(collection, key);
         self.turn().read_cell(&row, VALUE_COLUMN)
     }

@@ -5,9 +5,8 @@ use std::{
     rc::Rc,
 };
 
-use bytes::Bytes;
 use rustc_hash::FxHashSet;
-use vatline_model::{AddError, Bounds, ErrorCode, Key, decode_counter, encode_counter};
+use vatline_model::{AddError, Bounds, CellValue, ErrorCode, Key, decode_counter, encode_counter};
 
 use super::{Runner, objects::Instance, tables::Handle};
 use crate::{
@@ -122,7 +121,7 @@ impl Runner<'_> {
         self.write_cell(
             &attachment.owner.row,
             &name.counter_column,
-            Some(Bytes::copy_from_slice(&encode_counter(count))),
+            Some(CellValue::copy_from_slice(&encode_counter(count))),
         )
     }
 

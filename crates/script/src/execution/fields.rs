@@ -2,8 +2,7 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
-use vatline_model::{ErrorCode, Key, Row};
+use vatline_model::{CellValue, ErrorCode, Key, Row};
 
 use super::{Runner, Tables, objects::Instance};
 use crate::{
@@ -21,7 +20,7 @@ pub struct Field {
     key_id: u32,
     name: Rc<FieldName>,
     /// The cell, as the turn has it.
-    stored: Option<Bytes>,
+    stored: Option<CellValue>,
     content: Content,
 }
 
@@ -71,7 +70,7 @@ impl Runner<'_> {
         Ok(Some(fields.len() - 1))
     }
 
-    pub(super) fn read_object_cell(&self, instance: &Instance, column: &[u8]) -> Option<Bytes> {
+    pub(super) fn read_object_cell(&self, instance: &Instance, column: &[u8]) -> Option<CellValue> {
         self.turn().read_cell(&instance.row, column).expect("the row of a loaded object is fetched")
     }
 
@@ -190,7 +189,7 @@ impl Runner<'_> {
                     Some(attachment) => Some(attachment.descriptor.encode()),
                     None => {
                         let copy_if_changed = |encoded: &[u8]| {
-                            (stored.as_deref() != Some(encoded)).then(|| Bytes::copy_from_slice(encoded))
+                            (stored.as_deref() != Some(encoded)).then(|| CellValue::copy_from_slice(encoded))
                         };
                         match self.with_encoding(&value, MAX_STORED_VALUE_BYTES, &describe_field, copy_if_changed)? {
                             None => continue,
@@ -204,7 +203,8 @@ impl Runner<'_> {
             }
             self.require_writable(|| format!("change {}", describe_field()))?;
             let is_declared = name.is_undefined_omitted || name.initializer.is_some();
-            let (old_bytes, new_bytes) = (stored.map_or(0, |cell| cell.len()), cell.as_ref().map_or(0, Bytes::len));
+            let (old_bytes, new_bytes) =
+                (stored.map_or(0, |cell| cell.len()), cell.as_ref().map_or(0, |cell| cell.len()));
             may_be_large |= new_bytes > old_bytes && (new_bytes > SMALL_FIELD_BYTES || !is_declared);
             instance.fields.borrow_mut()[index].stored.clone_from(&cell);
             self.write_cell(&instance.row, &name.column, cell)?;

@@ -29,7 +29,8 @@ use std::{
 
 use bytes::Bytes;
 use vatline_model::{
-    ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane, NotFetched, RowAddress, Turn,
+    CellValue, ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane, NotFetched,
+    RowAddress, Turn,
 };
 
 pub use self::tables::Tables;
@@ -262,8 +263,8 @@ impl<'a> Runner<'a> {
         self.context.check_interrupt()
     }
 
-    fn write_cell(&self, row: &RowAddress, column: &[u8], value: Option<Bytes>) -> JsResult<()> {
-        self.charge_write(row.key.len() + column.len() + value.as_ref().map_or(0, Bytes::len))?;
+    fn write_cell(&self, row: &RowAddress, column: &[u8], value: Option<CellValue>) -> JsResult<()> {
+        self.charge_write(row.key.len() + column.len() + value.as_ref().map_or(0, |value| value.len()))?;
         self.turn().write_cell(row, column, value);
         Ok(())
     }

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use vatline_model::{
-    AddError, Bounds, ClassId, DeployNumber, ENCODED_UNDEFINED, Engine, ErrorCode, Execution, Failure, Invocation,
-    InvocationKind, Key, KeyRange, KeySpace, Lane, Message, NotFetched, ObjectId, Reference, RowAddress, Scan,
-    TimelineId, Turn, decode_counter,
+    AddError, Bounds, CellValue, ClassId, DeployNumber, ENCODED_UNDEFINED, Engine, ErrorCode, Execution, Failure,
+    Invocation, InvocationKind, Key, KeyRange, KeySpace, Lane, Message, NotFetched, ObjectId, Reference, RowAddress,
+    Scan, TimelineId, Turn, decode_counter,
 };
 
 use super::{
@@ -154,7 +154,7 @@ impl Interpreter<'_> {
                 match set {
                     Set::Rows(timeline) => {
                         let row = get_entry_row(timeline, ELEMENT_TABLE, element);
-                        self.turn.write_cell(&row, b"", Some(Bytes::from_static(b"present")));
+                        self.turn.write_cell(&row, b"", Some(CellValue::copy_from_slice(b"present")));
                     }
                     Set::Bits(field) => {
                         self.add_unbounded(&get_object_row(field.object), &[BITS_COLUMN, field.index], 1 << element);
@@ -198,7 +198,7 @@ impl Interpreter<'_> {
                 let timeline = self.fetch(|turn| turn.claim_vat(replica_count))?;
                 let row = get_entry_row(timeline, VAT_TABLE, self.id.0.into());
                 self.turn.create_row(&row);
-                self.turn.write_cell(&row, b"", Some(Bytes::from_static(b"created")));
+                self.turn.write_cell(&row, b"", Some(CellValue::copy_from_slice(b"created")));
                 self.observations.push(Observation::VatCreated(timeline));
             }
             Step::ReadVat(timeline) => {
@@ -210,7 +210,7 @@ impl Interpreter<'_> {
                 let prefix = get_entry_row(timeline, PURGE_TABLE, self.id.0.into());
                 for suffix in 0..3 {
                     let row = RowAddress { timeline, key: prefix.key.clone().with_suffix(&[suffix]) };
-                    self.turn.write_cell(&row, b"", Some(Bytes::from_static(b"unreachable")));
+                    self.turn.write_cell(&row, b"", Some(CellValue::copy_from_slice(b"unreachable")));
                 }
                 self.turn.purge_rows(&prefix);
             }
@@ -245,7 +245,7 @@ impl Interpreter<'_> {
         }
     }
 
-    fn read_field(&mut self, field: Field, column_kind: u8) -> Result<Option<Bytes>, Stop> {
+    fn read_field(&mut self, field: Field, column_kind: u8) -> Result<Option<CellValue>, Stop> {
         self.fetch(|turn| turn.read_cell(&get_object_row(field.object), &[column_kind, field.index]))
     }
 
@@ -297,8 +297,8 @@ fn decode_entry_number(key: &Key) -> u64 {
     u64::from_be_bytes(*key.last_chunk().expect("an entry key ends with its number"))
 }
 
-fn encode_cell(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("cells are serializable").into()
+fn encode_cell(value: &impl Serialize) -> CellValue {
+    postcard::to_stdvec(value).expect("cells are serializable")[..].into()
 }
 
 fn decode_cell<T: DeserializeOwned>(cell: &[u8]) -> T {

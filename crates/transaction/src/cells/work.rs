@@ -5,10 +5,11 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vatline_model::{Bounds, Key, KeyRange, Message, Row, TimelineId, TurnRecord, decode_counter, encode_counter};
+use vatline_model::{
+    Bounds, CellValue, Key, KeyRange, Message, Row, TimelineId, TurnRecord, decode_counter, encode_counter,
+};
 
 use crate::outcomes::OutcomeWrite;
 
@@ -67,8 +68,8 @@ impl Addition {
         })
     }
 
-    pub fn apply(&self, cell: Option<&[u8]>) -> Bytes {
-        Bytes::copy_from_slice(&encode_counter(decode_counter(cell).wrapping_add(self.delta)))
+    pub fn apply(&self, cell: Option<&[u8]>) -> CellValue {
+        CellValue::copy_from_slice(&encode_counter(decode_counter(cell).wrapping_add(self.delta)))
     }
 }
 
@@ -78,7 +79,7 @@ pub(crate) enum Write {
     None,
     /// Takes the exclusive lock and changes nothing.
     Lock,
-    Put(Option<Bytes>),
+    Put(Option<CellValue>),
     Add(Addition),
 }
 

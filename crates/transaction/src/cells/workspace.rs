@@ -5,10 +5,9 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use bytes::Bytes;
 use vatline_model::{
-    AddError, Bounds, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row, RowAddress, Scan, TimelineId, Turn,
-    decode_counter,
+    AddError, Bounds, CellValue, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row, RowAddress, Scan,
+    TimelineId, Turn, decode_counter,
 };
 
 use super::{Addition, Digest, Fetched, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write, overlay_scan};
@@ -73,9 +72,9 @@ impl RowState {
     }
 
     /// Requires `original` if the cell is inherited.
-    fn get_value(&self, column: &[u8]) -> Option<Bytes> {
+    fn get_value(&self, column: &[u8]) -> Option<CellValue> {
         let original = self.original.as_ref().filter(|_| self.work.base == RowBase::Existing);
-        let get_original = || original.and_then(|row| row.share_column(column));
+        let get_original = || original.and_then(|row| row.copy_column(column));
         match self.work.get_cell(column).map(|cell| &cell.write) {
             Some(Write::Put(value)) => value.clone(),
             Some(Write::Add(addition)) => Some(addition.apply(get_original().as_deref())),
@@ -257,7 +256,7 @@ impl WorkspaceTurn<'_> {
 }
 
 impl Turn for WorkspaceTurn<'_> {
-    fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<Bytes>, NotFetched> {
+    fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<CellValue>, NotFetched> {
         let state = self.load_state(row, Some(column))?;
         state.mark_read(column);
         Ok(state.get_value(column))
@@ -316,7 +315,7 @@ impl Turn for WorkspaceTurn<'_> {
         self.workspace.create_row(row);
     }
 
-    fn write_cell(&mut self, row: &RowAddress, column: &[u8], value: Option<Bytes>) {
+    fn write_cell(&mut self, row: &RowAddress, column: &[u8], value: Option<CellValue>) {
         self.workspace.write_cell(row, column, Write::Put(value));
     }
 
@@ -346,7 +345,7 @@ impl Turn for WorkspaceTurn<'_> {
 
     fn purge_rows(&mut self, prefix: &RowAddress) {
         let key = Key::new(KeySpace::Purge).with_suffix(&prefix.key);
-        self.write_cell(&RowAddress { timeline: prefix.timeline, key }, &[], Some(Bytes::new()));
+        self.write_cell(&RowAddress { timeline: prefix.timeline, key }, &[], Some(CellValue::new()));
     }
 
     fn send_message(&mut self, timeline: TimelineId, sender: ObjectId, message: Message, delay_ms: u64) {
@@ -377,7 +376,7 @@ impl Turn for WorkspaceTurn<'_> {
             if original.is_empty() && state.work.is_empty() {
                 state.original = Some(original);
                 state.mark_read(&[]);
-                state.write(&[], Write::Put(Some(Bytes::new())));
+                state.write(&[], Write::Put(Some(CellValue::new())));
                 return Ok(timeline);
             }
         }
