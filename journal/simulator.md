@@ -33,7 +33,8 @@ them, as the server does; the others return at once and are executed again.
 ## Speed
 
 A seed takes about 75 ms of CPU for 18 simulated seconds and 29,000 events. The profile is flat (`memmove` 11%, the
-allocator about 12%, the event queue 7%), so nothing was optimized.
+allocator about 12%, the event queue 7%), so nothing was optimized. With `mimalloc`, 100 seeds took 9.7 s of CPU against
+8.7 s without, in one run each, so it was not kept.
 
 ## Wrong guesses
 
@@ -47,6 +48,25 @@ allocator about 12%, the event queue 7%), so nothing was optimized.
 - **"The load of the scale scenario can grow with the cluster."** At 1,000 requests per second, half of them on eight
   cells, with clients that resend after 0.3 to 1 s, each copy of a call became a transaction with its own reservation. The
   lock table's conflict search took 70% of the CPU, and the run was stopped after four CPU-minutes. That is a weakness of
-  the system under overload, not of scale. The scenario now sends 100 requests per second at any size.
+  the system under overload, not of scale. The scenario now sends 100 requests per second at any size. A repeated call
+  now waits for its original; the overload was not run again after that change.
 - **"120,000 vats are 120,000 timelines."** Pools of spares double under demand, so creating 6,000 vats as fast as possible
   made 18,602 timelines, and 24,000 made 72,244. The scenario now stops at a number of timelines.
+
+## Seeded bugs
+
+The first failing seed of each, when the patches were written:
+
+| Patch | Seed | Patch | Seed |
+|---|---|---|---|
+| `query-skips-prepared` | 0 | `escrow-ignores-prepared` | 24 |
+| `recovery-ignores-accepted-value` | 0 | `closed-counts-as-abort` | 31 |
+| `acceptor-forgets-early` | 4 | `query-never-restarts` | 32 |
+| `outcome-not-validated` | 6 | `delivery-acknowledged-early` | 119 |
+| `vote-before-durable` | 11 | `no-phantom-validation` | 171 |
+| `one-acceptor-suffices` | 12 | `no-horizon` | 274 |
+| `append-acknowledged-before-sync` | 17 | `old-disk-not-detected` | 284 |
+| `message-overtakes-undecided` | 19 | `query-without-leadership-check` | 437 |
+
+At a later commit, `no-horizon` passed its first 2,500 seeds: it needs a prepare that validates nothing to be duplicated
+and to arrive after the horizon.
