@@ -136,9 +136,11 @@ impl Bundle {
         Ok(bundle)
     }
 
-    /// Returns the bundle as the directory stores it.
+    /// Returns the bundle as the directory stores it, with each class at version 1. Only an engine can evaluate a
+    /// `static version`, so the caller replaces `classes` if the code may declare one.
     pub fn to_application(&self) -> directory::Application {
-        let classes = self.classes.iter().map(|class| directory::Class { name: class.name.clone(), id: class.id });
+        let classes =
+            self.classes.iter().map(|class| directory::Class { name: class.name.clone(), id: class.id, version: 1 });
         let root_class = self.get_class(self.root_class).expect("a bundle has its root class").name.clone();
         directory::Application { bundle: self.encode(), classes: classes.collect(), root_class }
     }

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use vatline_bundle::Bundle;
-use vatline_model::{DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, Lane, Turn};
+use vatline_model::{
+    DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, Lane, Turn, admin::directory::Class,
+};
 
 use crate::{
     ConsoleSink, Limits,
@@ -47,6 +49,12 @@ impl ScriptEngine {
     /// Sets the receiver of console output. Without one, the output is discarded.
     pub fn set_console_sink(&mut self, sink: ConsoleSink) {
         self.console_sink = Some(sink);
+    }
+
+    /// Describes the classes of the installed deploy.
+    pub fn list_classes(&self) -> Vec<Class> {
+        let classes = self.application.iter().flat_map(|application| &application.classes);
+        classes.map(|class| Class { name: class.name.clone(), id: class.id, version: class.header.version }).collect()
     }
 
     /// Returns the size of the JavaScript heap, in bytes.

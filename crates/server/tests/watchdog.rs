@@ -54,7 +54,7 @@ impl Engine for StuckEngine {
 
 fn build_application() -> Application {
     let bundle = vatline_compiler::compile_sources(&[("app.ts", SOURCE)]).unwrap();
-    let classes = vec![Class { name: "Root".into(), id: bundle.root_class }];
+    let classes = vec![Class { name: "Root".into(), id: bundle.root_class, version: 1 }];
     Application { bundle: bundle.encode(), classes, root_class: "Root".into() }
 }
 

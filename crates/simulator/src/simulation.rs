@@ -198,7 +198,7 @@ pub(crate) fn decode_admin_reply<Reply: DeserializeOwned>(response: &ResponseBod
 pub fn get_deploy_request(revision: u32) -> AdminRequest {
     let application = Application {
         bundle: Bytes::copy_from_slice(&revision.to_le_bytes()),
-        classes: vec![Class { name: "Program".into(), id: ClassId(1) }],
+        classes: vec![Class { name: "Program".into(), id: ClassId(1), version: 1 }],
         root_class: "Program".into(),
     };
     AdminRequest::Directory(DirectoryRequest::Deploy { id: revision.into(), application })

@@ -51,10 +51,11 @@ pub fn build_application(bundle: &Bundle) -> anyhow::Result<Application> {
     let application = bundle.to_application();
     let byte_count = application.bundle.len();
     ensure!(byte_count <= MAX_BUNDLE_BYTES, "bundle_bytes={byte_count} exceeds max_bundle_bytes={MAX_BUNDLE_BYTES}");
-    ScriptEngine::new(Lane::Background).install_deploy(DeployNumber(1), &application.bundle).map_err(|failure| {
+    let mut engine = ScriptEngine::new(Lane::Background);
+    engine.install_deploy(DeployNumber(1), &application.bundle).map_err(|failure| {
         anyhow!("the application fails to load: {}\n{}", failure.message, failure.stack.unwrap_or_default())
     })?;
-    Ok(application)
+    Ok(Application { classes: engine.list_classes(), ..application })
 }
 
 /// Deploys, prints warnings, and keeps the root's token in `cluster_directory`.

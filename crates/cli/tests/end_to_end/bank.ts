@@ -1,4 +1,4 @@
-import { Counter, Persistent, create, facet, revoke, send, type Ref } from "vatline";
+import { Counter, Persistent, PersistentList, create, facet, revoke, send, type Ref } from "vatline";
 
 export class Account extends Persistent {
   balance = new Counter(0, { min: 0 });
@@ -51,6 +51,12 @@ export class Account extends Persistent {
 }
 
 export default class Bank extends Persistent {
+  squares = new PersistentList<number>();
+
+  async appendSquares(count: number) {
+    for (let index = 0; index < count; index++) await this.squares.append(index * index);
+  }
+
   openAccount(name: string) {
     return create(Account, [name], { newVat: true });
   }

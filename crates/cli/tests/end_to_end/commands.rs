@@ -32,6 +32,11 @@ fn deploys_calls_and_observes() {
     assert_eq!(cluster.run_json(&["inspect", &payer])["fields"]["name"], "Ada");
     let table = cluster.run(&["inspect", &payer]);
     assert!(table.starts_with("Account ") && table.contains("\"Ada\""), "{table}");
+    cluster.run(&["call", "root", "appendSquares", "52"]);
+    assert_eq!(cluster.run_json(&["inspect", "root", "squares"])["next"], 50);
+    let last_page = cluster.run_json(&["inspect", "root", "squares", "--start", "50"]);
+    assert_eq!(last_page, json!({"entries": [[50, 2500], [51, 2601]]}));
+    assert!(!cluster.try_run(&["inspect", &payer, "name"]).status.success());
 
     cluster.run(&["call", &payer, "addNote", "\u{1b}[2Jhello"]);
     let logs = cluster.run(&["logs"]);

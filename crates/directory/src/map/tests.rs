@@ -39,7 +39,7 @@ fn the_record_format_is_stable() {
         root: Reference { timeline: TimelineId(1), object: ObjectId([0xaa; 12]), class: ClassId(7), facet: None },
         application: Application {
             bundle: Bytes::from("js"),
-            classes: vec![Class { name: "R".into(), id: ClassId(7) }],
+            classes: vec![Class { name: "R".into(), id: ClassId(7), version: 4 }],
             root_class: "R".into(),
         },
     });
@@ -53,7 +53,7 @@ fn the_record_format_is_stable() {
             "6d0200000000",
             "01020200050101010000000500000101010000000300000101010000000300000101010000000300000201ac020101ac020100030000",
         ),
-        ("6d0300000000", "010203020901aaaaaaaaaaaaaaaaaaaaaaaa0700026a73010152070152"),
+        ("6d0300000000", "010203020901aaaaaaaaaaaaaaaaaaaaaaaa0700026a7301015207040152"),
     ];
     assert_eq!(records, expected.map(|(key, record)| (key.to_owned(), record.to_owned())));
 }

@@ -65,6 +65,16 @@ pub fn check_application(application: &Application, previous: Option<&Deploy>) -
             "the root object has class {deployed}, so the default export cannot change to class {root_class}"
         ));
     }
+    // Older code would misread the objects that have been migrated, and its writes to them would be lost.
+    for deployed in previous.iter().flat_map(|deploy| &deploy.application.classes) {
+        if let Some(class) = classes.iter().find(|class| class.id == deployed.id && class.version < deployed.version) {
+            return refuse_request(format!(
+                "the deploy lowers {}.version from {} to {}, but objects may have been migrated; keep the version if this \
+                 code can read them, or raise it and convert them back in `migrate`",
+                class.name, deployed.version, class.version
+            ));
+        }
+    }
     match classes.iter().find(|class| class.name == *root_class) {
         Some(class) => Ok(class.id),
         None => refuse_request(format!("root_class={root_class} is not one of the application's classes")),

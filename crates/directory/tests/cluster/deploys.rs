@@ -8,7 +8,10 @@ use crate::harness::{Cluster, SECOND};
 
 /// The first of `class_names` is the root class.
 fn build_request(id: u64, bundle: &'static str, class_names: &[&str]) -> DirectoryRequest {
-    let classes = class_names.iter().map(|&name| Class { name: name.into(), id: ClassId(name.len() as u32) }).collect();
+    let classes = class_names
+        .iter()
+        .map(|&name| Class { name: name.into(), id: ClassId(name.len() as u32), version: 1 })
+        .collect();
     let application = Application { bundle: bundle.into(), classes, root_class: class_names[0].into() };
     DirectoryRequest::Deploy { id, application }
 }
@@ -140,4 +143,19 @@ fn a_node_that_missed_a_deploy_finds_it_on_request() {
     cluster.wait_until(SECOND, |cluster| !cluster.get_process(node).checked_deploys.is_empty());
     assert_eq!(cluster.get_process(node).checked_deploys, [DeployNumber(1)]);
     assert_installed(&mut cluster, 1, "one");
+}
+
+#[test]
+fn a_deploy_cannot_lower_the_version_of_a_class() {
+    let mut cluster = Cluster::start(3, 8);
+    let mut deploy_version = |id, version| {
+        let classes = vec![Class { name: "Root".into(), id: ClassId(4), version }];
+        let application = Application { bundle: "code".into(), classes, root_class: "Root".into() };
+        cluster.ask::<DeployReply>(DirectoryRequest::Deploy { id, application }).map(|reply| reply.version)
+    };
+    assert_eq!(deploy_version(1, 2), Ok(DeployNumber(1)));
+    let failure = deploy_version(2, 1).unwrap_err();
+    assert!(failure.message.starts_with("the deploy lowers Root.version from 2 to 1"), "{failure}");
+    assert_eq!(deploy_version(3, 2), Ok(DeployNumber(2)));
+    assert_eq!(deploy_version(4, 3), Ok(DeployNumber(3)));
 }

@@ -70,6 +70,8 @@ pub struct Membership {
 pub struct Class {
     pub name: String,
     pub id: ClassId,
+    /// The class's `static version`.
+    pub version: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -135,7 +135,7 @@ impl Runner<'_> {
         instance.upgrade.set(Upgrade::Running);
         let class = self.get_class(&instance);
         let frame = self.enter_frame(instance.clone(), Purpose::Upgrade, caller, None)?;
-        // The version never decreases, so that no migration runs twice after a rollback.
+        // The version never decreases, so that no migration runs twice.
         let header = Header { version: class.header.version.max(stored_version), ..class.header };
         self.write_cell(&instance.row, HEADER_COLUMN, Some(header.encode()))?;
         for name in &class.fields {

@@ -74,7 +74,8 @@ pub async fn run(Arguments { entry_path, base_port, reexecution_interval, cluste
     let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let server = Server::start(config, options).context("cannot start the embedded node")?;
     eprintln!(
-        "Serving the HTTP API and the console on http://{http_address}/\nThe root's token is in {}; try `vatline call root METHOD`.",
+        "Serving the HTTP API and the console on http://{http_address}/\n\
+         The root's token is in {}; try `vatline call root METHOD`.",
         cluster.directory.join(ROOT_TOKEN_FILE).display()
     );
 
