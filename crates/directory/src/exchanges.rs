@@ -178,7 +178,9 @@ impl Exchanges {
 
     /// Sends what is due. It runs after the parts that start exchanges.
     pub fn send_requests(&mut self, context: &mut Context, timelines: &impl Timelines) {
-        for (&id, call) in &mut self.calls {
+        // An expired exchange waits for its owner to poll it. Its deadline must not keep waking the node meanwhile.
+        let now = context.now;
+        for (&id, call) in self.calls.iter_mut().filter(|(_, call)| now < call.deadline) {
             if context.poll_timer(&mut call.next_send, RESEND_INTERVAL * call.send_count.clamp(1, 5)) {
                 call.send_count += 1;
                 // The hint is used once, so that a silent leader is replaced by another replica the next time.
@@ -189,7 +191,7 @@ impl Exchanges {
             }
             context.wake_at(call.next_send.min(call.deadline));
         }
-        for (&id, survey) in &mut self.surveys {
+        for (&id, survey) in self.surveys.iter_mut().filter(|(_, survey)| now < survey.deadline) {
             let interval = RESEND_INTERVAL + RESEND_INTERVAL_PER_NODE * survey.silent_nodes.len() as u32;
             if context.poll_timer(&mut survey.next_send, interval) {
                 let version = survey.asked_version;
