@@ -65,3 +65,19 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: An execution on {{ $labels.instance }} ignored its CPU limit. Restart the node to free its thread.
+      - alert: VatlineArchiveFailing
+        expr: vatline_archive_is_failing == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The node {{ $labels.instance }} cannot upload to the archive. Its log names the cause.
+      - alert: VatlineArchiveSpoolFilling
+        expr: vatline_archive_spooled_bytes / vatline_archive_max_spool_bytes > 0.6
+        labels: { severity: page }
+        annotations:
+          summary: The archive spool of {{ $labels.instance }} is filling. When it is full, writes stop or turns are lost.
+      - alert: VatlineArchiveDiscardedTurns
+        expr: increase(vatline_archive_discarded_turns_total[15m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: The node {{ $labels.instance }} has discarded turns that it could not archive.

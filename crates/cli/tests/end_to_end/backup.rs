@@ -43,7 +43,7 @@ fn get_backup_path(cluster: &TestCluster, name: &str) -> String {
     cluster.temporary_directory.path().join(name).to_str().unwrap().to_owned()
 }
 
-fn restore_cluster(backup_path: &str, node_count: u16, extra_arguments: &[&str]) -> TestCluster {
+pub fn restore_cluster(backup_path: &str, node_count: u16, extra_arguments: &[&str]) -> TestCluster {
     let (cluster, base_port) = (TestCluster::new(), find_free_ports(2 * node_count).to_string());
     let arguments = ["restore", backup_path, "--nodes", &node_count.to_string(), "--base-port", &base_port];
     cluster.run(&[&arguments, extra_arguments].concat());

@@ -1,4 +1,4 @@
-import { Counter, Persistent, PersistentList, PersistentMap, create, facet, send, type Ref } from "vatline";
+import { Counter, Persistent, PersistentList, PersistentMap, create, facet, getRef, send, type Ref } from "vatline";
 
 /** Moves money in three ways: within one transaction, by a message, and by a timer. */
 export class Account extends Persistent {
@@ -27,6 +27,20 @@ export class Account extends Persistent {
   scheduleAmount(receiver: Ref<Account>, amount: number, delayMs = 1500) {
     this.balance -= amount;
     send(receiver, { delayMs }).credit(amount);
+  }
+
+  /** Passes one message back and forth. */
+  relay(peer: Ref<Account>, remainingCount: number) {
+    this.creditCount.add(1);
+    if (remainingCount > 0) send(peer).relay(getRef<Account>(this), remainingCount - 1);
+  }
+
+  sendFailure(receiver: Ref<Account>) {
+    send(receiver).fail();
+  }
+
+  fail() {
+    throw new Error("the handler failed");
   }
 
   async getState() {

@@ -4,6 +4,7 @@ mod archive;
 mod backup;
 mod bench;
 mod commands;
+mod compatibility;
 mod harness;
 mod http_api;
 mod lifecycle;
