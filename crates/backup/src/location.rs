@@ -3,8 +3,9 @@
 use std::{fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use object_store::{
-    ObjectStore, RetryConfig,
+    ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -66,6 +67,21 @@ impl Location {
             }
         }
     }
+}
+
+/// The library's errors include the text of most of their sources, which would otherwise be printed again and again.
+pub(crate) fn convert_error(error: object_store::Error) -> anyhow::Error {
+    let mut text = String::new();
+    for cause in anyhow::Chain::new(&error).map(ToString::to_string) {
+        if !text.contains(&cause) {
+            text += &(if text.is_empty() { cause } else { format!(": {cause}") });
+        }
+    }
+    anyhow::Error::msg(text)
+}
+
+pub(crate) async fn read_object(store: &dyn ObjectStore, path: &Path) -> Result<Bytes> {
+    async { store.get(path).await?.bytes().await }.await.map_err(convert_error)
 }
 
 /// Returns an absolute path without `..`, which an object's name cannot have. Its end need not exist.

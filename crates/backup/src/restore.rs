@@ -17,6 +17,7 @@ use vatline_storage::{Checkpoint, DataDirectory, DataDirectoryOptions, DiskCondi
 use crate::{
     Location, Manifest,
     format::{MANIFEST_NAME, ManifestFile, decode_chunk},
+    location::{convert_error, read_object},
 };
 
 /// The rows that wait for all nodes together. Above it, those of the node with the most are written.
@@ -43,7 +44,7 @@ impl Backup {
             Err(object_store::Error::NotFound { .. }) => {
                 bail!("{location} has no {MANIFEST_NAME}: it is not a backup, or the backup did not finish")
             }
-            result => result.with_context(|| format!("cannot read {location}"))?.bytes().await?,
+            result => result.map_err(convert_error).with_context(|| format!("cannot read {location}"))?.bytes().await?,
         };
         let file =
             ManifestFile::decode(&encoded).with_context(|| format!("cannot use {}", location.join(MANIFEST_NAME)))?;
@@ -73,7 +74,7 @@ impl Backup {
         let mut row_counts = vec![0; manifest.timelines.len()];
         for chunk in &manifest.chunks {
             let read_pages =
-                async { decode_chunk(chunk, &self.store.get(&chunk.name.as_str().into()).await?.bytes().await?) };
+                async { decode_chunk(chunk, &read_object(&*self.store, &chunk.name.as_str().into()).await?) };
             let pages = read_pages.await.with_context(|| format!("cannot use {}/{}", self.location, chunk.name))?;
             for (timeline, encoded) in pages {
                 let rows: Vec<(Key, Row)> = postcard::from_bytes(&encoded)?;

@@ -1,4 +1,4 @@
-//! Copies the rows at a cut from the nodes to a location. Memory is bounded by the pages in flight and one chunk.
+//! Copies the rows at a cut from the nodes to a location. Memory is bounded by the pages and chunks in flight.
 
 use std::{
     cell::RefCell,
@@ -6,6 +6,7 @@ use std::{
     fs::{DirBuilder, File, OpenOptions},
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    pin::pin,
     time::{Duration, SystemTime},
 };
 
@@ -13,7 +14,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
 use vatline_client::{Client, Destination};
 use vatline_model::{
     Key, NodeId, Row, TimelineId,
@@ -27,12 +28,14 @@ use crate::{
     CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
     cut::{Cut, CutTimeline, Pins, Source},
     format::{CHUNK_DIRECTORY, MANIFEST_NAME, ManifestFile, Page, encode_chunk},
+    location::convert_error,
 };
 
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const CHUNK_BYTES: usize = 8 << 20;
-const MAX_CONCURRENT_TIMELINES: usize = 16;
+const MAX_CONCURRENT_TIMELINES: usize = 64;
+const MAX_CONCURRENT_CHUNKS: usize = 4;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct BackupOptions {
@@ -80,14 +83,14 @@ pub async fn take_backup(
         sleep(RETRY_DELAY).await;
     };
     let file = ManifestFile::new(manifest, &options.cluster_key);
-    (store.put_opts(&MANIFEST_NAME.into(), file.encode().into(), PutMode::Create.into()).await)
+    (store.put_opts(&MANIFEST_NAME.into(), file.encode().into(), PutMode::Create.into()).await.map_err(convert_error))
         .with_context(|| format!("cannot write {}", location.join(MANIFEST_NAME)))?;
     Ok(file.manifest)
 }
 
 /// Accepts an empty location, or what an interrupted backup has left.
 async fn check_unused(store: &dyn ObjectStore) -> Result<()> {
-    let listing = store.list_with_delimiter(None).await?;
+    let listing = store.list_with_delimiter(None).await.map_err(convert_error)?;
     let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
     let mut names: BTreeSet<_> = paths.filter_map(Path::filename).collect();
     ensure!(!names.contains(MANIFEST_NAME), "it already holds a backup; choose a new location");
@@ -126,7 +129,7 @@ async fn attempt_backup(
             pins.renew().await;
         }
     };
-    let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_TIMELINES);
+    let (sender, receiver) = mpsc::channel(1);
     let mut writer = ChunkWriter { store, name_prefix: format!("{:08x}", pins.id.0), chunks: Vec::new() };
     let copy_rows =
         async { tokio::try_join!(read_timelines(pins, &cut, sender, report_progress), writer.write_pages(receiver)) };
@@ -223,24 +226,22 @@ struct ChunkWriter<'a> {
 }
 
 impl ChunkWriter<'_> {
-    async fn write_pages(&mut self, mut receiver: mpsc::Receiver<Page>) -> Result<()> {
-        loop {
-            let (mut pages, mut byte_count) = (Vec::new(), 0);
-            while byte_count < CHUNK_BYTES
-                && let Some(page) = receiver.recv().await
-            {
-                byte_count += page.1.len();
-                pages.push(page);
-            }
-            if pages.is_empty() {
-                return Ok(());
-            }
-            let name = format!("{CHUNK_DIRECTORY}/{}-{:06}", self.name_prefix, self.chunks.len());
-            let (record, encoded) = encode_chunk(name, &pages);
+    async fn write_pages(&mut self, receiver: mpsc::Receiver<Page>) -> Result<()> {
+        let Self { store, ref name_prefix, ref mut chunks } = *self;
+        let write_chunk = |(number, pages): (usize, Vec<Page>)| async move {
+            let name = format!("{CHUNK_DIRECTORY}/{name_prefix}-{number:06}");
+            let (record, encoded) = spawn_blocking(move || encode_chunk(name, &pages)).await?;
             let path = Path::from(record.name.as_str());
-            self.store.put(&path, encoded.into()).await.with_context(|| format!("cannot write {path}"))?;
-            self.chunks.push(record);
+            (store.put(&path, encoded.into()).await.map_err(convert_error))
+                .with_context(|| format!("cannot write {path}"))?;
+            anyhow::Ok(record)
+        };
+        let writes = stream::unfold(receiver, receive_chunk).enumerate().map(write_chunk);
+        let mut writes = pin!(writes.buffered(MAX_CONCURRENT_CHUNKS));
+        while let Some(record) = writes.try_next().await? {
+            chunks.push(record);
         }
+        Ok(())
     }
 
     /// A chunk that remains only wastes space, since no manifest names it.
@@ -251,4 +252,16 @@ impl ChunkWriter<'_> {
             }
         }
     }
+}
+
+/// Returns `None` after the last page.
+async fn receive_chunk(mut receiver: mpsc::Receiver<Page>) -> Option<(Vec<Page>, mpsc::Receiver<Page>)> {
+    let (mut pages, mut byte_count) = (Vec::new(), 0);
+    while byte_count < CHUNK_BYTES
+        && let Some(page) = receiver.recv().await
+    {
+        byte_count += page.1.len();
+        pages.push(page);
+    }
+    (!pages.is_empty()).then_some((pages, receiver))
 }

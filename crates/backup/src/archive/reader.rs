@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::ObjectStore;
 use vatline_model::{
     TimelineId,
     admin::replication::{ChainPosition, TurnDescription},
@@ -17,7 +17,7 @@ use super::{
     format::{OBJECT_MAGIC, decompress_payload, split_block, strip_magic},
     upload::list_extents,
 };
-use crate::Location;
+use crate::{Location, location::read_object};
 
 pub struct TurnReader {
     location: Location,
@@ -63,12 +63,11 @@ impl TurnReader {
                 continue;
             }
             let path = extent.to_path(self.timeline);
-            let describe_object = || format!("cannot use {}/{path}", self.location);
-            let object = async { self.store.get(&path).await?.bytes().await }.await.with_context(describe_object)?;
-            let description = describe_object();
-            let mut remaining = strip_magic(&object, OBJECT_MAGIC).context(description.clone())?;
+            let describe_object = |location: &Location| format!("cannot use {location}/{path}");
+            let object = read_object(&*self.store, &path).await.with_context(|| describe_object(&self.location))?;
+            let mut remaining = strip_magic(&object, OBJECT_MAGIC).with_context(|| describe_object(&self.location))?;
             while !remaining.is_empty() && (end.is_none() || self.position != end) {
-                let run = split_run(&mut remaining).context(description.clone())?;
+                let run = split_run(&mut remaining).with_context(|| describe_object(&self.location))?;
                 let start = run.get_start();
                 let is_continuous = match self.position {
                     Some(position) => start.entry_index <= position.entry_index,
@@ -77,7 +76,7 @@ impl TurnReader {
                 if !is_continuous {
                     return Ok(Some(start.turn_count + 1));
                 }
-                if let Some(turns) = self.verify_run(&run, end).context(description.clone())? {
+                if let Some(turns) = self.verify_run(&run, end).with_context(|| describe_object(&self.location))? {
                     turns.into_iter().try_for_each(&mut visit)?;
                 }
             }

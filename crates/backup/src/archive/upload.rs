@@ -17,6 +17,7 @@ use super::{
     format::{Extent, OBJECT_MAGIC},
     spool::{SpooledBlock, list_blocks},
 };
+use crate::location::convert_error;
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the open files and the indexes in memory.
@@ -84,8 +85,11 @@ pub(super) async fn list_extents(
 ) -> Result<Vec<Extent>> {
     let (prefix, offset) = (Path::from(timeline.to_string()), Path::from(format!("{timeline}/{entry_index:020}")));
     let objects = store.list_with_offset(Some(&prefix), &offset);
-    let mut extents: Vec<_> =
-        objects.try_filter_map(async |object| Ok(Extent::from_path(&object.location))).try_collect().await?;
+    let mut extents: Vec<_> = objects
+        .try_filter_map(async |object| Ok(Extent::from_path(&object.location)))
+        .try_collect()
+        .await
+        .map_err(convert_error)?;
     extents.sort_unstable();
     Ok(extents)
 }
@@ -112,7 +116,7 @@ async fn upload_timeline(
     let archived = list_extents(store, timeline, blocks[0].record.extent.first_entry_index).await?;
     let put_object = async |(extent, object): (Extent, Vec<u8>)| {
         let byte_count = object.len() as u64;
-        store.put(&extent.to_path(timeline), object.into()).await?;
+        store.put(&extent.to_path(timeline), object.into()).await.map_err(convert_error)?;
         shared.lock_state().report.uploaded_bytes_total += byte_count;
         anyhow::Ok(())
     };
