@@ -184,6 +184,16 @@ mod tests {
         assert!(decoded.unwrap() == messages);
     }
 
+    /// Each layer has the fixtures of its own messages. Zeros encode the first kind of each.
+    #[test]
+    fn first_byte_of_a_message_selects_its_layer() {
+        let decode = |tag| decode_frame::<Message>(&[&[1, tag][..], &[0; 64]].concat()).next().unwrap();
+        assert!(matches!(decode(0), Ok(Message::Replication(_))));
+        assert!(matches!(decode(1), Ok(Message::Transaction(_))));
+        assert!(matches!(decode(2), Ok(Message::Directory(_))));
+        assert!(matches!(decode(3), Err(FrameError::Malformed { offset: 1, .. })));
+    }
+
     #[test]
     fn bad_frames_name_their_cause() {
         let decode = |frame| decode_frame::<u32>(frame).collect::<Vec<_>>();
