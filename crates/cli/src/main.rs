@@ -1,5 +1,6 @@
 //! The `vatline` binary. Each subcommand has one file in [`commands`].
 
+mod allocator;
 mod commands;
 mod local_cluster;
 mod options;
@@ -12,7 +13,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
 
 /// Persistent objects with transactions across machines.
 #[derive(Parser)]
@@ -98,6 +99,7 @@ fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Resul
 }
 
 fn main() -> ExitCode {
+    allocator::configure_purging();
     vatline_server::raise_file_descriptor_limit();
     match run_command(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,

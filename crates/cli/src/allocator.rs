@@ -1,0 +1,186 @@
+//! The global allocator: mimalloc, behind a per-thread stack of recently freed blocks.
+//!
+//! A transaction makes about a hundred short-lived allocations. mimalloc hands out every free block of a page before it
+//! reuses one, so most of them would miss the CPU cache. The stack returns the block that was freed last. See
+//! `journal/efficiency.md`.
+
+#![allow(unsafe_code)]
+
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    cell::Cell,
+    ffi::c_int,
+    ptr,
+};
+
+use mimalloc::MiMalloc;
+
+/// The distance between size classes, and the alignment of their blocks.
+const CLASS_BYTES: usize = 16;
+/// The classes reach the arenas of QuickJS, which have 4 KiB and a header.
+const CLASS_COUNT: usize = 264;
+/// The most that one thread keeps in one class.
+const MAX_CLASS_BYTES: usize = 16 << 10;
+
+/// Indexes in `mi_option_e` of mimalloc 3, for which its bindings have no constants.
+const PURGE_DELAY_OPTION: c_int = 15;
+const MINIMAL_PURGE_SIZE_OPTION: c_int = 44;
+
+/// Makes mimalloc return memory to the kernel only in whole huge pages, and only after it has been free for longer than
+/// a checkpoint interval. A smaller purge splits a huge page for good, which doubles the cost of a cache miss in it.
+pub fn configure_purging() {
+    // SAFETY: the options exist in the pinned release, and no other thread is running.
+    unsafe {
+        libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, 15_000);
+        libmimalloc_sys::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, 2048);
+    }
+}
+
+pub struct CachingAllocator;
+
+/// Free blocks of one class. The first word of each points to the next.
+struct BlockStack {
+    top: Cell<*mut u8>,
+    byte_count: Cell<usize>,
+}
+
+struct ThreadCache([BlockStack; CLASS_COUNT]);
+
+thread_local! {
+    static CACHE: ThreadCache = const {
+        ThreadCache([const { BlockStack { top: Cell::new(ptr::null_mut()), byte_count: Cell::new(0) } }; CLASS_COUNT])
+    };
+}
+
+impl BlockStack {
+    #[inline]
+    fn pop_block(&self, block_bytes: usize) -> Option<*mut u8> {
+        let block = Some(self.top.get()).filter(|block| !block.is_null())?;
+        // SAFETY: the stack owns the block, and `push_block` wrote its first word.
+        self.top.set(unsafe { block.cast::<*mut u8>().read() });
+        self.byte_count.set(self.byte_count.get() - block_bytes);
+        Some(block)
+    }
+
+    /// Takes ownership of `block` and returns true, unless the stack is full.
+    ///
+    /// # Safety
+    /// `block` must be an unused allocation of this stack's class.
+    #[inline]
+    unsafe fn push_block(&self, block: *mut u8, block_bytes: usize) -> bool {
+        let has_space = self.byte_count.get() < MAX_CLASS_BYTES;
+        if has_space {
+            // SAFETY: every class has the size and the alignment of a pointer.
+            unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
+            self.byte_count.set(self.byte_count.get() + block_bytes);
+        }
+        has_space
+    }
+}
+
+impl Drop for ThreadCache {
+    fn drop(&mut self) {
+        for (class, stack) in self.0.iter().enumerate() {
+            let layout = get_class_layout(class);
+            while let Some(block) = stack.pop_block(layout.size()) {
+                // SAFETY: mimalloc allocated the block with the layout of its class.
+                unsafe { MiMalloc.dealloc(block, layout) };
+            }
+        }
+    }
+}
+
+#[inline]
+fn find_class(layout: Layout) -> Option<usize> {
+    let class = layout.size().wrapping_sub(1) / CLASS_BYTES;
+    (class < CLASS_COUNT && layout.align() <= CLASS_BYTES).then_some(class)
+}
+
+#[inline]
+fn get_class_layout(class: usize) -> Layout {
+    Layout::from_size_align((class + 1) * CLASS_BYTES, CLASS_BYTES).expect("a class is small")
+}
+
+// SAFETY: a layout with a class is always backed by a mimalloc block of that class's layout, and any other layout by a
+// block of its own. A block is in at most one stack, and only between its `dealloc` and its next `alloc`.
+unsafe impl GlobalAlloc for CachingAllocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let class = find_class(layout);
+        let layout = class.map_or(layout, get_class_layout);
+        let cached = class.and_then(|class| CACHE.try_with(|cache| cache.0[class].pop_block(layout.size())).ok()?);
+        // SAFETY: the size is not zero.
+        cached.unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the size is not zero.
+        unsafe { MiMalloc.alloc_zeroed(find_class(layout).map_or(layout, get_class_layout)) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let class = find_class(layout);
+        let layout = class.map_or(layout, get_class_layout);
+        // SAFETY: the caller gives up a block that `alloc` returned for the same layout.
+        unsafe {
+            let push_block = |class: usize| CACHE.try_with(|cache| cache.0[class].push_block(block, layout.size()));
+            if class.map(push_block) != Some(Ok(true)) {
+                MiMalloc.dealloc(block, layout);
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the caller guarantees that `new_size` forms a valid layout, and that `block` has `layout`.
+        unsafe {
+            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            match (find_class(layout), find_class(new_layout)) {
+                (None, None) => MiMalloc.realloc(block, layout, new_size),
+                (class, new_class) if class == new_class => block,
+                _ => {
+                    let new_block = self.alloc(new_layout);
+                    if !new_block.is_null() {
+                        ptr::copy_nonoverlapping(block, new_block, layout.size().min(new_size));
+                        self.dealloc(block, layout);
+                    }
+                    new_block
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_freed_block_is_reused_first() {
+        let blocks = [vec![1_u8; 100], vec![2_u8; 100]];
+        let expected_address = blocks[1].as_ptr();
+        drop(blocks);
+        assert_eq!(Vec::<u8>::with_capacity(112).as_ptr(), expected_address);
+    }
+
+    #[test]
+    fn contents_survive_resizing_across_classes_and_threads() {
+        let sizes = (1..2 * CLASS_COUNT * CLASS_BYTES).step_by(7);
+        let create_buffer = |size: usize| {
+            let mut buffer = vec![size as u8; size];
+            buffer.reserve_exact(size % 5000);
+            buffer.resize(buffer.capacity(), 0xff);
+            buffer.truncate(size.div_ceil(2));
+            buffer.shrink_to_fit();
+            (size, buffer)
+        };
+        let buffers: Vec<_> = std::thread::spawn(move || sizes.map(create_buffer).collect()).join().unwrap();
+        for (size, buffer) in buffers {
+            assert_eq!(buffer, vec![size as u8; size.div_ceil(2)]);
+            drop(buffer);
+            assert!(vec![0_u8; size.div_ceil(2)].iter().all(|&byte| byte == 0), "size={size}");
+        }
+    }
+}
