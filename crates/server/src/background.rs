@@ -163,7 +163,7 @@ impl BackgroundPool {
         let (create_engine, inbox) = (self.create_engine.clone(), self.inbox.clone());
         let thread = thread::Builder::new().name("background".into()).stack_size(REQUIRED_THREAD_STACK_BYTES).spawn(
             move || {
-                process::lower_thread_priority();
+                vatline_storage::lower_thread_priority(5);
                 run_worker(&mut *create_engine(Lane::Background), &receiver, &inbox);
             },
         )?;

@@ -21,6 +21,9 @@ use crate::{
     inbox::{Inbox, Input},
 };
 
+/// On a saturated core, this leaves the checkpoint thread a quarter of the time, which is more than it needs.
+const CHECKPOINT_NICENESS: i32 = 5;
+
 enum StoreTask {
     ApplyCheckpoint(CheckpointJob),
     ClearCopyFlag,
@@ -119,6 +122,7 @@ fn update_store(
     tasks: mpsc::Receiver<StoreTask>,
     inbox: &Inbox,
 ) -> anyhow::Result<()> {
+    vatline_storage::lower_thread_priority(CHECKPOINT_NICENESS);
     for task in tasks {
         match task {
             StoreTask::ApplyCheckpoint(checkpoint) => {

@@ -39,12 +39,3 @@ pub fn get_resident_memory_bytes() -> Option<u64> {
     let page_count: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * rustix::param::page_size() as u64)
 }
-
-/// Lets the protocol thread preempt the calling thread. Only Linux has a priority per thread.
-pub fn lower_thread_priority() {
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(5)
-    {
-        tracing::debug!(%error, "cannot lower the priority of a thread");
-    }
-}

@@ -14,10 +14,12 @@ mod disk;
 mod error;
 mod files;
 mod log;
+mod priority;
 mod state;
 
 pub use data_directory::{DataDirectory, DataDirectoryOptions, DiskCondition};
 pub use disk::{BLOCK_BYTES, Disk, DiskFile, FileDisk, SimulatedDisk};
 pub use error::StorageError;
 pub use log::{LogBatch, LogHandle, LogOptions, LogSequence, LogWriter, MAX_RECORD_BYTES, open_log};
+pub use priority::lower_thread_priority;
 pub use state::{Checkpoint, MemoryStore, StateReader, StateStore};

@@ -41,6 +41,7 @@ const DATA_BLOCK_BYTES: u32 = 2048;
 const COMPACTION_RUN_COUNT: usize = 6;
 /// With this many uncompacted checkpoints, the next waits for compaction, because each one slows reads.
 const MAX_UNCOMPACTED_RUN_COUNT: usize = 12;
+const COMPACTION_NICENESS: i32 = 10;
 const NOT_POISONED: &str = "no thread panicked while it held a lock of the store";
 
 pub(crate) struct LsmStore {
@@ -89,6 +90,7 @@ impl LsmStore {
         let (sender, requests) = mpsc::sync_channel(1);
         let thread_shared = shared.clone();
         let run_compactions = move || {
+            crate::lower_thread_priority(COMPACTION_NICENESS);
             let error = requests.iter().try_for_each(|()| thread_shared.compact_tables()).err();
             *thread_shared.compaction_error.lock().expect(NOT_POISONED) = error;
         };
