@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use vatline_model::{Epoch, TimelineId, Timestamp};
+use vatline_model::{Epoch, TimelineId, Timestamp, prefetch::prefetch_value};
 
 use crate::{
     AcceptorRecord, AttemptId, Ballot, CommitMessage, Decision, Descriptor, QUORUM_SIZE, Report,
@@ -137,6 +137,16 @@ impl Site {
         self.acceptors.len()
     }
 
+    /// Loads the first entry of each table into the CPU cache. It has no other effect.
+    #[inline]
+    pub fn prefetch_attempts(&self) {
+        let Self { prepared, closed, tallies, acceptors, .. } = self;
+        [prepared.keys().next(), closed.first(), tallies.keys().next(), acceptors.keys().next()]
+            .into_iter()
+            .flatten()
+            .for_each(prefetch_value);
+    }
+
     /// Closes every attempt that started at or before `horizon`. Any value is safe at any time.
     pub fn raise_horizon(&mut self, horizon: Timestamp) {
         self.horizon = self.horizon.max(horizon);
@@ -238,6 +248,9 @@ impl Site {
             CommitMessage::Finished { attempt, participant } => self.handle_finished(attempt, participant, effects),
             CommitMessage::Forget { attempt } => self.forget(attempt, effects),
         }
+        release_if_empty(&mut self.tallies);
+        release_if_empty(&mut self.prepared);
+        release_if_empty(&mut self.acceptors);
     }
 
     fn is_closed(&self, attempt: AttemptId) -> bool {
@@ -353,6 +366,13 @@ impl Site {
         if self.acceptors.remove(&attempt).is_some() {
             effects.push(Effect::DeleteAcceptorRecord { attempt });
         }
+    }
+}
+
+/// An empty map keeps its last node, which would cost every later lookup a cache miss.
+fn release_if_empty<V>(map: &mut BTreeMap<AttemptId, V>) {
+    if map.is_empty() {
+        map.clear();
     }
 }
 

@@ -12,6 +12,7 @@ mod failure;
 mod ids;
 mod key;
 mod placement;
+pub mod prefetch;
 mod row;
 mod small_bytes;
 mod time;

@@ -7,10 +7,11 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::SmallBytes;
+use crate::{SmallBytes, prefetch::prefetch_bytes};
 
 /// The maximum encoded size of a row, in bytes.
 pub const MAX_ROW_BYTES: usize = 16 << 20;
+const MAX_PREFETCHED_BYTES: usize = 512;
 
 /// An immutable set of columns. Cloning takes constant time. The default is the empty, or absent, row.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -57,6 +58,19 @@ impl Row {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Starts to load the first columns and the reference count, which precedes them.
+    #[inline]
+    pub fn prefetch(&self) {
+        let bytes = self.as_bytes();
+        if bytes.len() > SmallBytes::INLINE_CAPACITY {
+            let count_bytes = 2 * size_of::<usize>();
+            prefetch_bytes(
+                bytes.as_ptr().wrapping_sub(count_bytes),
+                count_bytes + bytes.len().min(MAX_PREFETCHED_BYTES),
+            );
+        }
     }
 
     /// Iterates over `(name, value)` in ascending order of name.

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorCode, Key, NodeId, ObjectId, Row, Scan, TimelineId, Timestamp};
+use crate::{ErrorCode, Key, NodeId, ObjectId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 /// Identifies one period of leadership. It is unique and increasing within a timeline: the log index of an entry that
 /// the leader committed before it began to serve.
@@ -48,6 +48,15 @@ pub enum TimelineEvent {
     Committed { timeline: TimelineId, batch: BatchNumber },
 }
 
+impl TimelineEvent {
+    pub fn get_timeline(&self) -> TimelineId {
+        let (Self::LeadershipGained { timeline, .. }
+        | Self::LeadershipLost { timeline }
+        | Self::Committed { timeline, .. }) = self;
+        *timeline
+    }
+}
+
 /// What the local replica of a timeline knows of its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LeaderStatus {
@@ -86,6 +95,12 @@ pub trait Timelines {
     /// Returns the number of the open batch, and opens an empty one if there is none. Because the batch is proposed
     /// after this call, its commit also proves that this node was still the leader at the time of the call.
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> BatchNumber;
+
+    /// Hints that these timelines are about to be used. They need not be led or hosted here.
+    fn prefetch_timelines(&self, _timelines: &[TimelineId]) {}
+
+    /// Hints that these rows are about to be used. It loads the CPU cache only, and never reads the disk.
+    fn prefetch_rows(&self, _rows: &[RowAddress]) {}
 
     fn get_leader_status(&self, timeline: TimelineId) -> LeaderStatus;
 

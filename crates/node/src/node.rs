@@ -7,6 +7,7 @@ use vatline_model::{
     ConnectionId, Engine, NodeId, Now, ObjectId, TimelineEvent, TimelineId, Timestamp,
     admin::backup::BackupRequest,
     client::{Request, Response, ResponseBody},
+    prefetch::PREFETCH_GROUP_SIZE,
 };
 use vatline_replication::{BackupReply, ExportJob, Replicator};
 use vatline_storage::{DiskCondition, LogSequence};
@@ -114,10 +115,7 @@ impl Node {
         let Request { request_id, body } = request;
         let body = match authorize_request(&self.cluster_key, is_operator, body) {
             Ok(AuthorizedRequest::Transaction(request)) => {
-                let requester = Requester { connection, request_id };
-                return self.call_transactions(now, |transactions, host| {
-                    transactions.handle_request(host, requester, request)
-                });
+                return self.transactions.queue_request(Requester { connection, request_id }, request);
             }
             Ok(AuthorizedRequest::Directory(request)) => {
                 return self.directory.handle_request(now, connection, request_id, request);
@@ -234,15 +232,17 @@ impl Node {
     }
 
     fn deliver_timeline_events(&mut self, now: Now) {
-        while let Some(event) = self.replicator.poll_event() {
+        for event_index in 0.. {
+            if event_index % PREFETCH_GROUP_SIZE == 0 && self.replicator.events().len() > 1 {
+                let events = self.replicator.events().take(PREFETCH_GROUP_SIZE);
+                self.transactions.prefetch_commits(events.map(TimelineEvent::get_timeline));
+            }
+            let Some(event) = self.replicator.poll_event() else { return };
             if !matches!(event, TimelineEvent::Committed { .. }) {
                 tracing::debug!(?event, "leadership changed");
             }
             self.directory.handle_timeline_event(now, event);
-            let (TimelineEvent::LeadershipGained { timeline, .. }
-            | TimelineEvent::LeadershipLost { timeline }
-            | TimelineEvent::Committed { timeline, .. }) = event;
-            if timeline != TimelineId::DIRECTORY {
+            if event.get_timeline() != TimelineId::DIRECTORY {
                 self.call_transactions(now, |transactions, host| transactions.handle_timeline_event(host, event));
             }
         }

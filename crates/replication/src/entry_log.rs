@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use vatline_model::{
     Timestamp,
     admin::replication::{ChainPosition, TurnDescription},
+    prefetch::prefetch_bytes,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Membership, entry::Payload, prefetch::prefetch_bytes};
+use crate::{Membership, entry::Payload};
 
 const TYPICAL_ENTRY_BYTES: usize = 224;
 

@@ -28,7 +28,6 @@ mod membership;
 mod message;
 mod outbox;
 mod peers;
-mod prefetch;
 mod record;
 mod replica;
 mod replicator;

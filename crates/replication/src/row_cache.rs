@@ -4,14 +4,17 @@
 //! - A cached row is the latest, whether or not its entry is committed. The cache is dropped with the leadership.
 //! - A row whose last write is after `checkpointed_index` stays cached. Every other row equals the stored one.
 //!
-//! Eviction is the CLOCK algorithm. Each insertion advances the hand, so there is never a long sweep.
+//! Eviction is the CLOCK algorithm. Insertions advance the hand, so there is never a long sweep.
 
-use std::{collections::BTreeSet, mem};
+use std::{collections::BTreeSet, hash::BuildHasher, mem};
 
 use foldhash::fast::FixedState;
-use indexmap::{IndexMap, map::Entry};
+use indexmap::{
+    IndexMap,
+    map::{Entry, RawEntryApiV1},
+};
 use smallvec::SmallVec;
-use vatline_model::{Key, Row, Scan, TimelineId};
+use vatline_model::{Key, Row, Scan, TimelineId, prefetch::prefetch_bytes};
 use vatline_storage::{StateStore, StorageError};
 
 use crate::entry::{Batch, WriteKind, apply_patch, decode_row, decode_writes};
@@ -20,6 +23,8 @@ use crate::entry::{Batch, WriteKind, apply_patch, decode_row, decode_writes};
 const SLOT_OVERHEAD_BYTES: usize = 160;
 /// The hand passes a slot twice before it evicts it, so it must advance more than twice per insertion.
 const SWEPT_SLOTS_PER_INSERTION: usize = 3;
+/// Consecutive slots share their cache misses.
+const INSERTIONS_PER_SWEEP: usize = 8;
 
 /// What the caches of all timelines share.
 pub(crate) struct CacheAccount {
@@ -43,6 +48,8 @@ pub(crate) struct RowCache {
     timeline: TimelineId,
     slots: IndexMap<Key, Slot, FixedState>,
     clock_hand: usize,
+    /// Since the last sweep.
+    insertion_count: usize,
     byte_count: usize,
     /// The first bytes of the keys that scans have covered. Other key spaces do not pay for an ordered index.
     scanned_spaces: SmallVec<[u8; 16]>,
@@ -62,6 +69,7 @@ impl RowCache {
             timeline,
             slots: IndexMap::with_hasher(FixedState::with_seed(hash_seed)),
             clock_hand: 0,
+            insertion_count: 0,
             byte_count: 0,
             scanned_spaces: SmallVec::new(),
             ordered_keys: BTreeSet::new(),
@@ -72,6 +80,24 @@ impl RowCache {
         self.byte_count
     }
 
+    pub fn hash_key(&self, key: &Key) -> u64 {
+        self.slots.hasher().hash_one(key)
+    }
+
+    /// Starts to load the slot that probably has the key of `hash`, and returns its index.
+    #[inline]
+    pub fn prefetch_slot(&self, hash: u64) -> Option<usize> {
+        self.slots.raw_entry_v1().index_from_hash(hash, |key| {
+            prefetch_bytes(std::ptr::from_ref(key).cast(), size_of::<(Key, Slot)>());
+            true
+        })
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, slot_index: usize) {
+        self.slots[slot_index].row.prefetch();
+    }
+
     pub fn read_row(&mut self, store: &dyn StateStore, account: &mut CacheAccount, key: &Key) -> Row {
         if let Some(slot) = self.slots.get_mut(key) {
             account.hit_count += 1;
@@ -80,7 +106,7 @@ impl RowCache {
         }
         account.miss_count += 1;
         let row = expect_readable(store.get_row(self.timeline, key));
-        self.sweep_slots(account, SWEPT_SLOTS_PER_INSERTION);
+        self.record_insertion(account);
         self.adjust_byte_count(account, 0, get_slot_bytes(key, &row));
         self.slots
             .insert(key.clone(), Slot { row: row.clone(), written_index: 0, write_position: 0, is_referenced: true });
@@ -142,7 +168,7 @@ impl RowCache {
             Entry::Vacant(entry) => {
                 slot.write_position = get_write_position(None);
                 entry.insert(slot);
-                self.sweep_slots(account, SWEPT_SLOTS_PER_INSERTION);
+                self.record_insertion(account);
                 (0, false)
             }
         };
@@ -155,6 +181,14 @@ impl RowCache {
     fn adjust_byte_count(&mut self, account: &mut CacheAccount, old_bytes: usize, new_bytes: usize) {
         self.byte_count = self.byte_count + new_bytes - old_bytes;
         account.byte_count = account.byte_count + new_bytes - old_bytes;
+    }
+
+    fn record_insertion(&mut self, account: &mut CacheAccount) {
+        self.insertion_count += 1;
+        if self.insertion_count == INSERTIONS_PER_SWEEP {
+            self.insertion_count = 0;
+            self.sweep_slots(account, INSERTIONS_PER_SWEEP * SWEPT_SLOTS_PER_INSERTION);
+        }
     }
 
     /// Advances the hand. It evicts absent rows always, and other rows while the node's caches exceed their size.

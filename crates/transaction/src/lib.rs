@@ -19,6 +19,7 @@ mod executor;
 mod expiry;
 mod leader;
 mod outcomes;
+mod prefetch;
 mod relay;
 mod router;
 mod shared;
@@ -31,13 +32,14 @@ pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use executor::{BackgroundJob, JobId, JobResult};
 use rustc_hash::FxHashMap;
-use vatline_model::{NodeId, Now, TimelineEvent, TimelineId, Timestamp};
+use vatline_model::{NodeId, Now, TimelineEvent, TimelineId, Timestamp, prefetch::PREFETCH_GROUP_SIZE};
 pub use wire::PeerMessage;
 
 use crate::{
     executor::Executor,
     expiry::Expiry,
     leader::Leader,
+    prefetch::Inputs,
     shared::Shared,
     timers::Timer,
     wire::{Body, Reply, Request, Routed},
@@ -51,6 +53,7 @@ pub struct Transactions {
     shared: Shared,
     leaders: FxHashMap<TimelineId, Box<Leader>>,
     executor: Executor,
+    inputs: Inputs,
     /// `None` until the first call of `run`.
     expiry: Option<Expiry>,
 }
@@ -65,13 +68,25 @@ impl Transactions {
             u64::from_le_bytes(bytes)
         };
         let (shared, first_task) = (Shared::new(node, settings, draw_integer()), draw_integer());
-        Self { shared, leaders: FxHashMap::default(), executor: Executor::new(first_task, random_bytes), expiry: None }
+        Self {
+            shared,
+            leaders: FxHashMap::default(),
+            executor: Executor::new(first_task, random_bytes),
+            inputs: Inputs::default(),
+            expiry: None,
+        }
     }
 
+    /// Queues `message` for the next [`Self::run`].
     pub fn handle_message(&mut self, host: &mut Host, sender: NodeId, message: PeerMessage) {
         self.shared.router.set_silent(sender, false);
         self.shared.clock.observe(host.now, message.clock);
-        self.dispatch(host, message.body);
+        self.inputs.messages.push(message.body);
+    }
+
+    /// Queues `request` for the next [`Self::run`].
+    pub fn queue_request(&mut self, requester: Requester, request: ClientRequest) {
+        self.inputs.requests.push((requester, request));
     }
 
     /// Never touches a timeline other than the event's, so several pending events can be delivered in order.
@@ -112,12 +127,18 @@ impl Transactions {
         if self.expiry.is_none() {
             self.expire_results(host);
         }
+        self.handle_inputs(host);
         self.dispatch_loopback(host);
-        while let Some(timers) = self.shared.timers.pop_due(host.now.monotonic) {
-            timers.into_iter().for_each(|timer| self.handle_timer(host, timer));
+        while let Some(mut timers) = self.shared.timers.pop_due(host.now.monotonic) {
+            self.drain_in_groups(host, &mut timers, Self::prefetch_timers, Self::handle_timer);
         }
         let time_limit = host.engine.get_busy_time() + MAX_RUN_TIME;
+        let mut unprefetched_count = self.executor.iter_admitted().len();
         for _ in 0..MAX_RUN_TRANSACTIONS {
+            if (1..=unprefetched_count).contains(&self.executor.iter_admitted().len()) {
+                self.prefetch_transactions(host);
+                unprefetched_count = self.executor.iter_admitted().len().saturating_sub(PREFETCH_GROUP_SIZE);
+            }
             self.dispatch_loopback(host);
             if !(self.run_queue(host) || self.run_transaction(host)) || host.engine.get_busy_time() > time_limit {
                 break;
@@ -131,7 +152,7 @@ impl Transactions {
 
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.
     pub fn get_deadline(&self) -> Duration {
-        let has_work = self.executor.has_ready_work() || !self.shared.loopback.is_empty();
+        let has_work = self.executor.has_ready_work() || !self.shared.loopback.is_empty() || !self.inputs.is_empty();
         self.shared.timers.get_deadline().filter(|_| !has_work).unwrap_or_default()
     }
 

@@ -51,6 +51,10 @@ impl OutcomeId {
         }
     }
 
+    pub fn get_outcome_key(&self) -> Key {
+        self.get_key(KeySpace::Outcome)
+    }
+
     fn get_key(&self, space: KeySpace) -> Key {
         match self {
             Self::Numbered { session, .. } => Key::new(space).with_suffix(&[NUMBERED_TAG]).with_suffix(&session.0),

@@ -31,8 +31,11 @@ impl Replica {
     pub fn get_live_leader(&self, context: &Context) -> Option<ReplicaId> {
         let leader = ReplicaId::from_raft_id(self.raft.leader_id);
         // A leader can commit its own removal, and its node is then no longer watched.
-        let is_gone = context.peers.is_suspected(leader.node) || self.membership().has_removed(leader);
-        (self.raft.leader_id != raft::INVALID_ID && !is_gone).then_some(leader)
+        if self.raft.leader_id != self.unremoved_leader_id.get() && self.membership().has_removed(leader) {
+            return None;
+        }
+        self.unremoved_leader_id.set(self.raft.leader_id);
+        (self.raft.leader_id != raft::INVALID_ID && !context.peers.is_suspected(leader.node)).then_some(leader)
     }
 
     pub(super) fn can_campaign(&self, context: &Context) -> bool {

@@ -173,6 +173,9 @@ impl Replica {
         context.counters.entries_proposed_total += 1;
         context.counters.entry_bytes_proposed_total += data.len() as u64;
         self.activate_leader(context);
+        if self.try_append_proposal(context, &data) {
+            return;
+        }
         self.drive_raft(context, |raft| {
             let is_appended = raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
             assert!(is_appended, "raft has no limit on uncommitted entries");
@@ -192,6 +195,9 @@ impl Replica {
     }
 
     pub(super) fn handle_append_reply(&mut self, context: &mut Context, sender: ReplicaId, reply: ReplicaMessage) {
+        if self.try_accept_reply(context, sender, &reply) {
+            return;
+        }
         let raft_id = sender.to_raft_id();
         let Some(message) = reply.into_raft(raft_id) else { return };
         let (is_current, is_rejection, index) = (message.term == self.raft.term, message.reject, message.index);

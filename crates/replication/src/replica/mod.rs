@@ -10,10 +10,11 @@
 mod election;
 mod leader;
 mod reconfiguration;
+mod steady_state;
 mod survey;
 mod survivor;
 
-use std::{mem, sync::Arc};
+use std::{cell::Cell, mem, sync::Arc};
 
 use election::ElectionTimer;
 pub(crate) use leader::Leader;
@@ -21,7 +22,7 @@ use raft::{
     Raft, StateRole,
     eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2},
 };
-use vatline_model::{LeaderStatus, NodeId, TimelineId};
+use vatline_model::{LeaderStatus, NodeId, TimelineId, prefetch::prefetch_value};
 use vatline_storage::LogSequence;
 
 use crate::{
@@ -29,7 +30,6 @@ use crate::{
     context::Context,
     entry_log::EntryLog,
     message::{LogPosition, NodeMessage, ReplicaMessage, Route},
-    prefetch::prefetch_value,
     record::{HardState, Record, ReplicaImage, StoredReplica},
 };
 
@@ -67,6 +67,8 @@ pub(crate) struct Replica {
     pub last_sequence: LogSequence,
     vote_sequence: LogSequence,
     logged_term_and_vote: (u64, u64),
+    /// A Raft id that the applied membership is known not to have removed, which saves two cache misses per message.
+    unremoved_leader_id: Cell<u64>,
     election: ElectionTimer,
     survey: Option<Box<survey::Survey>>,
 }
@@ -106,6 +108,7 @@ impl Replica {
             last_sequence: LogSequence::default(),
             vote_sequence: LogSequence::default(),
             logged_term_and_vote: (term, vote),
+            unremoved_leader_id: Cell::new(raft::INVALID_ID),
             election: ElectionTimer::default(),
             survey: None,
         })
@@ -128,6 +131,12 @@ impl Replica {
         self.log().prefetch_tail();
         if let Some(leader) = &self.leader {
             prefetch_value(&**leader);
+        }
+    }
+
+    /// Like [`Self::prefetch_parts`], for the tables of `raft`. It waits for their memory, so it goes last.
+    pub fn prefetch_progress(&self) {
+        if self.leader.is_some() {
             self.raft.prs().iter().for_each(|(_, progress)| prefetch_value(progress));
             // The set of voters has no address to prefetch, but an early lookup overlaps with the other misses.
             std::hint::black_box(self.raft.prs().conf().voters().contains(self.raft.id));
@@ -180,7 +189,9 @@ impl Replica {
                 if !self.has_rows {
                     self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });
                 } else if entries.is_empty() || !context.is_disk_backlogged(2) {
-                    self.step_message(context, sender, message);
+                    if !self.try_accept_append(context, sender, &message) {
+                        self.step_message(context, sender, message);
+                    }
                     self.review_survey(term, commit_index);
                 }
                 return;
@@ -363,6 +374,7 @@ impl Replica {
 
     /// Passes the membership that was just applied to `raft`.
     fn adopt_membership(&mut self, context: &mut Context) {
+        self.unremoved_leader_id.set(raft::INVALID_ID);
         let membership = self.membership().clone();
         context.peers.watch_membership(&membership);
         context.peers.is_watch_set_stale = true;

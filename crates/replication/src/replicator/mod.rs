@@ -16,8 +16,13 @@ use bytes::Bytes;
 pub use recovery::StartError;
 pub(crate) use recovery::decode_metadata;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 pub(crate) use snapshot::get_full_range;
-use vatline_model::{Key, NodeId, Now, Row, TimelineEvent, TimelineId, admin::backup::BackupId};
+use vatline_model::{
+    Key, NodeId, Now, Row, TimelineEvent, TimelineId,
+    admin::backup::BackupId,
+    prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
+};
 use vatline_storage::{LogBatch, LogSequence};
 
 use crate::{
@@ -25,12 +30,9 @@ use crate::{
     context::Context,
     identity::BootHistory,
     message::{NodeMessage, ReplicaMessage, Route},
-    prefetch::prefetch_value,
     record::{Record, StoredReplica, Tombstone},
     replica::Replica,
 };
-
-const PREFETCH_GROUP_SIZE: usize = 16;
 
 /// All replicas of one node.
 ///
@@ -129,11 +131,17 @@ impl Replicator {
         let mut remaining = items.drain(..);
         while remaining.len() > 0 {
             let group = &remaining.as_slice()[..remaining.len().min(PREFETCH_GROUP_SIZE)];
-            let replicas = || group.iter().filter_map(|item| self.replicas.get(&get_timeline(item)));
-            replicas().for_each(|replica| prefetch_value(&**replica));
-            replicas().for_each(|replica| replica.prefetch_parts());
+            self.prefetch_replicas(group.iter().map(&get_timeline));
             remaining.by_ref().take(PREFETCH_GROUP_SIZE).for_each(|item| action(self, item));
         }
+    }
+
+    fn prefetch_replicas(&self, timelines: impl Iterator<Item = TimelineId>) {
+        let replicas: SmallVec<[&Replica; PREFETCH_GROUP_SIZE]> =
+            timelines.filter_map(|timeline| self.replicas.get(&timeline)).map(|replica| &**replica).collect();
+        replicas.iter().for_each(|replica| prefetch_value(*replica));
+        replicas.iter().for_each(|replica| replica.prefetch_parts());
+        replicas.iter().for_each(|replica| replica.prefetch_progress());
     }
 
     /// Drains `timelines`, and passes the replica of each that is hosted to `visit`.
@@ -186,11 +194,15 @@ impl Replicator {
     pub fn handle_log_sync(&mut self, now: Now, durable: LogSequence) {
         self.begin_input(now);
         self.context.outbox.handle_sync(durable);
-        while let Some((_, timeline, position)) =
-            self.context.queues.unsynced_proposals.pop_front_if(|item| item.0 <= durable)
-        {
-            self.with_replica(timeline, |replica, context| replica.handle_proposal_sync(context, position));
-        }
+        let proposals = &mut self.context.queues.unsynced_proposals;
+        let mut synced: Vec<_> = proposals.drain(..proposals.partition_point(|item| item.0 <= durable)).collect();
+        self.drain_with_prefetch(
+            &mut synced,
+            |item| item.1,
+            |replicator, (_, timeline, position)| {
+                replicator.with_replica(timeline, |replica, context| replica.handle_proposal_sync(context, position));
+            },
+        );
         if !self.context.is_ready || self.context.is_disk_stalled {
             self.update_own_health();
         }
@@ -258,6 +270,11 @@ impl Replicator {
 
     pub fn poll_event(&mut self) -> Option<TimelineEvent> {
         self.context.events.pop_front()
+    }
+
+    /// Iterates over the events that [`Self::poll_event`] will return.
+    pub fn events(&self) -> impl ExactSizeIterator<Item = &TimelineEvent> {
+        self.context.events.iter()
     }
 
     /// Returns the next message to send. The recipient is never this node.

@@ -1,7 +1,10 @@
 //! The [`Timelines`] interface of a leader.
 
+use smallvec::SmallVec;
 use vatline_model::{
-    BatchNumber, Key, LeaderStatus, NodeId, Row, Scan, TimelineId, Timelines, Timestamp, TurnRecord, Urgency,
+    BatchNumber, Key, LeaderStatus, NodeId, Row, RowAddress, Scan, TimelineId, Timelines, Timestamp, TurnRecord,
+    Urgency,
+    prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
 use super::Replicator;
@@ -75,6 +78,26 @@ impl Timelines for Replicator {
 
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> BatchNumber {
         self.with_leader(timeline, |leader, context| leader.request_commit(context, timeline, clock, urgency))
+    }
+
+    fn prefetch_timelines(&self, timelines: &[TimelineId]) {
+        let replicas = || timelines.iter().filter_map(|timeline| self.replicas.get(timeline));
+        replicas().for_each(|replica| prefetch_value(&**replica));
+        replicas().for_each(|replica| replica.prefetch_parts());
+    }
+
+    /// Each pass follows one more pointer of every row.
+    fn prefetch_rows(&self, rows: &[RowAddress]) {
+        type List<T> = SmallVec<[T; 4 * PREFETCH_GROUP_SIZE]>;
+        let replicas: List<_> = rows.iter().filter_map(|row| Some((self.replicas.get(&row.timeline)?, row))).collect();
+        replicas.iter().for_each(|(replica, _)| prefetch_value(&replica.leader));
+        let leaders: List<_> =
+            replicas.iter().filter_map(|(replica, row)| Some((replica.leader.as_deref()?, &row.key))).collect();
+        leaders.iter().for_each(|(leader, _)| prefetch_value(*leader));
+        let lookups: List<_> = leaders.iter().map(|(leader, key)| (&leader.rows, leader.rows.hash_key(key))).collect();
+        let slots: List<_> =
+            lookups.iter().filter_map(|&(cache, hash)| Some((cache, cache.prefetch_slot(hash)?))).collect();
+        slots.iter().for_each(|&(cache, index)| cache.prefetch_row(index));
     }
 
     fn get_leader_status(&self, timeline: TimelineId) -> LeaderStatus {

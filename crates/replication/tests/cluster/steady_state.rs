@@ -39,7 +39,7 @@ fn idle_timelines_cost_only_heartbeats() {
 
 #[test]
 fn writes_between_flushes_form_one_entry() {
-    let mut cluster = start_cluster(3, 1, |_| {});
+    let mut cluster = start_cluster(3, 1, |config| config.deferred_batch_delay = ms(100));
     cluster.step_probability = 0.0;
     cluster.run_for(ms(200));
     let before = cluster.get_replicator(NODE_1).get_report();

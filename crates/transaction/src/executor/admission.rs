@@ -31,7 +31,7 @@ pub(crate) fn describe_unavailable(timeline: TimelineId) -> Failure {
 }
 
 impl Transactions {
-    pub fn handle_request(&mut self, host: &mut Host, requester: Requester, request: ClientRequest) {
+    pub(crate) fn handle_request(&mut self, host: &mut Host, requester: Requester, request: ClientRequest) {
         match request {
             ClientRequest::Call { kind, id, target, method, arguments, acknowledged } => {
                 let Some(epoch) = self.admit_request(host, requester, target.timeline) else { return };

@@ -25,7 +25,7 @@ pub(crate) use admission::Target;
 pub use background::{BackgroundJob, JobId, JobResult};
 use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
-use vatline_model::{Epoch, Failure, Invocation, Lane, NodeId, RowAddress, TimelineId, Timestamp};
+use vatline_model::{Epoch, Failure, Invocation, Lane, NodeId, Reference, RowAddress, TimelineId, Timestamp};
 
 use self::{attempts::Attempt, batch::Queue, forwarding::HotHints, round::Round};
 use crate::{
@@ -192,6 +192,11 @@ impl Executor {
 
     pub fn has_ready_work(&self) -> bool {
         !(self.admitted.is_empty() && self.resumed.is_empty() && self.ready_queues.is_empty())
+    }
+
+    /// Iterates over the target and the claim of the transactions that have not run yet, in order.
+    pub fn iter_admitted(&self) -> impl ExactSizeIterator<Item = (&Reference, Option<Claim>)> {
+        self.admitted.iter().map(|transaction| (&transaction.invocation.target, transaction.get_claim()))
     }
 
     pub fn get_running_count(&self) -> usize {

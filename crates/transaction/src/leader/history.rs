@@ -5,7 +5,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatline_model::{Key, Row, Timestamp, decode_counter, encode_counter};
+use vatline_model::{
+    Key, Row, Timestamp, decode_counter, encode_counter,
+    prefetch::{PREFETCH_GROUP_SIZE, prefetch_queue_ends},
+};
 
 use super::Leader;
 use crate::{Host, shared::Shared, timers::LeaderTimer};
@@ -79,6 +82,10 @@ impl History {
         self.byte_count
     }
 
+    pub fn prefetch_ends(&self) {
+        prefetch_queue_ends(&self.entries);
+    }
+
     /// Iterates over the changes that committed after `timestamp`, last applied first. `None` if some are discarded.
     pub fn iter_changes_after(&self, timestamp: Timestamp) -> Option<impl Iterator<Item = &Change>> {
         let candidates = self.entries.iter().rev().take_while(move |entry| entry.clock > timestamp);
@@ -103,6 +110,12 @@ impl Leader {
         let is_extended = now < shared.long_query_deadline && shared.history_bytes < MAX_HISTORY_BYTES;
         let retention = if is_extended { LONG_RETENTION } else { shared.settings.history_retention };
         let history = &mut self.history;
+        for Entry { change, .. } in
+            history.entries.iter().take_while(|entry| entry.applied_at + retention <= now).take(PREFETCH_GROUP_SIZE)
+        {
+            change.before.prefetch();
+            change.after.prefetch();
+        }
         while let Some(Entry { change, .. }) = history.entries.pop_front_if(|entry| entry.applied_at + retention <= now)
         {
             history.floor = history.floor.max(change.committed_at);

@@ -80,6 +80,10 @@ impl Locks {
         self.holders.get_mut(&owner)
     }
 
+    pub fn get_work(&self, owner: Owner) -> Option<&Work> {
+        self.holders.get(&owner).map(|holder| &*holder.work)
+    }
+
     pub fn iter_prepared(&self) -> impl Iterator<Item = (AttemptId, &Holder)> {
         self.holders.iter().map_while(|(owner, holder)| match owner {
             Owner::Prepared(attempt) => Some((*attempt, holder)),

@@ -14,6 +14,7 @@ mod inbox;
 mod locks;
 mod outbox;
 mod participant;
+mod prefetch;
 mod purge;
 mod validate;
 

@@ -24,7 +24,7 @@ pub(super) struct PreparedRecord {
     pub work: Arc<Work>,
 }
 
-fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {
+pub(super) fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {
     let key = Key::new(space).with_suffix(&attempt.start.0.to_be_bytes());
     key.with_suffix(&attempt.executor.0.to_be_bytes()).with_suffix(&attempt.incarnation.to_be_bytes())
 }

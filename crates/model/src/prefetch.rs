@@ -1,13 +1,17 @@
 //! Cache prefetching.
 //!
-//! With thousands of timelines, nearly every message finds its replica outside the CPU cache, and the misses cost more
-//! than the work. Batches therefore request the memory of several replicas before they use the first.
+//! With thousands of timelines, nearly every input finds its state outside the CPU cache, and the misses cost more
+//! than the work. Batches therefore request the memory of several inputs before they use the first.
 
+use std::collections::VecDeque;
+
+/// The number of inputs whose misses overlap.
+pub const PREFETCH_GROUP_SIZE: usize = 16;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts to load the `byte_count` bytes at `address`, which need not be initialized.
 #[inline]
-pub(crate) fn prefetch_bytes(address: *const u8, byte_count: usize) {
+pub fn prefetch_bytes(address: *const u8, byte_count: usize) {
     let misalignment = address.addr() % CACHE_LINE_BYTES;
     for offset in (0..misalignment + byte_count).step_by(CACHE_LINE_BYTES) {
         prefetch_line(address.wrapping_sub(misalignment).wrapping_add(offset));
@@ -15,8 +19,16 @@ pub(crate) fn prefetch_bytes(address: *const u8, byte_count: usize) {
 }
 
 #[inline]
-pub(crate) fn prefetch_value<T>(value: &T) {
+pub fn prefetch_value<T>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of::<T>());
+}
+
+/// Starts to load the first item of `queue`, and the memory after its last, where the next is usually stored.
+#[inline]
+pub fn prefetch_queue_ends<T>(queue: &VecDeque<T>) {
+    let (front, back) = queue.as_slices();
+    prefetch_line(front.as_ptr().cast());
+    prefetch_bytes(if back.is_empty() { front } else { back }.as_ptr_range().end.cast(), size_of::<T>());
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -1,0 +1,44 @@
+//! What [`crate::prefetch`] loads of one leader.
+
+use vatline_commit::CommitMessage;
+use vatline_model::{Key, KeySpace, RowAddress, prefetch::prefetch_queue_ends};
+
+use super::{Leader, locks::Owner, participant::get_attempt_key};
+use crate::{cells::Work, prefetch::RowList, wire::Request};
+
+/// A larger request is not dominated by its first misses.
+const MAX_ROWS_PER_REQUEST: usize = 8;
+
+impl Leader {
+    pub fn prefetch_queues(&self) {
+        prefetch_queue_ends(&self.gated);
+        self.history.prefetch_ends();
+    }
+
+    pub fn prefetch_attempts(&self) {
+        self.site.prefetch_attempts();
+    }
+
+    /// Adds the rows that `request` is likely to read or write.
+    pub fn list_used_rows(&self, request: &Request, rows: &mut RowList) {
+        let locate = |key: Key| RowAddress { timeline: self.timeline, key };
+        let mut add_prepared = |attempt, work: &Work| {
+            rows.push(locate(get_attempt_key(KeySpace::Prepared, attempt)));
+            rows.extend(work.rows.iter().take(MAX_ROWS_PER_REQUEST).map(|(key, _)| locate(key.clone())));
+            rows.extend(work.outcomes.first().map(|write| locate(write.id.get_outcome_key())));
+        };
+        match *request {
+            Request::Fetch(ref fetch) => rows.extend(fetch.keys.iter().take(MAX_ROWS_PER_REQUEST).cloned().map(locate)),
+            Request::Prepare(ref prepare) => add_prepared(prepare.descriptor.id, &prepare.work),
+            Request::Commit(CommitMessage::Decide { attempt, .. }) => {
+                self.locks.get_work(Owner::Prepared(attempt)).inspect(|work| add_prepared(attempt, work));
+            }
+            Request::Commit(
+                CommitMessage::Vote { attempt, .. }
+                | CommitMessage::Finished { attempt, .. }
+                | CommitMessage::Forget { attempt },
+            ) => rows.push(locate(get_attempt_key(KeySpace::Acceptor, attempt))),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Handles inputs in groups, and requests the memory of a whole group before it uses any of it.
+//!
+//! Nearly every input is for another of thousands of timelines, whose state is outside the CPU cache. Misses that
+//! overlap cost a tenth of misses that follow each other. Nothing here influences a result.
+
+use std::mem;
+
+use smallvec::SmallVec;
+use vatline_model::{
+    Key, RowAddress, TimelineId,
+    prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
+};
+
+use crate::{
+    ClientRequest, Host, Requester, Transactions,
+    claim::Claim,
+    leader::Leader,
+    timers::Timer,
+    wire::{Body, Routed},
+};
+
+pub(crate) type RowList = SmallVec<[RowAddress; 4 * PREFETCH_GROUP_SIZE]>;
+
+/// The inputs that wait for [`Transactions::run`].
+#[derive(Default)]
+pub(crate) struct Inputs {
+    pub messages: Vec<Body>,
+    pub requests: Vec<(Requester, ClientRequest)>,
+}
+
+impl Inputs {
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.requests.is_empty()
+    }
+}
+
+impl Transactions {
+    pub(crate) fn handle_inputs(&mut self, host: &mut Host) {
+        let Inputs { mut messages, mut requests } = mem::take(&mut self.inputs);
+        self.drain_in_groups(host, &mut messages, Self::prefetch_messages, Self::dispatch);
+        self.drain_in_groups(
+            host,
+            &mut requests,
+            Self::prefetch_requests,
+            |transactions, host, (requester, request)| transactions.handle_request(host, requester, request),
+        );
+        self.inputs = Inputs { messages, requests };
+    }
+
+    pub(crate) fn drain_in_groups<T>(
+        &mut self,
+        host: &mut Host,
+        items: &mut Vec<T>,
+        prefetch_group: impl Fn(&Self, &Host, &[T]),
+        handle_item: impl Fn(&mut Self, &mut Host, T),
+    ) {
+        let mut remaining = items.drain(..);
+        while remaining.len() > 0 {
+            prefetch_group(self, host, &remaining.as_slice()[..remaining.len().min(PREFETCH_GROUP_SIZE)]);
+            remaining.by_ref().take(PREFETCH_GROUP_SIZE).for_each(|item| handle_item(self, host, item));
+        }
+    }
+
+    /// Starts to load what `Committed` events of `timelines` use.
+    pub fn prefetch_commits(&self, timelines: impl Iterator<Item = TimelineId>) {
+        self.prefetch_leaders(timelines).into_iter().for_each(Leader::prefetch_queues);
+    }
+
+    pub(crate) fn prefetch_timers(&self, _: &Host, timers: &[Timer]) {
+        let timelines = timers.iter().filter_map(|timer| match timer {
+            Timer::Leader { timeline, .. } => Some(*timeline),
+            _ => None,
+        });
+        self.prefetch_leaders(timelines).into_iter().for_each(Leader::prefetch_attempts);
+    }
+
+    /// Starts to load the rows that the next transactions read first.
+    pub(crate) fn prefetch_transactions(&self, host: &Host) {
+        let transactions = || self.executor.iter_admitted().take(PREFETCH_GROUP_SIZE);
+        let leaders = self.prefetch_leaders(transactions().map(|(target, _)| target.timeline));
+        let mut rows = RowList::new();
+        for (target, claim) in transactions() {
+            let timeline = target.timeline;
+            rows.push(RowAddress { timeline, key: Key::from_object(target.object) });
+            if let Some(Claim::Outcome { id, .. }) = claim {
+                rows.push(RowAddress { timeline, key: id.get_outcome_key() });
+            }
+        }
+        leaders.into_iter().for_each(Leader::prefetch_queues);
+        host.timelines.prefetch_rows(&rows);
+    }
+
+    fn prefetch_requests(&self, host: &Host, requests: &[(Requester, ClientRequest)]) {
+        let timelines = requests.iter().filter_map(|(_, request)| match request {
+            ClientRequest::Call { target, .. } => Some(target.timeline),
+            ClientRequest::Acknowledge { timeline, .. } => Some(*timeline),
+            _ => None,
+        });
+        let leaders = self.prefetch_leaders(timelines.clone());
+        if !leaders.is_empty() {
+            host.timelines.prefetch_timelines(&timelines.collect::<SmallVec<[_; PREFETCH_GROUP_SIZE]>>());
+        }
+    }
+
+    fn prefetch_messages(&self, host: &Host, messages: &[Body]) {
+        let requests = || {
+            messages.iter().filter_map(|message| match message {
+                Body::Request(Routed { timeline, request, .. }) => Some((*timeline, request)),
+                _ => None,
+            })
+        };
+        for leader in self.prefetch_leaders(requests().map(|(timeline, _)| timeline)) {
+            leader.prefetch_queues();
+            leader.prefetch_attempts();
+        }
+        let mut rows = RowList::new();
+        for (timeline, request) in requests() {
+            if let Some(leader) = self.leaders.get(&timeline) {
+                leader.list_used_rows(request, &mut rows);
+            }
+        }
+        host.timelines.prefetch_rows(&rows);
+    }
+
+    fn prefetch_leaders(
+        &self,
+        timelines: impl Iterator<Item = TimelineId>,
+    ) -> SmallVec<[&Leader; PREFETCH_GROUP_SIZE]> {
+        let leaders = timelines.filter_map(|timeline| self.leaders.get(&timeline));
+        leaders.map(|leader| &**leader).inspect(|leader| prefetch_value(*leader)).collect()
+    }
+}
