@@ -7,7 +7,10 @@ use std::{
     net::Ipv4Addr,
     path::PathBuf,
     process::Stdio,
-    sync::Arc,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use anyhow::{Context, ensure};
@@ -149,8 +152,10 @@ impl LocalCluster {
 
 /// Returns the first of `port_count` free ports, below the range from which the system assigns ports.
 fn find_free_ports(port_count: u16) -> u16 {
+    // Clusters of one process get disjoint ports, also if neither has bound its own yet.
+    static NEXT_OFFSET: LazyLock<AtomicU64> = LazyLock::new(|| AtomicU64::new(RandomState::new().hash_one(()) >> 1));
     loop {
-        let base_port = 20_000 + (RandomState::new().hash_one(()) % 900) as u16;
+        let base_port = 20_000 + (NEXT_OFFSET.fetch_add(port_count.into(), Ordering::Relaxed) % 12_000) as u16;
         if (base_port..base_port + port_count)
             .all(|port| std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
         {

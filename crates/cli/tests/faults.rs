@@ -1,0 +1,39 @@
+//! Runs every fault of `vatline-faults` once against this package's binary.
+
+use std::fs;
+
+use vatline_faults::{
+    FaultKind, FaultKind::*, LoadOptions, LocalOptions, check_history, format_report, run_local_test,
+};
+
+/// A failed run leaves its history and the nodes' logs.
+async fn assert_promises_hold(faults: &[FaultKind]) {
+    let directory = tempfile::tempdir().unwrap().keep();
+    let local = LocalOptions { node_count: 7, base_port: None };
+    let load = LoadOptions { rate: 80, vat_count: 8, accounts_per_vat: 12, seed: 0 };
+    let cluster_directory = directory.join("cluster");
+    let run = run_local_test(env!("CARGO_BIN_EXE_vatline").into(), &cluster_directory, local, load, faults);
+    let history = run.await.unwrap();
+    history.save(&directory.join("history.json")).unwrap();
+    let verdicts = check_history(&history);
+    println!("{}", format_report(&history, &verdicts));
+    assert!(verdicts.iter().all(|verdict| verdict.violations.is_empty()), "see {}", directory.display());
+    fs::remove_dir_all(directory).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_under_process_faults() {
+    assert_promises_hold(&[KillLeader, PauseLeader, KillAll, LoseMajority, RollingRestart, Move, Deploy, Overload])
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "the proxies identify nodes through /proc")]
+async fn promises_hold_under_network_faults() {
+    assert_promises_hold(&[IsolateLeader, CutLeaderOutput, CutLeaderInput, CutOneLink, SplitCluster, Mixed]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_under_disk_faults() {
+    assert_promises_hold(&[EmptyDisk, OldDisk, RolledBackDisk, DamagedDisk]).await;
+}
