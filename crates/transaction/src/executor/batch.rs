@@ -103,11 +103,16 @@ impl Transactions {
             let duration_ms = (queue_delay / 2).min(MAX_SHEDDING_TIME).as_millis() as u32;
             self.shared.reply(member.priority.executor, Reply::QueueFull { task: member.task, duration_ms });
         }
-        queue.members.push_back(Queued { member, queued_at: host.now.monotonic, abort_count: 0 });
-        if matches!(queue.state, State::Idle) {
-            queue.state = State::Ready(None);
-            self.executor.ready_queues.push_back(id);
-        }
+        self.update_queue(id, |this, queue| {
+            // The queue may be waiting, directly or not, for a reservation of an older member. So it starts over.
+            if let State::Reserving(priority, _) = queue.state
+                && member.priority < priority
+            {
+                this.release_shared_rows(host, queue, Some(priority));
+                queue.state = State::Idle;
+            }
+            queue.members.push_back(Queued { member, queued_at: host.now.monotonic, abort_count: 0 });
+        });
     }
 
     /// Starts the next batch of a queue that is ready. Returns false if there is none.
