@@ -9,13 +9,14 @@ A seed applies to the commit at which it was found. The first 5,200 seeds of the
 | 3115, and about 1 seed in 1,500 | The same | A vat that was founded on two nodes, while the third was down, lost one disk | The survivor takes over, and serves when a second voter has joined |
 | 2822 | The same | As above, with the promotion of the third voter in the log and not known to be committed | The survivor commits the promotion, and holds an ordinary election |
 | 847 | The same | Only a learner knew that the removal of a voter was committed. The voters still needed three votes of four, and two nodes were gone | A replica without a leader tells the others its commit index |
+| 48934 | The same | A founder had crashed before it created its replica, the membership had changed since, and another voter lost its disk. Only a leader could give the founder a replica, and no leader could be elected without it | The founder gets an empty replica that can vote |
 | 13325 | The same | A leader committed its own removal. Its node was no longer watched, so it was never suspected | A removed leader does not count as live |
 | 4599 | Promise 5: cells stayed locked | An acceptor answered each recovery ballot to the dead leader of a timeline that it did not host. Nothing waits for such an answer, so nothing probed. Acknowledgements of messages had the same fault. On a large cluster this is the usual case | A request names its sender as the leader |
 | 15459, 21099 | Promise 5: cells stayed in doubt after the loss of one timeline | The witness was a spare vat that had been placed on a dead node and had never started | Witnesses come from the founding vats |
 | 4560, 4527, 4054, 2678 | Group commit never finished | Once a queue's delay passed the roots' timeout, each member was forwarded again. The queue executed only abandoned copies, whose batches were refused | A queue ejects a member at half that timeout |
 | 6164 | A node spun at full CPU, and started no new transaction | A transaction that could not join a batch reserved a hot counter in commuting mode. It got the reservation at once, and escrow refused it again, until a prepared addition was decided | It reserves the counter exclusively. The simulator reports such a loop; before, the seed merely never ended |
 | 12285 | A node spun | The directory kept waking for the deadline of an expired request that its owner did not poll | Expired requests set no timer |
-| 4463 | Transactions on hot cells deadlocked | A queue that waited for a reservation kept its priority when an older member arrived, so it could wait for its own member | The queue starts over with the older priority |
+| 4463, 40870, 43840, 54499 | Transactions on hot cells deadlocked | A queue that waited for a reservation kept its priority when an older member arrived, so it could wait for its own member | The queue starts over with the older priority |
 | 2947 | Two channels stopped for good | Each handler sent to the other's full outbox | A full outbox refuses only calls |
 | 9626 | A timer was a minute late after a clock step | Distant timers were checked once a minute | Every 10 s |
 
@@ -33,4 +34,5 @@ a review found that, not the simulator.
 
 The scenarios for seeds 1890, 3115, 4599, 15459 and 2947 were each seen to fail with the fix removed. The scenario of a
 long queue passes without its fix, because the livelock also needs stale copies from clients. That bug, and those of seeds
-2822, 847, 13325, 6164, 12285 and 4463, are guarded only by random seeds, which hit them between once in 1,300 and once in 20,000.
+2822, 847, 48934, 13325, 6164, 12285 and 4463, are guarded only by random seeds, which hit them between once in 1,300 and
+once in 50,000.

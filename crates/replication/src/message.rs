@@ -38,7 +38,7 @@ pub(crate) enum NodeMessage {
         absent: Vec<TimelineId>,
         existing: Vec<TimelineId>,
     },
-    /// The initial membership of a timeline that exists.
+    /// The membership of a timeline that exists, for a founder that has no replica of it yet.
     Genesis {
         timeline: TimelineId,
         membership: Arc<Membership>,

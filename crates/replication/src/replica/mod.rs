@@ -282,7 +282,8 @@ impl Replica {
         let progress = self.leader.as_ref().and(self.raft.prs().get(sender.to_raft_id()));
         if context.peers.is_lost(member) {
             // The leader replaces the member.
-        } else if !is_hosted && membership.version == 0 {
+        } else if !is_hosted && sender.serial == 0 && (membership.version == 0 || self.leader.is_none()) {
+            // Without a leader there is no snapshot, and the election may need the vote of this founder.
             let genesis = NodeMessage::Genesis { timeline: self.timeline, membership: membership.clone() };
             context.outbox.send_message(sender.node, genesis);
         } else if progress.is_some_and(|progress| is_hosted || progress.matched == 0) {

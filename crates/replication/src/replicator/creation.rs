@@ -181,11 +181,10 @@ impl Replicator {
     pub(super) fn create_initial_replica(&mut self, timeline: TimelineId, membership: Arc<Membership>) {
         let Some(&member) = membership.find_member(self.context.config.node) else { return };
         if !self.has_hosted(timeline) && self.can_host(timeline, &member, &membership) {
+            // A founder that comes after a change of membership only votes, until it has received a snapshot.
+            let has_rows = membership.version == 0;
             let run = EntryRun::new(AppliedState::new(membership));
-            self.install_replica(
-                timeline,
-                ReplicaImage { member, hard_state: HardState::default(), has_rows: true, run },
-            );
+            self.install_replica(timeline, ReplicaImage { member, hard_state: HardState::default(), has_rows, run });
             let standby_delay = self.context.config.election_delay * STANDBY_ELECTION_DELAY_COUNT;
             self.with_replica(timeline, |replica, context| replica.schedule_ranked_campaign(context, standby_delay));
         }
