@@ -7,6 +7,7 @@ use signal_hook::{
     iterator::Signals,
 };
 use tracing::Level;
+use tracing_subscriber::{filter::Targets, prelude::*};
 use vatline_server::{
     Server, ServerOptions,
     config::{Config, LogFormat, LogLevel, LoggingConfig},
@@ -65,8 +66,10 @@ pub fn install_log_subscriber(LoggingConfig { level, format }: LoggingConfig) {
     };
     // Reporting a failed write would panic when the log's own disk is full.
     let builder = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr).log_internal_errors(false);
+    // The S3 client logs each of its retries.
+    let targets = Targets::new().with_default(level).with_target("object_store", Level::WARN);
     match format {
-        LogFormat::Text => builder.with_target(false).init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
+        LogFormat::Text => builder.with_target(false).finish().with(targets).init(),
+        LogFormat::Json => builder.json().flatten_event(true).finish().with(targets).init(),
     }
 }

@@ -7,8 +7,8 @@ use rand::{Rng, rngs::SmallRng};
 use vatline_model::{ConnectionId, Lane, NodeId, Now, client::Request};
 use vatline_node::{CheckpointJob, Config, Node, Storage};
 use vatline_storage::{
-    DiskCondition, LogBatch, LogOptions, LogSequence, LogWriter, MemoryStore, SimulatedDisk, StateReader, StorageError,
-    open_log,
+    Checkpoint, DiskCondition, LogBatch, LogOptions, LogSequence, LogWriter, MemoryStore, SimulatedDisk, StateReader,
+    StateStore, StorageError, open_log,
 };
 
 use super::jobs::{JobProgress, Jobs};
@@ -27,6 +27,13 @@ pub struct DataDirectory {
 impl DataDirectory {
     pub fn new(seed: u64) -> Self {
         Self { log_disk: SimulatedDisk::new(seed), store: Arc::default(), condition: DiskCondition::Fresh }
+    }
+
+    /// Returns what a restore writes.
+    pub fn from_checkpoint(seed: u64, checkpoint: Checkpoint) -> Self {
+        let directory = Self { condition: DiskCondition::Intact, ..Self::new(seed) };
+        directory.store.apply_checkpoint(checkpoint).expect("the memory store cannot fail");
+        directory
     }
 
     /// Returns a copy of the files. The startup check recognizes it as a copy unless `is_block_level`.

@@ -17,7 +17,7 @@ use rustc_hash::FxHasher;
 use vatline_model::{
     NodeId,
     admin::directory::Member,
-    client::{Request, Response},
+    client::{Request, Response, ResponseBody},
 };
 use vatline_node::{Effect, NodeReport, Settings};
 use vatline_storage::DiskCondition;
@@ -294,6 +294,12 @@ impl Cluster {
                 Effect::Respond { response, .. } => {
                     self.events.push(self.time + self.network.draw_latency(&mut self.rng), Event::Response(response));
                 }
+                Effect::ExportRows { request_id, job, .. } => {
+                    let body =
+                        ResponseBody::Admin(serde_json::to_string(&job.execute()).expect("a page is serializable"));
+                    let arrival = self.time + self.network.draw_latency(&mut self.rng);
+                    self.events.push(arrival, Event::Response(Response { request_id, body }));
+                }
                 Effect::AppendLog(batch) => process.unwritten_batches.push(batch),
                 Effect::ApplyCheckpoint(checkpoint) => {
                     assert!(process.checkpoint.replace(checkpoint).is_none(), "two checkpoints are outstanding");
@@ -308,7 +314,7 @@ impl Cluster {
                     events.push(ProcessEvent::Input(Input::Job(process.jobs.resume(job, fetched))));
                 }
                 Effect::InstallDeploy { deploy, .. } => process.jobs.deploy = deploy,
-                Effect::UpdateMembers { .. } | Effect::ExportRows { .. } => {}
+                Effect::UpdateMembers { .. } => {}
                 Effect::ClearCopyFlag => machine.data_directory.condition = DiskCondition::Intact,
             }
         });

@@ -1,0 +1,184 @@
+//! The cut of a backup, under skewed clocks, a noisy network and a crash. Real processes on one machine share a clock,
+//! so only these runs test that the clocks in entries and messages make the cut consistent.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use rand::Rng;
+use serde::de::DeserializeOwned;
+use vatline_directory::RestoredMap;
+use vatline_model::{
+    Key, NodeId, Row, TimelineId, Timestamp,
+    admin::{
+        AdminRequest,
+        backup::{BackupId, BackupRequest, CutState, PinnedReplica, RowPage},
+        directory::{Catalog, DirectoryRequest},
+    },
+    client::ResponseBody,
+};
+use vatline_replication::RestoredReplicas;
+use vatline_simulator::{
+    Simulation,
+    checker::Violation,
+    clients::{Route, TaskId},
+    cluster::{ClusterOptions, Crash, DataDirectory, Noise, WALL_CLOCK_ORIGIN, get_member},
+    workload::Step,
+};
+use vatline_storage::{Checkpoint, LogSequence};
+
+use crate::support::*;
+
+const ID: BackupId = BackupId(1);
+/// Pair `n` appends to object `n` of both timelines: in one transaction, or by a message if the flag is set.
+const PAIRS: [(TimelineId, TimelineId, bool); 6] =
+    [(A, B, false), (B, C, false), (C, A, false), (B, A, true), (C, B, true), (A, C, true)];
+
+struct Backup {
+    cut: Timestamp,
+    catalog: Catalog,
+    pages: BTreeMap<TimelineId, RowPage>,
+}
+
+/// Returns `None` if `node` is down or refuses.
+fn ask_node<Reply: DeserializeOwned>(
+    simulation: &mut Simulation,
+    node: NodeId,
+    request: BackupRequest,
+) -> Result<Option<Reply>, Violation> {
+    if simulation.cluster.get_report(node).is_none() {
+        return Ok(None);
+    }
+    let task = simulation.submit_admin(Route::Node(node), &AdminRequest::Backup(request));
+    Ok(match simulation.wait_for_task(task, TIMEOUT)? {
+        ResponseBody::Admin(json) => Some(serde_json::from_str(&json).unwrap()),
+        _ => None,
+    })
+}
+
+/// Returns the calls of each pair.
+fn submit_load(simulation: &mut Simulation) -> Vec<Vec<TaskId>> {
+    let mut tasks = vec![Vec::new(); PAIRS.len()];
+    for _ in 0..300 {
+        let index = simulation.rng.random_range(0..PAIRS.len());
+        let (root, other, is_message) = PAIRS[index];
+        let mut step = append(other, index as u8);
+        if is_message {
+            let handler = simulation.generator.create_program(vec![step]);
+            step = Step::Send { sender: get_field(root, index as u8).object, destination: other, delay_ms: 0, handler };
+        }
+        let program = simulation.generator.create_program(vec![append(root, index as u8), step]);
+        let time = simulation.time() + simulation.rng.random_range(Duration::ZERO..Duration::from_millis(400));
+        tasks[index].push(simulation.clients.submit_call(&simulation.cluster, time, root, &program));
+    }
+    tasks
+}
+
+/// After each of the first requests, a wall clock may step, and one node may crash.
+fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Backup, Violation> {
+    let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
+    let mut steps_until_crash = simulation.rng.random_range(0..4 * nodes.len());
+    let mut disturb_cluster = |simulation: &mut Simulation| {
+        let node = nodes[simulation.rng.random_range(0..nodes.len())];
+        let skew = simulation.rng.random_range(Duration::ZERO..Duration::from_millis(300));
+        simulation.set_wall_clock_origin(node, WALL_CLOCK_ORIGIN + skew);
+        steps_until_crash = steps_until_crash.wrapping_sub(1);
+        if steps_until_crash == 0 {
+            simulation.cluster.crash_node(node, Crash::Process);
+        }
+    };
+    let mut cut = Timestamp::default();
+    for &node in &nodes {
+        cut = cut.max(ask_node(simulation, node, BackupRequest::Begin { id: ID })?.unwrap_or_default());
+        disturb_cluster(simulation);
+    }
+    let (mut pages, deadline) = (BTreeMap::new(), simulation.time() + TIMEOUT);
+    while pages.len() < catalog.timelines.len() - 1 {
+        assert!(simulation.time() < deadline, "only sealed_count={} timelines", pages.len());
+        for &node in &nodes {
+            let replicas: Option<Vec<_>> = ask_node(simulation, node, BackupRequest::Seal { id: ID, cut })?;
+            for PinnedReplica { timeline, state } in replicas.unwrap_or_default() {
+                if matches!(state, CutState::Sealed | CutState::Empty) {
+                    let request = BackupRequest::ReadRows { id: ID, timeline, start: Bytes::new(), is_salvage: false };
+                    let page: RowPage = ask_node(simulation, node, request)?.expect("a sealed replica answers");
+                    assert!(page.is_last && (state == CutState::Sealed || *page.rows == [0]));
+                    assert_eq!(*pages.entry(timeline).or_insert_with(|| page.clone()), page, "replicas differ");
+                }
+            }
+            disturb_cluster(simulation);
+        }
+        simulation.run_for(Duration::from_millis(20))?;
+    }
+    Ok(Backup { cut, catalog, pages })
+}
+
+/// The new cluster's wall clocks are behind the cut.
+fn restore_backup(seed: u64, Backup { cut, catalog, pages }: Backup) -> Result<Simulation, Violation> {
+    let mut simulation = Simulation::new(seed, ClusterOptions::new(1 + seed as u32 % 6));
+    let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
+    let members: Vec<_> = nodes.iter().copied().map(get_member).collect();
+    let replica_counts: Vec<_> = catalog.timelines.iter().map(|timeline| timeline.requested_replica_count).collect();
+    let map = RestoredMap::new(&members, &replica_counts, catalog.code);
+    let replicas = RestoredReplicas::new(nodes.iter().copied(), cut, seed);
+    nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, Crash::PowerLoss));
+    for &node in &nodes {
+        let mut checkpoint = Checkpoint::new(LogSequence::FIRST);
+        let timelines = (0..map.get_timeline_count()).map(TimelineId);
+        for timeline in timelines.filter(|&timeline| map.get_replicas(timeline).contains(&node)) {
+            let page = pages.get(&timeline);
+            let rows: Vec<(Key, Row)> = match page {
+                _ if timeline == TimelineId::DIRECTORY => map.encode_rows(|_| false),
+                Some(page) => postcard::from_bytes(&page.rows).unwrap(),
+                None => Vec::new(),
+            };
+            rows.into_iter().for_each(|(key, row)| checkpoint.write_row(timeline, key, row));
+            let position = page.map(|page| page.position).unwrap_or_default();
+            replicas.write_replica(&mut checkpoint, (node, timeline), map.get_replicas(timeline), position);
+        }
+        replicas.write_node(&mut checkpoint, node, &map.encode_node_values());
+        simulation.cluster.get_machine(node).data_directory = DataDirectory::from_checkpoint(seed, checkpoint);
+        simulation.cluster.start_node(node);
+    }
+    simulation.read_placement()?;
+    Ok(simulation)
+}
+
+/// Returns the number of recovery ballots after the restore.
+fn check_backup(seed: u64) -> Result<u64, Violation> {
+    let mut options = ClusterOptions::new(3 + seed as u32 % 4);
+    options.settings.replication.checkpoint_bytes = 1 << (12 + seed % 9);
+    let mut simulation = Simulation::new(seed, options);
+    simulation.deploy(3)?;
+    simulation.run_for(Duration::from_secs(2))?;
+    let request = DirectoryRequest::ReadCatalog { first_timeline: TimelineId::DIRECTORY, is_cached: false };
+    let catalog = simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(request))?;
+    if seed % 3 == 0 {
+        simulation.cluster.network.noise = Noise { loss: 0.005, duplication: 0.02, lateness: 0.02 };
+    }
+    let tasks = submit_load(&mut simulation);
+    let delay = simulation.rng.random_range(Duration::ZERO..Duration::from_millis(300));
+    simulation.run_for(delay)?;
+    let is_committed = |task: &&TaskId| {
+        matches!(simulation.clients.get_task(**task).result, Some((_, ResponseBody::Committed { .. })))
+    };
+    let acknowledged_counts: Vec<_> = tasks.iter().map(|tasks| tasks.iter().filter(is_committed).count()).collect();
+
+    let mut restored = restore_backup(seed, take_backup(&mut simulation, catalog)?)?;
+    restored.run_for(TIMEOUT)?;
+    assert_eq!(sum_reports(&restored, None, |report| report.prepared_count + report.undelivered_message_count), 0);
+    for (index, ((root, other, _), acknowledged_count)) in PAIRS.into_iter().zip(acknowledged_counts).enumerate() {
+        let lengths = [get_length(&mut restored, root, index as u8)?, get_length(&mut restored, other, index as u8)?];
+        assert!(
+            lengths[0] == lengths[1] && lengths[0] as usize >= acknowledged_count,
+            "seed={seed}, pair={index}, lengths={lengths:?}, acknowledged_count={acknowledged_count}"
+        );
+    }
+    Ok(sum_reports(&restored, None, |report| report.recoveries_total))
+}
+
+/// `BACKUP_SEED_COUNT` raises the number of seeds.
+#[test]
+fn a_restored_cut_has_whole_transactions_and_every_acknowledged_one() {
+    let seed_count = std::env::var("BACKUP_SEED_COUNT").map_or(60, |text| text.parse().unwrap());
+    let check_seed = |seed| check_backup(seed).unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
+    assert!((0..seed_count).map(check_seed).sum::<u64>() > 0, "no cut had a prepared attempt");
+}
