@@ -162,7 +162,8 @@ mod tests {
         let blocks = [vec![1_u8; 100], vec![2_u8; 100]];
         let expected_address = blocks[1].as_ptr();
         drop(blocks);
-        assert_eq!(Vec::<u8>::with_capacity(112).as_ptr(), expected_address);
+        let reused = Vec::<u8>::with_capacity(112);
+        assert_eq!(reused.as_ptr(), expected_address);
     }
 
     #[test]
