@@ -67,8 +67,13 @@ fn recovery_is_safe() {
 }
 
 #[test]
+fn recovery_is_safe_through_a_crash() {
+    check_exhaustively(Protocol { do_leaders_linger: false, ..create_protocol(2, PARTICIPANTS_FIRST, 1, 1) });
+}
+
+#[test]
 #[ignore = "takes minutes"]
-fn recovery_is_safe_through_a_leader_change() {
+fn recovery_is_safe_with_a_deposed_leader() {
     check_exhaustively(create_protocol(2, PARTICIPANTS_FIRST, 1, 1));
 }
 
@@ -76,6 +81,12 @@ fn recovery_is_safe_through_a_leader_change() {
 #[ignore = "takes minutes"]
 fn competing_recoveries_are_safe() {
     check_exhaustively(create_protocol(2, PARTICIPANTS_FIRST, 2, 0));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn competing_recoveries_are_safe_through_a_crash() {
+    check_exhaustively(Protocol { do_leaders_linger: false, ..create_protocol(2, PARTICIPANTS_FIRST, 2, 1) });
 }
 
 #[test]
@@ -95,5 +106,13 @@ fn skipping_empty_entries_misleads_the_learner() {
 
 #[test]
 fn dropping_acceptor_records_splits_the_decision() {
-    assert_bug_violates(CallerBug::DropsAcceptorRecords, AGREEMENT, create_protocol(2, PARTICIPANTS_FIRST, 1, 1));
+    let protocol = Protocol { do_leaders_linger: false, ..create_protocol(2, PARTICIPANTS_FIRST, 1, 1) };
+    assert_bug_violates(CallerBug::DropsAcceptorRecords, AGREEMENT, protocol);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn reusing_an_epoch_splits_the_decision() {
+    let protocol = Protocol { do_leaders_linger: false, ..create_protocol(2, PARTICIPANTS_FIRST, 2, 1) };
+    assert_bug_violates(CallerBug::ReusesEpoch, AGREEMENT, protocol);
 }

@@ -49,7 +49,7 @@ pub fn list_properties(protocol: &Protocol) -> Vec<Property<Protocol>> {
             }),
         ]);
     }
-    if protocol.max_recovery_count > 0 && protocol.max_leader_change_count > 0 {
+    if protocol.max_recovery_count > 0 && protocol.max_leader_change_count > 0 && protocol.do_leaders_linger {
         properties.push(Property::sometimes("a late recovery aborts a forgotten commit", |protocol, state| {
             let is_abort = |message: &_| matches!(message, CommitMessage::Decide { decision: Decision::Abort, .. });
             have_all_applied(protocol, state, get_commit(protocol))

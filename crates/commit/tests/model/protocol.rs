@@ -22,6 +22,8 @@ pub struct Protocol {
     pub participants: Vec<TimelineId>,
     pub max_recovery_count: u8,
     pub max_leader_change_count: u8,
+    /// If false, a deposed leader stops at once, which leaves far fewer states.
+    pub do_leaders_linger: bool,
     pub bug: Option<CallerBug>,
 }
 
@@ -76,7 +78,14 @@ impl Protocol {
             participants: Participants::new(participants.clone()),
             acceptors: acceptors.map(TimelineId),
         };
-        Self { descriptor, participants, max_recovery_count: 0, max_leader_change_count: 0, bug: None }
+        Self {
+            descriptor,
+            participants,
+            max_recovery_count: 0,
+            max_leader_change_count: 0,
+            do_leaders_linger: true,
+            bug: None,
+        }
     }
 
     /// Returns true for what can have no more effect: a reply to a proposer that has applied a decision, and a
@@ -204,7 +213,7 @@ impl Model for Protocol {
             Action::ChangeLeader { leader_index } => {
                 let states = &previous.leaders[leader_index];
                 state.leaders[leader_index] = InternSet::from_iter([get_any_state(states).elect_successor()]);
-                state.leaders.push(self.depose_leader(previous, states));
+                state.leaders.extend(self.do_leaders_linger.then(|| self.depose_leader(previous, states)));
                 state.leader_change_count += 1;
             }
         }
