@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use vatline_client::ErrorCode;
 
 use super::Evidence;
-use crate::history::{Fault, History};
+use crate::history::{Exchange, Fault, History};
 
 /// Covers a commit that was complete before an outage and whose answer was still on its way.
 const OUTAGE_MARGIN_MICROSECONDS: u64 = 100_000;
@@ -25,7 +25,7 @@ fn check_outage(history: &History, outage: &Fault) -> Vec<String> {
             .split(|character: char| !character.is_ascii_digit())
             .any(|word| word.parse().is_ok_and(|id| lost.contains(&id)))
     };
-    let (mut written_accounts, mut has_refusal) = (BTreeSet::new(), false);
+    let (mut written_accounts, mut stalled_accounts, mut has_refusal) = (BTreeSet::new(), BTreeSet::new(), false);
     for operation in &history.operations {
         let (number, start, accounts) = (operation.number, operation.get_start(), operation.action.list_accounts());
         if !(outage.start + OUTAGE_MARGIN_MICROSECONDS..outage.end).contains(&start) {
@@ -37,6 +37,13 @@ fn check_outage(history: &History, outage: &Fault) -> Vec<String> {
                 violations.push(format!("operation={number} committed while timelines={lost:?} had no majority"));
             }
             written_accounts.extend(operation.action.list_changes().into_iter().map(|(account, _)| account));
+        }
+        let is_served = |decision: &Exchange| {
+            decision.end - start < (outage.end - outage.start) / 4
+                && !decision.answer.has_code(ErrorCode::TimelineUnavailable)
+        };
+        if start < midpoint && !needs_lost_timeline && !operation.find_decision().is_some_and(is_served) {
+            stalled_accounts.extend(operation.action.list_changes().into_iter().map(|(account, _)| account));
         }
         for exchange in operation.exchanges.iter().filter(|exchange| start >= midpoint && exchange.end < outage.end) {
             let Some(failure) = exchange.answer.get_failure().filter(|f| f.code == ErrorCode::TimelineUnavailable)
@@ -55,8 +62,8 @@ fn check_outage(history: &History, outage: &Fault) -> Vec<String> {
     if !has_refusal {
         violations.push(format!("timelines={lost:?} had no majority, but nothing failed with timeline_unavailable"));
     }
-    let is_blocked = |&account: &usize| lost.len() == 1 && !is_lost(account) && !written_accounts.contains(&account);
-    let blocked_accounts = (0..history.accounts.len()).filter(is_blocked);
+    // An account without a commit is blocked only if somebody tried to write it.
+    let blocked_accounts = stalled_accounts.difference(&written_accounts).filter(|_| lost.len() == 1);
     violations.extend(
         blocked_accounts.map(|index| format!("account={index} had no commit while timelines={lost:?} were lost")),
     );

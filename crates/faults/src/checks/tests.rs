@@ -64,9 +64,11 @@ impl Builder {
         self.add_operation(action, request, Answer::Committed(Some(observations.to_vec())))
     }
 
-    /// Timeline 11 is lost while `run` adds operations, all of which are in the second half of the outage.
+    /// Timeline 11 is lost while `run` adds operations, all of which are in the second half of the outage. A write to
+    /// account 1 fails in the first half.
     fn add_outage(&mut self, run: impl FnOnce(&mut Self)) {
         let start = self.0.operations.len() as Time * SECOND + SECOND / 2;
+        self.abort(transfer(&[(1, 1)], None), ErrorCode::TimelineUnavailable, "timeline=11");
         (0..9).for_each(|_| _ = self.commit(transfer(&[(0, 1)], None)));
         run(self);
         let end = (self.0.operations.len() as Time + 1) * SECOND - 1;
