@@ -8,8 +8,9 @@ use vatline_model::ClassId;
 
 use crate::{
     diagnostics::Report,
-    graph::{Definition, Graph, Meaning, list_fields, list_methods, list_parameter_properties},
+    graph::{Definition, Graph, Meaning},
     guards::GuardBuilder,
+    syntax::{list_fields, list_methods, list_parameter_properties},
 };
 
 pub(crate) struct PersistentClass<'a> {

@@ -25,7 +25,8 @@ use crate::{
         is_stored_field,
     },
     diagnostics::Report,
-    graph::{Definition, Graph, Meaning, SourceModule, list_fields, list_methods},
+    graph::{Definition, Graph, Meaning, SourceModule},
+    syntax::{list_fields, list_methods},
 };
 
 /// Returns the modules that have code, in the order of `graph`. Without `class_table`, they are not for the engine.

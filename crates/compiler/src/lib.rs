@@ -16,6 +16,7 @@ mod guards;
 mod module_state;
 mod persistence;
 mod sources;
+mod syntax;
 
 use std::path::{Path, PathBuf};
 

@@ -13,7 +13,8 @@ use oxc::{
 use crate::{
     classes::{get_class_name, is_stored_field},
     diagnostics::Report,
-    graph::{Definition, Graph, Meaning, SourceModule, get_annotation, list_fields, list_parameter_properties},
+    graph::{Definition, Graph, Meaning, SourceModule},
+    syntax::{get_annotation, list_fields, list_parameter_properties},
 };
 
 const VALUE_HELP: &str = "A field can hold undefined, null, booleans, numbers, bigint, strings, Uint8Array, Date, \

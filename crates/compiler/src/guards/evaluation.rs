@@ -4,7 +4,10 @@ use oxc::ast::ast::*;
 use vatline_bundle::{Guard, GuardId};
 
 use super::{GuardBuilder, Scope, Unsupported};
-use crate::graph::{Definition, MAX_CHAIN_LENGTH, Meaning, get_annotation};
+use crate::{
+    graph::{Definition, MAX_CHAIN_LENGTH, Meaning},
+    syntax::get_annotation,
+};
 
 const NEVER: Guard = Guard::Union(Vec::new());
 

@@ -22,7 +22,8 @@ use vatline_bundle::{Guard, GuardId, Method, Parameter};
 use crate::{
     classes::ClassTable,
     diagnostics::Report,
-    graph::{Graph, MAX_CHAIN_LENGTH, get_annotation},
+    graph::{Graph, MAX_CHAIN_LENGTH},
+    syntax::get_annotation,
 };
 
 /// Bounds the expansion of a generic type that refers to itself with ever larger arguments.

@@ -1,247 +1,18 @@
 //! The parsed modules of an application, and the resolution of top-level names across them.
 
+mod module;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use oxc::{
-    allocator::Allocator,
-    ast::ast::*,
-    parser::{ParseOptions, Parser, ParserReturn},
-    semantic::{Scoping, SemanticBuilder},
-    span::{SourceType, Span},
-};
+use oxc::{allocator::Allocator, ast::ast::*, semantic::SemanticBuilder};
 use vatline_bundle::{RUNTIME_EXPORTS, RUNTIME_MODULE};
 
-use crate::{CompileError, diagnostics::Report, sources::Sources};
+use self::module::Binding;
+pub(crate) use self::module::{Definition, Meaning, SourceFile, SourceModule};
+use crate::{CompileError, diagnostics::Report, sources::Sources, syntax::list_fields};
 
 /// The length of a chain of aliases, parent classes or re-exports beyond which it is taken to be a cycle.
 pub(crate) const MAX_CHAIN_LENGTH: usize = 100;
-
-pub(crate) struct SourceFile<'a> {
-    pub name: String,
-    pub text: &'a str,
-    pub source_type: SourceType,
-}
-
-impl<'a> SourceFile<'a> {
-    fn read(allocator: &'a Allocator, sources: &mut dyn Sources, name: &str) -> Result<Self, CompileError> {
-        let text = sources
-            .read_module(name)
-            .map_err(|reason| CompileError::for_file(name, format!("cannot read the file: {reason}")))?;
-        let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
-        let (prefix, source_type) = match SourceType::from_path(name) {
-            Ok(source_type) if !source_type.is_typescript() || !source_type.is_jsx() => ("", source_type),
-            _ if name.ends_with(".json") => ("export default ", SourceType::mjs()),
-            _ => return Err(CompileError::for_file(name, "expected a .ts, .mts, .js, .mjs or .json file".into())),
-        };
-        let text = allocator.alloc_str(&format!("{prefix}{text}"));
-        Ok(Self { name: name.to_owned(), text, source_type: source_type.with_module(true).with_jsx(false) })
-    }
-
-    pub fn parse(&self, allocator: &'a Allocator) -> ParserReturn<'a> {
-        let options = ParseOptions { preserve_parens: false, parse_regular_expression: true, ..Default::default() };
-        Parser::new(allocator, self.text, self.source_type).with_options(options).parse()
-    }
-
-    /// Returns the line that contains the byte at `offset`. The first line is 1.
-    pub fn get_line(&self, offset: usize) -> usize {
-        self.text.bytes().take(offset).filter(|byte| *byte == b'\n').count() + 1
-    }
-}
-
-/// What a top-level name denotes. The index is that of the declaring module.
-#[derive(Clone, Copy)]
-pub(crate) enum Definition<'a> {
-    Class(usize, &'a Class<'a>),
-    Function(usize, &'a Function<'a>),
-    /// A variable or a default export, with its annotation and its initializer unless it is destructured.
-    Constant(usize, Option<&'a TSType<'a>>, Option<&'a Expression<'a>>),
-    Enum(usize, &'a TSEnumDeclaration<'a>),
-    Alias(usize, &'a TSTypeAliasDeclaration<'a>),
-    Interface(usize, &'a TSInterfaceDeclaration<'a>),
-    /// A namespace import. `None` is a module that the runtime provides.
-    Namespace(Option<usize>),
-    /// An export of a module that the runtime provides.
-    Runtime(&'a str),
-    /// A name that the module neither declares nor imports.
-    Global(&'a str),
-}
-
-/// TypeScript keeps the names of types and of values apart.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Meaning {
-    Type,
-    Value,
-}
-
-impl Definition<'_> {
-    fn has_meaning(&self, meaning: Meaning) -> bool {
-        match self {
-            Self::Function(..) | Self::Constant(..) => meaning == Meaning::Value,
-            Self::Alias(..) | Self::Interface(..) => meaning == Meaning::Type,
-            _ => true,
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Binding<'a> {
-    Declared(Definition<'a>),
-    /// Another top-level name of the same module.
-    Local(&'a str),
-    /// The export `name` of the module `specifier`, or its namespace.
-    Imported {
-        specifier: &'a str,
-        name: Option<&'a str>,
-    },
-}
-
-pub(crate) struct SourceModule<'a> {
-    pub index: usize,
-    pub file: SourceFile<'a>,
-    pub program: &'a Program<'a>,
-    pub scoping: Scoping,
-    /// The index of the module that each specifier denotes. Modules that the runtime provides are absent.
-    pub dependencies: BTreeMap<&'a str, usize>,
-    /// The declaration files of those dependencies that are JavaScript.
-    type_dependencies: BTreeMap<&'a str, usize>,
-    bindings: BTreeMap<&'a str, Vec<Binding<'a>>>,
-    exports: BTreeMap<&'a str, Binding<'a>>,
-    star_exports: Vec<&'a str>,
-    /// The specifier and the name of each named import and re-export.
-    imported_names: Vec<(&'a str, &'a str, Span)>,
-}
-
-impl<'a> SourceModule<'a> {
-    /// Returns false for a declaration file, which generates no code.
-    pub fn has_code(&self) -> bool {
-        !self.file.source_type.is_typescript_definition()
-    }
-
-    /// Iterates over the top-level declarations with their names. An anonymous default export is absent.
-    pub fn list_definitions(&self) -> impl Iterator<Item = (&'a str, Definition<'a>)> {
-        self.bindings.iter().flat_map(|(name, bindings)| {
-            bindings.iter().filter_map(|binding| match binding {
-                Binding::Declared(definition) => Some((*name, *definition)),
-                _ => None,
-            })
-        })
-    }
-
-    /// Returns whether `identifier` denotes a top-level or global name, as opposed to a local variable.
-    pub fn is_module_level(&self, identifier: &IdentifierReference) -> bool {
-        let symbol = identifier.reference_id.get().and_then(|id| self.scoping.get_reference(id).symbol_id());
-        symbol.is_none_or(|symbol| self.scoping.symbol_scope_id(symbol) == self.scoping.root_scope_id())
-    }
-
-    fn get_dependency(&self, specifier: &str, meaning: Meaning) -> Option<usize> {
-        let declaration_file = self.type_dependencies.get(specifier).filter(|_| meaning == Meaning::Type);
-        declaration_file.or(self.dependencies.get(specifier)).copied()
-    }
-
-    fn bind(&mut self, name: &'a str, binding: Binding<'a>) {
-        self.bindings.entry(name).or_default().push(binding);
-    }
-
-    /// Records the names that `declaration` declares, and returns them.
-    fn bind_declaration(&mut self, declaration: &'a Declaration<'a>) -> Vec<&'a str> {
-        let index = self.index;
-        let mut definitions = Vec::new();
-        let mut define = |id: Option<&BindingIdentifier<'a>>, definition| {
-            definitions.extend(id.map(|id| (id.name.as_str(), definition)));
-        };
-        match declaration {
-            Declaration::VariableDeclaration(variables) => {
-                for declarator in &variables.declarations {
-                    let is_named = declarator.id.is_binding_identifier();
-                    let annotation = get_annotation(&declarator.type_annotation).filter(|_| is_named);
-                    let initializer = declarator.init.as_ref().filter(|_| is_named);
-                    for id in declarator.id.get_binding_identifiers() {
-                        define(Some(id), Definition::Constant(index, annotation, initializer));
-                    }
-                }
-            }
-            Declaration::FunctionDeclaration(function) => {
-                define(function.id.as_ref(), Definition::Function(index, function));
-            }
-            Declaration::ClassDeclaration(class) => define(class.id.as_ref(), Definition::Class(index, class)),
-            Declaration::TSEnumDeclaration(item) => define(Some(&item.id), Definition::Enum(index, item)),
-            Declaration::TSTypeAliasDeclaration(item) => define(Some(&item.id), Definition::Alias(index, item)),
-            Declaration::TSInterfaceDeclaration(item) => define(Some(&item.id), Definition::Interface(index, item)),
-            _ => {}
-        }
-        for (name, definition) in &definitions {
-            self.bind(name, Binding::Declared(*definition));
-        }
-        definitions.into_iter().map(|(name, _)| name).collect()
-    }
-
-    fn bind_import(&mut self, import: &'a ImportDeclaration<'a>) {
-        let specifier = import.source.value.as_str();
-        for item in import.specifiers.iter().flatten() {
-            let name = match item {
-                ImportDeclarationSpecifier::ImportSpecifier(item) => Some(item.imported.name().as_str()),
-                ImportDeclarationSpecifier::ImportDefaultSpecifier(_) => Some("default"),
-                ImportDeclarationSpecifier::ImportNamespaceSpecifier(_) => None,
-            };
-            self.bind(item.local().name.as_str(), Binding::Imported { specifier, name });
-            self.imported_names.extend(name.map(|name| (specifier, name, item.local().span)));
-        }
-    }
-
-    fn bind_default_export(&mut self, export: &'a ExportDefaultDeclarationKind<'a>) {
-        use ExportDefaultDeclarationKind as Kind;
-        let index = self.index;
-        let (id, binding) = match export {
-            Kind::ClassDeclaration(item) => (item.id.as_ref(), Binding::Declared(Definition::Class(index, item))),
-            Kind::FunctionDeclaration(item) => (item.id.as_ref(), Binding::Declared(Definition::Function(index, item))),
-            Kind::TSInterfaceDeclaration(item) => {
-                (Some(&item.id), Binding::Declared(Definition::Interface(index, item)))
-            }
-            Kind::Identifier(identifier) => (None, Binding::Local(identifier.name.as_str())),
-            _ => (None, Binding::Declared(Definition::Constant(index, None, export.as_expression()))),
-        };
-        if let Some(id) = id {
-            self.bind(id.name.as_str(), binding);
-        }
-        self.exports.insert("default", binding);
-    }
-
-    fn bind_statement(&mut self, statement: &'a Statement<'a>) {
-        match statement {
-            Statement::ImportDeclaration(import) => self.bind_import(import),
-            Statement::ExportDefaultDeclaration(export) => self.bind_default_export(&export.declaration),
-            Statement::ExportDeclaration(export) => {
-                for name in self.bind_declaration(&export.declaration) {
-                    self.exports.insert(name, Binding::Local(name));
-                }
-            }
-            Statement::ExportNamedDeclaration(export) => {
-                for item in &export.specifiers {
-                    self.exports.insert(item.exported.name().as_str(), Binding::Local(item.local.name().as_str()));
-                }
-            }
-            Statement::ExportFromDeclaration(export) => {
-                let specifier = export.source.value.as_str();
-                for item in &export.specifiers {
-                    let name = item.local.name().as_str();
-                    self.exports
-                        .insert(item.exported.name().as_str(), Binding::Imported { specifier, name: Some(name) });
-                    self.imported_names.push((specifier, name, item.span));
-                }
-            }
-            Statement::ExportAllDeclaration(export) => {
-                let specifier = export.source.value.as_str();
-                match &export.exported {
-                    Some(name) => {
-                        _ = self.exports.insert(name.name().as_str(), Binding::Imported { specifier, name: None })
-                    }
-                    None => self.star_exports.push(specifier),
-                }
-            }
-            _ => drop(statement.as_declaration().map(|declaration| self.bind_declaration(declaration))),
-        }
-    }
-}
 
 /// The modules and export names that one resolution has visited, so that circular re-exports terminate.
 type VisitedExports<'a> = BTreeSet<(usize, &'a str)>;
@@ -522,18 +293,6 @@ impl<'a> Graph<'a> {
     }
 }
 
-impl SourceModule<'_> {
-    /// Returns whether the top-level name that is declared at `span` occurs in an expression.
-    fn is_used_as_value(&self, span: Span) -> bool {
-        let scoping = &self.scoping;
-        let mut symbols = scoping.iter_bindings_in(scoping.root_scope_id());
-        let symbol = symbols.find(|symbol| scoping.symbol_span(*symbol) == span);
-        symbol.is_some_and(|symbol| {
-            scoping.get_resolved_references(symbol).any(|reference| reference.is_value() && !reference.is_type())
-        })
-    }
-}
-
 fn get_import_source<'a>(statement: &'a Statement<'a>) -> Option<(&'a StringLiteral<'a>, ImportOrExportKind)> {
     match statement {
         Statement::ImportDeclaration(import) => Some((&import.source, import.import_kind)),
@@ -541,32 +300,4 @@ fn get_import_source<'a>(statement: &'a Statement<'a>) -> Option<(&'a StringLite
         Statement::ExportAllDeclaration(export) => Some((&export.source, export.export_kind)),
         _ => None,
     }
-}
-
-pub(crate) fn get_annotation<'a>(
-    annotation: &'a Option<oxc::allocator::Box<'a, TSTypeAnnotation<'a>>>,
-) -> Option<&'a TSType<'a>> {
-    annotation.as_ref().map(|annotation| &annotation.type_annotation)
-}
-
-/// Iterates over the static and instance fields of `class`.
-pub(crate) fn list_fields<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item = &'b PropertyDefinition<'a>> {
-    class.body.body.iter().filter_map(|element| match element {
-        ClassElement::PropertyDefinition(field) => Some(&**field),
-        _ => None,
-    })
-}
-
-/// Iterates over the static and instance methods of `class`, including accessors, overloads and the constructor.
-pub(crate) fn list_methods<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item = &'b MethodDefinition<'a>> {
-    class.body.body.iter().filter_map(|element| match element {
-        ClassElement::MethodDefinition(method) => Some(&**method),
-        _ => None,
-    })
-}
-
-/// Iterates over the constructor parameters of `class` that declare a field.
-pub(crate) fn list_parameter_properties<'a>(class: &'a Class<'a>) -> impl Iterator<Item = &'a FormalParameter<'a>> {
-    let constructors = list_methods(class).filter(|method| method.kind == MethodDefinitionKind::Constructor);
-    constructors.flat_map(|constructor| &constructor.value.params.items).filter(|parameter| parameter.has_modifier())
 }

@@ -1,0 +1,31 @@
+//! Accessors for the parts of a syntax tree that several passes read.
+
+use oxc::ast::ast::*;
+
+pub(crate) fn get_annotation<'a>(
+    annotation: &'a Option<oxc::allocator::Box<'a, TSTypeAnnotation<'a>>>,
+) -> Option<&'a TSType<'a>> {
+    annotation.as_ref().map(|annotation| &annotation.type_annotation)
+}
+
+/// Iterates over the static and instance fields of `class`.
+pub(crate) fn list_fields<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item = &'b PropertyDefinition<'a>> {
+    class.body.body.iter().filter_map(|element| match element {
+        ClassElement::PropertyDefinition(field) => Some(&**field),
+        _ => None,
+    })
+}
+
+/// Iterates over the static and instance methods of `class`, including accessors, overloads and the constructor.
+pub(crate) fn list_methods<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item = &'b MethodDefinition<'a>> {
+    class.body.body.iter().filter_map(|element| match element {
+        ClassElement::MethodDefinition(method) => Some(&**method),
+        _ => None,
+    })
+}
+
+/// Iterates over the constructor parameters of `class` that declare a field.
+pub(crate) fn list_parameter_properties<'a>(class: &'a Class<'a>) -> impl Iterator<Item = &'a FormalParameter<'a>> {
+    let constructors = list_methods(class).filter(|method| method.kind == MethodDefinitionKind::Constructor);
+    constructors.flat_map(|constructor| &constructor.value.params.items).filter(|parameter| parameter.has_modifier())
+}
