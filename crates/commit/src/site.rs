@@ -121,10 +121,6 @@ impl Site {
         self.prepared.get(&attempt).map(|prepared| &prepared.vote)
     }
 
-    pub fn iter_votes(&self) -> impl Iterator<Item = &PreparedVote> {
-        self.prepared.values().map(|prepared| &prepared.vote)
-    }
-
     pub fn get_horizon(&self) -> Timestamp {
         self.horizon
     }

@@ -119,13 +119,6 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Validates one whole value and returns its encoding.
-    pub fn skip_value(&mut self) -> Result<&'a [u8], ValueError> {
-        let start = self.offset;
-        self.visit_scalars(0, &mut |_, _| Ok(()))?;
-        Ok(&self.input[start..self.offset])
-    }
-
     /// Validates one whole value, and passes each scalar with its byte range to `visit`.
     pub(crate) fn visit_scalars(
         &mut self,

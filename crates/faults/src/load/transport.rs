@@ -98,7 +98,10 @@ impl HttpClient {
         };
         let base_urls = nodes.iter().filter_map(|node| node["http_address"].as_str()).map(format_url).collect();
         let authority = reqwest::Certificate::from_pem(&read_file("ca.pem")?)?;
-        Ok(Self { client: reqwest::Client::builder().no_proxy().add_root_certificate(authority).build()?, base_urls })
+        // An error means that the process has a provider already.
+        #[allow(deprecated, reason = "nodes use the ring provider too")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        Ok(Self { client: reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build()?, base_urls })
     }
 
     /// `node_choice` selects the node, modulo their count.
