@@ -3,7 +3,7 @@
 use std::{
     cell::RefCell,
     collections::BTreeSet,
-    fs::{DirBuilder, File, OpenOptions},
+    fs::{DirBuilder, OpenOptions},
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     pin::pin,
@@ -102,10 +102,10 @@ async fn check_unused(store: &dyn ObjectStore) -> Result<()> {
 }
 
 /// Writing the manifest later syncs the directory.
-fn prepare_directory(path: &std::path::Path, options: &BackupOptions) -> io::Result<()> {
+fn prepare_directory(path: &std::path::Path, options: &BackupOptions) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     DirBuilder::new().recursive(true).mode(0o700).create(path.join(CHUNK_DIRECTORY))?;
-    path.canonicalize()?.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())?;
+    path.canonicalize()?.ancestors().take(2).try_for_each(vatline_storage::sync_directory)?;
     let key_path = path.join(CLUSTER_KEY_FILE);
     if options.is_key_stored {
         let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(key_path)?;

@@ -3,7 +3,6 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
-use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use vatline_client::{CLIENT_CONFIG_FILE, Client, ClientConfig, Destination, Error, OPERATOR_CREDENTIAL_FILE};
 use vatline_model::{
@@ -19,7 +18,6 @@ use crate::{output::escape_control_characters, syntax::parse_reference};
 
 /// The file in the cluster directory in which `deploy` keeps the root's token.
 pub const ROOT_TOKEN_FILE: &str = "root.token";
-const MAX_CONCURRENT_REQUESTS: usize = 64;
 /// How long a request to all nodes waits for one of them.
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -105,19 +103,10 @@ pub async fn list_node_ids(client: &Client) -> anyhow::Result<Vec<NodeId>> {
     Ok(current.map(|membership| membership.member.id).collect())
 }
 
-/// Sends each request to its node, several at a time, and returns the replies in order of node id.
+/// Sends each request to its node, and waits at most `NODE_TIMEOUT` for each reply.
 pub async fn ask_nodes<Reply: DeserializeOwned>(
     client: &Client,
     requests: impl IntoIterator<Item = (NodeId, AdminRequest)>,
 ) -> Vec<(NodeId, Result<Reply, Error>)> {
-    let client = &client.with_timeout(NODE_TIMEOUT);
-    let mut replies: Vec<_> = stream::iter(requests)
-        .map(
-            |(node, request)| async move { (node, client.send_admin_request(Destination::Node(node), &request).await) },
-        )
-        .buffer_unordered(MAX_CONCURRENT_REQUESTS)
-        .collect()
-        .await;
-    replies.sort_by_key(|(node, _)| *node);
-    replies
+    client.with_timeout(NODE_TIMEOUT).send_admin_requests(requests).await
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use vatline_model::{
@@ -20,6 +21,7 @@ use crate::{
 };
 
 const DEPLOY_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_REQUESTS: usize = 64;
 
 /// The node that receives an operator request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,19 @@ impl Client {
     ) -> Result<Reply, Error> {
         let json = serde_json::to_string(request).expect("an operator request is valid JSON");
         serde_json::from_str(&self.send_admin_json(destination, json).await?).map_err(Error::from_invalid_response)
+    }
+
+    /// Sends each request to its node, several at a time, and returns the replies in order of node id.
+    pub async fn send_admin_requests<Reply: DeserializeOwned>(
+        &self,
+        requests: impl IntoIterator<Item = (NodeId, AdminRequest)>,
+    ) -> Vec<(NodeId, Result<Reply, Error>)> {
+        let send_request =
+            |(node, request)| async move { (node, self.send_admin_request(Destination::Node(node), &request).await) };
+        let mut replies: Vec<_> =
+            stream::iter(requests).map(send_request).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await;
+        replies.sort_by_key(|(node, _)| *node);
+        replies
     }
 
     /// Like [`Self::send_admin_request`], with JSON text. A reply that is a value is returned as tagged JSON.

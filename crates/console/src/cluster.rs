@@ -5,7 +5,6 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde_json::Value as Json;
 use vatline_client::{Client, Destination, Error};
@@ -21,7 +20,6 @@ use vatline_model::{
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request to several nodes waits for one of them.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_CONCURRENT_REQUESTS: usize = 64;
 
 pub struct Cluster {
     client: Client,
@@ -56,15 +54,9 @@ impl Cluster {
         nodes: Vec<NodeId>,
         request: &AdminRequest,
     ) -> BTreeMap<NodeId, Reply> {
-        let client = &self.client.with_timeout(NODE_TIMEOUT);
-        let ask_node =
-            |node| async move { Some((node, client.send_admin_request(Destination::Node(node), request).await.ok()?)) };
-        stream::iter(nodes)
-            .map(ask_node)
-            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
-            .filter_map(std::future::ready)
-            .collect()
-            .await
+        let requests: Vec<_> = nodes.into_iter().map(|node| (node, request.clone())).collect();
+        let replies = self.client.with_timeout(NODE_TIMEOUT).send_admin_requests(requests).await;
+        replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?))).collect()
     }
 
     /// Returns the root, unless nothing is deployed, and the names of the deployed classes.

@@ -129,9 +129,7 @@ async fn list_prepared(session: SharedSession) -> ApiResult {
 async fn list_dead_letters(session: SharedSession) -> ApiResult {
     let request = TransactionRequest::ListDeadLetters { timeline: None, limit: MAX_LIST_LENGTH + 1 };
     let (mut letters, unreachable_nodes) = collect_lists::<DeadLetter>(&session.cluster, request).await?;
-    // Two nodes can list one timeline while its leader changes.
-    letters.sort_by_cached_key(|letter| (letter.wall_time_ms, letter.timeline, letter.id.clone()));
-    letters.dedup();
+    DeadLetter::sort_and_deduplicate(&mut letters);
     let describe_letter = |letter: &DeadLetter| {
         let mut description = json!(letter);
         description["object"] = letter.object.to_string().into();

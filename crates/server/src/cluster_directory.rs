@@ -305,7 +305,5 @@ pub(crate) fn replace_json_file(path: &Path, document: &impl Serialize) -> anyho
 }
 
 fn sync_directories<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::Result<()> {
-    paths.into_iter().try_for_each(|path| {
-        File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot sync {}", path.display()))
-    })
+    Ok(paths.into_iter().try_for_each(vatline_storage::sync_directory)?)
 }

@@ -8,7 +8,8 @@ use std::{
 
 use crate::StorageError;
 
-pub(crate) fn sync_directory(path: &Path) -> Result<(), StorageError> {
+/// Makes the creation, renaming and deletion of the files in the directory at `path` durable.
+pub fn sync_directory(path: &Path) -> Result<(), StorageError> {
     File::open(path).and_then(|directory| directory.sync_all()).map_err(StorageError::wrap_io("sync", path))
 }
 

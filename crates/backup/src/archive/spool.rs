@@ -14,6 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use vatline_model::TimelineId;
 use vatline_replication::HistoryRun;
+use vatline_storage::sync_directory;
 
 use super::format::{
     BlockRecord, Extent, SPOOL_MAGIC, append_block, decompress_payload, get_block_bytes, split_block, strip_magic,
@@ -98,7 +99,7 @@ impl WrittenFile<'_> {
         let Spool { directory, next_number } = self.spool;
         let name = format!("{:020}.{EXTENSION}", next_number.fetch_add(1, Ordering::Relaxed));
         fs::rename(directory.join(TEMPORARY_NAME), directory.join(name))?;
-        sync_directory(directory)
+        Ok(sync_directory(directory)?)
     }
 }
 
@@ -131,8 +132,4 @@ fn read_bytes(file: &File, offset: u64, byte_count: usize) -> Result<Vec<u8>> {
     let mut bytes = vec![0; byte_count];
     file.read_exact_at(&mut bytes, offset)?;
     Ok(bytes)
-}
-
-fn sync_directory(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).with_context(|| format!("cannot sync {}", path.display()))
 }

@@ -70,9 +70,7 @@ async fn list_dead_letters(ListArguments { timeline, limit, cluster }: ListArgum
             }
         }
     }
-    // Two nodes can list one timeline while its leader changes.
-    letters.sort_by_cached_key(|letter| (letter.wall_time_ms, letter.timeline, letter.id.clone()));
-    letters.dedup();
+    DeadLetter::sort_and_deduplicate(&mut letters);
     letters.truncate(limit as usize);
 
     if cluster.is_json {

@@ -52,6 +52,14 @@ pub struct DeadLetter {
     pub wall_time_ms: u64,
 }
 
+impl DeadLetter {
+    /// Merges the lists of several nodes, oldest first. Two nodes can list one timeline while its leader changes.
+    pub fn sort_and_deduplicate(letters: &mut Vec<Self>) {
+        letters.sort_by_cached_key(|letter| (letter.wall_time_ms, letter.timeline, letter.id.clone()));
+        letters.dedup();
+    }
+}
+
 /// A cell on which transactions have recently conflicted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ContendedCell {
