@@ -8,6 +8,7 @@ mod history;
 mod load;
 mod nemesis;
 mod operator;
+mod ports;
 mod report;
 
 use std::{
@@ -20,6 +21,7 @@ pub use checks::{Verdict, check_history};
 pub use history::{Fault, History};
 pub use load::LoadOptions;
 pub use nemesis::FaultKind;
+pub use ports::reserve_ports;
 pub use report::format_report;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{

@@ -16,7 +16,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use vatline_client::{CallOptions, Client, ClientConfig, Outcome, Token, TransactionId, parse_token};
 
-use crate::harness::{TestCluster, find_free_ports, wait_until};
+use crate::harness::{TestCluster, reserve_ports, wait_until};
 
 pub const LEDGER_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/ledger.ts");
 const ACCOUNT_COUNT: usize = 24;
@@ -44,7 +44,7 @@ fn get_backup_path(cluster: &TestCluster, name: &str) -> String {
 }
 
 pub fn restore_cluster(backup_path: &str, node_count: u16, extra_arguments: &[&str]) -> TestCluster {
-    let (cluster, base_port) = (TestCluster::new(), find_free_ports(2 * node_count).to_string());
+    let (cluster, base_port) = (TestCluster::new(), reserve_ports(2 * node_count).to_string());
     let arguments = ["restore", backup_path, "--nodes", &node_count.to_string(), "--base-port", &base_port];
     cluster.run(&[&arguments, extra_arguments].concat());
     cluster
@@ -200,7 +200,7 @@ fn damaged_backups_and_wrong_keys_are_refused() {
     cluster.assert_failure(&["backup", cluster.path.to_str().unwrap()], "is not empty");
     cluster.assert_failure(&["restore", &path], "needs an empty --cluster directory");
 
-    let (restored, base_port) = (TestCluster::new(), find_free_ports(2).to_string());
+    let (restored, base_port) = (TestCluster::new(), reserve_ports(2).to_string());
     let restore = ["restore", &path, "--nodes", "1", "--base-port", &base_port];
     let assert_edit_is_refused = |file: &Path, edit: &dyn Fn(&mut Vec<u8>), expected| {
         let original = fs::read(file).unwrap();

@@ -6,7 +6,7 @@ use serde_json::{Value as Json, json};
 
 use crate::{
     backup::{LEDGER_PATH, restore_cluster},
-    harness::{TestCluster, find_free_ports, wait_until},
+    harness::{TestCluster, reserve_ports, wait_until},
 };
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.1.0.tar.gz");
@@ -59,7 +59,7 @@ impl Fixture {
 fn a_data_directory_and_an_archive_of_the_first_release_open() {
     let cluster = TestCluster::new();
     let fixture = Fixture::unpack(&cluster);
-    cluster.run(&["cluster", "init", "--hosts", "127.0.0.1", "--base-port", &find_free_ports(2).to_string()]);
+    cluster.run(&["cluster", "init", "--hosts", "127.0.0.1", "--base-port", &reserve_ports(2).to_string()]);
     let node_path = cluster.path.join("nodes/1");
     for name in ["data", "cluster.key"] {
         fs::rename(fixture.0.join(name), node_path.join(name)).unwrap();

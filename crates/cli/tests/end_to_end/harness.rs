@@ -1,9 +1,8 @@
 //! Starts clusters through the command line, and reaches them as users do.
 
 use std::{
-    hash::{BuildHasher, RandomState},
     io::{self, Read, Write},
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     path::PathBuf,
     process::{Command, Output},
     thread,
@@ -13,19 +12,10 @@ use std::{
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
+pub use vatline_faults::reserve_ports;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_vatline");
 pub const BANK_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/bank.ts");
-
-/// Returns the first of `port_count` free ports, below the range from which the system assigns ports.
-pub fn find_free_ports(port_count: u16) -> u16 {
-    loop {
-        let base_port = 20_000 + (RandomState::new().hash_one(()) % 12_000) as u16;
-        if (base_port..base_port + port_count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()) {
-            return base_port;
-        }
-    }
-}
 
 #[track_caller]
 pub fn wait_until(mut is_done: impl FnMut() -> bool) {
@@ -70,7 +60,7 @@ impl TestCluster {
 
     pub fn start(node_count: u16) -> Self {
         let cluster = Self::new();
-        let base_port = find_free_ports(2 * node_count).to_string();
+        let base_port = reserve_ports(2 * node_count).to_string();
         cluster.run(&["cluster", "start", "--nodes", &node_count.to_string(), "--base-port", &base_port]);
         cluster
     }

@@ -16,7 +16,7 @@ use rustix::process::Signal;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde_json::json;
 
-use crate::harness::{BINARY, TestCluster, exchange_http, find_free_ports, send_signal, wait_until};
+use crate::harness::{BINARY, TestCluster, exchange_http, reserve_ports, send_signal, wait_until};
 
 /// A process that is killed when it is dropped.
 struct Process(Child);
@@ -86,7 +86,7 @@ fn a_rolling_restart_fails_no_request() {
 #[test]
 fn a_port_in_use_is_named_and_nothing_is_created() {
     let cluster = TestCluster::new();
-    let base_port = find_free_ports(4);
+    let base_port = reserve_ports(4);
     let start = ["cluster", "start", "--nodes", "2", "--base-port", &base_port.to_string()];
     let expected = format!("port {} is already in use", base_port + 3);
     let listener = TcpListener::bind(("127.0.0.1", base_port + 3)).unwrap();
@@ -103,7 +103,7 @@ fn a_port_in_use_is_named_and_nothing_is_created() {
 #[test]
 fn copied_node_directories_form_a_cluster_with_host_names_and_https() {
     let cluster = TestCluster::new();
-    let (base_port, scratch) = (find_free_ports(6), cluster.temporary_directory.path());
+    let (base_port, scratch) = (reserve_ports(6), cluster.temporary_directory.path());
     fs::write(scratch.join("hosts"), format!("\u{feff}localhost:{base_port} nodes=3\r\n")).unwrap();
     cluster.run(&["cluster", "init", "--hosts-file", scratch.join("hosts").to_str().unwrap()]);
 
@@ -138,7 +138,7 @@ fn copied_node_directories_form_a_cluster_with_host_names_and_https() {
 #[test]
 fn connections_cannot_use_up_the_file_descriptors() {
     let cluster = TestCluster::new();
-    let base_port = find_free_ports(2);
+    let base_port = reserve_ports(2);
     cluster.run(&["cluster", "init", "--hosts", &format!("127.0.0.1:{base_port}")]);
     let mut command = Command::new("sh");
     command.args(["-c", r#"ulimit -n 200; exec "$0" node --config "$1""#, BINARY]).arg(cluster.path.join("nodes/1"));

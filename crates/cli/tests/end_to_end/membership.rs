@@ -3,10 +3,10 @@
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{TestCluster, find_free_ports, wait_until};
+use crate::harness::{TestCluster, reserve_ports, wait_until};
 
 fn add_node(cluster: &TestCluster) -> u64 {
-    cluster.run_json(&["node", "add", "--port", &find_free_ports(2).to_string()])["id"].as_u64().unwrap()
+    cluster.run_json(&["node", "add", "--port", &reserve_ports(2).to_string()])["id"].as_u64().unwrap()
 }
 
 fn wait_for_full_replication(cluster: &TestCluster) {

@@ -3,14 +3,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, OpenOptions},
-    hash::{BuildHasher, RandomState},
     net::Ipv4Addr,
     path::PathBuf,
     process::Stdio,
-    sync::{
-        Arc, LazyLock,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Arc,
 };
 
 use anyhow::{Context, ensure};
@@ -23,7 +19,10 @@ use tokio::{
 };
 
 use super::proxy::Network;
-use crate::operator::{LIVENESS_TIMEOUT, Operator, retry_until_timeout};
+use crate::{
+    operator::{LIVENESS_TIMEOUT, Operator, retry_until_timeout},
+    ports::reserve_ports,
+};
 
 /// The proxy, HTTP, and the node itself.
 const PORTS_PER_NODE: u16 = 3;
@@ -44,7 +43,7 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Creates a cluster on the ports from `base_port`, or on free ones, and waits until it is healthy.
     pub async fn start(operator: Arc<Operator>, node_count: u16, base_port: Option<u16>) -> anyhow::Result<Self> {
-        let base_port = base_port.unwrap_or_else(|| find_free_ports(node_count * PORTS_PER_NODE));
+        let base_port = base_port.unwrap_or_else(|| reserve_ports(node_count * PORTS_PER_NODE));
         let proxy_ports: Vec<_> = (0..node_count).map(|index| base_port + index * PORTS_PER_NODE).collect();
         let hosts: Vec<_> = proxy_ports.iter().map(|port| format!("127.0.0.1:{port}")).collect();
         operator.run_command(&["cluster", "init", "--hosts", &hosts.join(",")]).await?;
@@ -147,19 +146,5 @@ impl LocalCluster {
 
     fn get_node_directory(&self, node: u32) -> PathBuf {
         self.operator.cluster_directory.join(format!("nodes/{node}"))
-    }
-}
-
-/// Returns the first of `port_count` free ports, below the range from which the system assigns ports.
-fn find_free_ports(port_count: u16) -> u16 {
-    // Clusters of one process get disjoint ports, also if neither has bound its own yet.
-    static NEXT_OFFSET: LazyLock<AtomicU64> = LazyLock::new(|| AtomicU64::new(RandomState::new().hash_one(()) >> 1));
-    loop {
-        let base_port = 20_000 + (NEXT_OFFSET.fetch_add(port_count.into(), Ordering::Relaxed) % 12_000) as u16;
-        if (base_port..base_port + port_count)
-            .all(|port| std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
-        {
-            return base_port;
-        }
     }
 }
