@@ -100,7 +100,7 @@ impl LocalCluster {
             self.spawn_stopped_nodes(&waiting_nodes).await?;
             self.check_children()?;
             waiting_nodes = find_silent_nodes(&client, waiting_nodes).await;
-            let obstacle = match (waiting_nodes.is_empty(), only_node) {
+            let cause = match (waiting_nodes.is_empty(), only_node) {
                 (true, Some(_)) => return Ok(()),
                 (true, None) => match check_status(&client, &nodes).await {
                     Ok(()) => return Ok(()),
@@ -113,7 +113,7 @@ impl LocalCluster {
             };
             ensure!(
                 Instant::now() < deadline,
-                "the nodes are running, but not serving after timeout={START_TIMEOUT:?}: {obstacle}\nSee {}",
+                "the nodes are running, but not serving after timeout={START_TIMEOUT:?}: {cause}\nSee {}",
                 self.directory.path().join("nodes/*/node.log").display()
             );
             sleep(POLL_INTERVAL.max(Duration::from_millis(nodes.len() as u64))).await;

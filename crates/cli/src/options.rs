@@ -70,7 +70,7 @@ impl ClusterOptions {
 
 /// Converts a client's error into one that says what to do next.
 pub fn explain_error(error: Error) -> anyhow::Error {
-    let advice = match (&error, error.code()) {
+    let hint = match (&error, error.code()) {
         (Error::Timeout { id: Some(_), .. }, _) => {
             "\nRepeat the call with that --id, or run `vatline outcome TOKEN ID`."
         }
@@ -86,7 +86,7 @@ pub fn explain_error(error: Error) -> anyhow::Error {
         Error::Aborted(failure) => failure.stack.as_ref().map(|stack| format!("\n{}", stack.trim_end())),
         _ => None,
     };
-    anyhow!(escape_control_characters(&format!("{error}{}{advice}", stack.unwrap_or_default())))
+    anyhow!(escape_control_characters(&format!("{error}{}{hint}", stack.unwrap_or_default())))
 }
 
 pub async fn ask_directory<Reply: DeserializeOwned>(

@@ -104,22 +104,22 @@ impl Gossip {
         if self.is_fetch_requested || !self.has_started() {
             if context.poll_timer(&mut self.next_fetch, FETCH_INTERVAL) {
                 self.is_fetch_requested = false;
-                match self.choose_partner(context, &is_suspected) {
-                    Some(partner) => context.send(partner, Body::Fetch(version)),
+                match self.choose_peer(context, &is_suspected) {
+                    Some(peer) => context.send(peer, Body::Fetch(version)),
                     None => self.startup_deadline = None,
                 }
             }
             context.wake_at(self.next_fetch);
         }
         if context.poll_timer(&mut self.next_gossip, GOSSIP_INTERVAL)
-            && let Some(partner) = self.choose_partner(context, &is_suspected)
+            && let Some(peer) = self.choose_peer(context, &is_suspected)
         {
-            context.send(partner, if is_map_verified { Body::Gossip(version) } else { Body::Fetch(version) });
+            context.send(peer, if is_map_verified { Body::Gossip(version) } else { Body::Fetch(version) });
         }
     }
 
     /// Usually returns a peer. Sometimes it is any node, so that a group of peers cannot stay behind together.
-    fn choose_partner(&self, context: &mut Context, is_suspected: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+    fn choose_peer(&self, context: &mut Context, is_suspected: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let mut candidates: Vec<NodeId> = self.peers.iter().copied().filter(|&node| !is_suspected(node)).collect();
         if candidates.is_empty() || context.rng.random_ratio(1, 16) {
             candidates = context.map.get_nodes_in(&[MemberState::Active, MemberState::Draining]);

@@ -100,7 +100,7 @@ fn build_messages() -> Vec<NodeMessage> {
         NodeMessage::Durability { boot_id: 9, record_count: 70 },
         NodeMessage::CreationProbe { probe, timelines: vec![TIMELINE] },
         NodeMessage::CreationReply { probe, incarnation: Incarnation(4), absent: vec![TIMELINE], existing: vec![] },
-        NodeMessage::Genesis { timeline: TIMELINE, membership: build_membership() },
+        NodeMessage::InitialMembership { timeline: TIMELINE, membership: build_membership() },
         NodeMessage::SnapshotChunk(ROUTE, Box::new(chunk)),
     ];
     let replies = [

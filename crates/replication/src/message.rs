@@ -39,7 +39,7 @@ pub(crate) enum NodeMessage {
         existing: Vec<TimelineId>,
     },
     /// The membership of a timeline that exists, for a founder that has no replica of it yet.
-    Genesis {
+    InitialMembership {
         timeline: TimelineId,
         membership: Arc<Membership>,
     },

@@ -139,7 +139,7 @@ impl Peers {
     }
 
     /// Starts a handshake with `node`, if there has been none, and watches it until the next tick.
-    pub fn introduce_node(&mut self, node: NodeId) {
+    pub fn start_handshake(&mut self, node: NodeId) {
         self.is_watch_set_stale |= self.get(node).is_none_or(|peer| !peer.is_watched);
         self.watch_nodes([node]);
     }

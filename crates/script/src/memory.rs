@@ -50,7 +50,7 @@ enum Request {
 /// One transaction. It changes the store in place, and undoes that unless it commits.
 pub struct MemoryTurn<'a> {
     store: &'a mut MemoryStore,
-    home: TimelineId,
+    root_timeline: TimelineId,
     fetched: BTreeSet<Request>,
     requested: Vec<Request>,
     undo_log: Vec<(RowAddress, Row)>,
@@ -80,11 +80,11 @@ impl MemoryStore {
 }
 
 impl<'a> MemoryTurn<'a> {
-    /// The rows of `home` need no fetch.
-    pub fn new(store: &'a mut MemoryStore, home: TimelineId) -> Self {
+    /// The rows of `root_timeline` need no fetch.
+    pub fn new(store: &'a mut MemoryStore, root_timeline: TimelineId) -> Self {
         Self {
             store,
-            home,
+            root_timeline,
             fetched: BTreeSet::new(),
             requested: Vec::new(),
             undo_log: Vec::new(),
@@ -118,7 +118,9 @@ impl<'a> MemoryTurn<'a> {
     }
 
     fn is_local(&self, timeline: TimelineId) -> bool {
-        self.store.fetch_mode == FetchMode::Local || timeline == self.home || timeline > self.store.last_timeline
+        self.store.fetch_mode == FetchMode::Local
+            || timeline == self.root_timeline
+            || timeline > self.store.last_timeline
     }
 
     fn is_fetched(&self, row: &RowAddress) -> bool {

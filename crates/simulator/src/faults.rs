@@ -166,7 +166,7 @@ impl FaultInjector {
     }
 
     /// Crashes nodes while they found the cluster, and may give one an empty disk.
-    pub fn disturb_founding(&mut self, simulation: &mut Simulation) -> Result<(), Violation> {
+    pub fn inject_founding_faults(&mut self, simulation: &mut Simulation) -> Result<(), Violation> {
         let nodes: Vec<NodeId> = simulation.cluster.list_nodes().collect();
         for _ in 0..self.rng.random_range(1..=4) {
             simulation.run_for(draw_duration(&mut self.rng, Duration::from_micros(500), Duration::from_millis(100)))?;

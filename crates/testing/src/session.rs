@@ -221,7 +221,7 @@ impl<'a, 'b> Session<'a, 'b> {
 
     fn wait_until<Output>(
         &mut self,
-        obstacle: &str,
+        timeout_cause: &str,
         mut poll: impl FnMut(&mut Self) -> anyhow::Result<Option<Output>>,
     ) -> anyhow::Result<Output> {
         let deadline = self.requests.cluster.now.monotonic + WAIT_TIMEOUT;
@@ -231,7 +231,7 @@ impl<'a, 'b> Session<'a, 'b> {
             }
             ensure!(
                 self.requests.cluster.now.monotonic < deadline,
-                "after {WAIT_TIMEOUT:?} of virtual time, {obstacle}"
+                "after {WAIT_TIMEOUT:?} of virtual time, {timeout_cause}"
             );
             self.requests.run_for(POLL_INTERVAL)?;
         }

@@ -19,7 +19,7 @@ pub(crate) type Priority = AttemptId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TaskId(pub u64);
 
-/// The place of a message in its channel.
+/// The position of a message in its channel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Position {
     /// When the sending timeline logged the send: at the prepare, not at the decision.

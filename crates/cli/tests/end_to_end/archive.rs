@@ -93,8 +93,8 @@ fn fill_spool(cluster: &TestCluster) -> (String, String) {
 #[test]
 fn an_unreachable_archive_loses_no_turn() {
     let (cluster, archive_path) = start_archiving_cluster(1, "max_spool_bytes = 65536");
-    let obstacle = archive_path.parent().unwrap();
-    fs::write(obstacle, "not a directory").unwrap();
+    let blocking_file = archive_path.parent().unwrap();
+    fs::write(blocking_file, "not a directory").unwrap();
     let (account, timeline) = fill_spool(&cluster);
     wait_until(|| read_metric(&cluster, "vatline_archive_is_failing") == 1.0);
     cluster.run(&["call", &account, "credit", "1"]);
@@ -104,7 +104,7 @@ fn an_unreachable_archive_loses_no_turn() {
 
     cluster.run(&["cluster", "stop"]);
     cluster.run(&["cluster", "start"]);
-    fs::remove_file(obstacle).unwrap();
+    fs::remove_file(blocking_file).unwrap();
     drop_retained_turns(&cluster, &timeline);
     assert_eq!(cluster.run(&["timeline", "turns", &timeline, "--from", "1"]), expected);
 }
@@ -112,14 +112,14 @@ fn an_unreachable_archive_loses_no_turn() {
 #[test]
 fn discarded_turns_are_counted_and_reported_as_a_gap() {
     let (cluster, archive_path) = start_archiving_cluster(1, "max_spool_bytes = 65536\nwhen_full = 'discard_turns'");
-    let obstacle = archive_path.parent().unwrap();
-    fs::write(obstacle, "not a directory").unwrap();
+    let blocking_file = archive_path.parent().unwrap();
+    fs::write(blocking_file, "not a directory").unwrap();
     let (account, timeline) = fill_spool(&cluster);
     cluster.run(&["call", &account, "credit", "1"]);
     wait_until(|| read_metric(&cluster, "vatline_archive_discarded_turns_total") > 0.0);
     drop_retained_turns(&cluster, &timeline);
 
-    fs::remove_file(obstacle).unwrap();
+    fs::remove_file(blocking_file).unwrap();
     wait_until(|| read_metric(&cluster, "vatline_archive_spooled_bytes") == 0.0);
     cluster.run(&["call", &account, "credit", "1"]);
     drop_retained_turns(&cluster, &timeline);

@@ -32,7 +32,7 @@ const MIN_DOMINANCE_WINDOW_COUNT: u32 = 3;
 /// A peer receives leaderships only if this node's load is this many times its own.
 const IMBALANCE_RATIO: f64 = 1.3;
 /// A dominant timeline has cooled when its load has fallen by this factor.
-const COOLING_FACTOR: u64 = 4;
+const ISOLATION_END_LOAD_DIVISOR: u64 = 4;
 
 type Leaders = Vec<(TimelineId, NodeId)>;
 
@@ -97,7 +97,7 @@ impl Shedder {
         self.window_start = context.now;
         let write_counts = replicator.take_write_counts();
         let write_rate = write_counts.iter().map(|entry| entry.1).sum::<u64>() as f64 / elapsed.as_secs_f64();
-        self.end_cooled_isolation(context, exchanges, &write_counts);
+        self.end_idle_isolation(context, exchanges, &write_counts);
         self.update_loads(context, elapsed, write_counts);
         // While a peer is down, loads are not what they will be.
         let is_peer_down =
@@ -111,16 +111,11 @@ impl Shedder {
         }
     }
 
-    fn end_cooled_isolation(
-        &mut self,
-        context: &Context,
-        exchanges: &mut Exchanges,
-        write_counts: &[(TimelineId, u64)],
-    ) {
+    fn end_idle_isolation(&mut self, context: &Context, exchanges: &mut Exchanges, write_counts: &[(TimelineId, u64)]) {
         let Some(isolation) = &mut self.isolation else { return };
         let write_count = write_counts.iter().find(|entry| entry.0 == isolation.timeline).map_or(0, |entry| entry.1);
-        let is_cool = write_count * COOLING_FACTOR < isolation.load * LOAD_WINDOW.as_secs();
-        isolation.cool_window_count = if is_cool { isolation.cool_window_count + 1 } else { 0 };
+        let has_low_load = write_count * ISOLATION_END_LOAD_DIVISOR < isolation.load * LOAD_WINDOW.as_secs();
+        isolation.cool_window_count = if has_low_load { isolation.cool_window_count + 1 } else { 0 };
         if isolation.cool_window_count >= MIN_DOMINANCE_WINDOW_COUNT && self.call.is_none() {
             let leaders = isolation.shed_timelines.iter().map(|&timeline| (timeline, context.node_id)).collect();
             self.call = Some(exchanges.start_call(context, Command::PreferLeaders(leaders), CALL_TIMEOUT));

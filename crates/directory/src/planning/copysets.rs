@@ -21,7 +21,7 @@ const SEARCH_BUDGET: usize = 4096;
 /// The number of violated rules, with the more important rule first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
-    crowded_domain_count: usize,
+    overfull_domain_count: usize,
     repeated_pair_count: usize,
 }
 
@@ -142,7 +142,7 @@ impl<'a> Layout<'a> {
 
     fn get_cost(&self, partial: &[NodeId], candidate: NodeId) -> Cost {
         Cost {
-            crowded_domain_count: self.domains.is_crowding(partial, candidate, COPYSET_SIZE).into(),
+            overfull_domain_count: self.domains.exceeds_share(partial, candidate, COPYSET_SIZE).into(),
             repeated_pair_count: partial.iter().map(|node| self.count_shared_copysets(*node, candidate)).sum(),
         }
     }
@@ -152,7 +152,7 @@ impl<'a> Layout<'a> {
     }
 
     /// Returns the cheapest node to add to `partial`, and among those the one with the lowest degree.
-    fn choose_partner(&self, partial: &[NodeId]) -> (Cost, NodeId) {
+    fn choose_next_node(&self, partial: &[NodeId]) -> (Cost, NodeId) {
         let mut best = None;
         for &(_, _, candidate) in self.nodes_by_degree.iter().filter(|rank| !partial.contains(&rank.2)) {
             let cost = self.get_cost(partial, candidate);
@@ -170,10 +170,10 @@ impl<'a> Layout<'a> {
     fn complete_copyset(&mut self, mut copyset: Nodes) -> bool {
         let mut total = self.cost;
         while copyset.len() < COPYSET_SIZE {
-            let (cost, partner) = self.choose_partner(&copyset);
-            total.crowded_domain_count += cost.crowded_domain_count;
+            let (cost, next_node) = self.choose_next_node(&copyset);
+            total.overfull_domain_count += cost.overfull_domain_count;
             total.repeated_pair_count += cost.repeated_pair_count;
-            copyset.push(partner);
+            copyset.push(next_node);
         }
         copyset.sort_unstable();
         let is_new = total == self.cost || !self.copysets.contains(&copyset);

@@ -48,7 +48,7 @@ impl Domains {
     }
 
     /// Returns true if `candidate` would give its domain more than an even share of a set of `replica_count` nodes.
-    pub fn is_crowding(&self, nodes: &[NodeId], candidate: NodeId, replica_count: usize) -> bool {
+    pub fn exceeds_share(&self, nodes: &[NodeId], candidate: NodeId, replica_count: usize) -> bool {
         self.count_in_domain(nodes, candidate) >= replica_count.div_ceil(self.domain_count.max(1))
     }
 }

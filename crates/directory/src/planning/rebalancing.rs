@@ -43,8 +43,8 @@ pub fn plan_moves(map: &mut ClusterMap, balancing: Balancing) {
         planner.repair_timeline(map, timeline);
     }
     if balancing == Balancing::Level && !planner.copysets.is_empty() {
-        planner.level_replicas(map);
-        planner.level_leaders(map);
+        planner.balance_replicas(map);
+        planner.balance_leaders(map);
     }
     planner.write_goals(map);
 }
@@ -136,7 +136,7 @@ impl Planner {
     }
 
     /// Moves timelines between copysets. Each move lowers the sum of the squared replica counts, so the loop ends.
-    fn level_replicas(&mut self, map: &ClusterMap) {
+    fn balance_replicas(&mut self, map: &ClusterMap) {
         let mut nodes: Vec<NodeId> = self.copysets_by_node.keys().copied().collect();
         let mean = self.count_replicas(&nodes) as f64 / nodes.len() as f64;
         let tolerance = (mean * REPLICA_COUNT_TOLERANCE).max(2.0);
@@ -170,7 +170,7 @@ impl Planner {
         (!timelines.is_empty() && difference > copied_count).then(|| difference / copied_count)
     }
 
-    fn level_leaders(&mut self, map: &ClusterMap) {
+    fn balance_leaders(&mut self, map: &ClusterMap) {
         for _ in 0..MAX_LEADER_PASSES {
             let mut is_changed = false;
             for (timeline, _) in map.assignments().filter(|(_, assignment)| !assignment.is_pinned) {

@@ -43,11 +43,11 @@ pub fn check_query_snapshots(evidence: &Evidence) -> Vec<String> {
     let mut known_times = BTreeMap::<Transaction, Time>::new();
     for operation in &evidence.history.operations {
         let acknowledgement = operation.find_commit().map(|exchange| (operation.number, exchange.end));
-        let sightings = operation.find_observations().into_iter().flat_map(|(exchange, observations)| {
+        let observation_times = operation.find_observations().into_iter().flat_map(|(exchange, observations)| {
             let writers = observations.into_iter().filter_map(|seen| evidence.find_writer(seen.account, seen.version));
             writers.map(|writer| (writer, exchange.end))
         });
-        for (transaction, time) in sightings.chain(acknowledgement) {
+        for (transaction, time) in observation_times.chain(acknowledgement) {
             known_times.entry(transaction).and_modify(|known| *known = time.min(*known)).or_insert(time);
         }
     }

@@ -1,4 +1,4 @@
-//! Each check accepts a correct history, and rejects a doctored one.
+//! Each check accepts a correct history, and rejects a corrupted one.
 
 use vatline_client::ErrorCode;
 
@@ -102,9 +102,9 @@ fn add_answer(operation: &mut Operation, request: Request, answer: Answer) {
 /// `build` must give a correct history if its flag is false, and one that breaks `promise` if it is true.
 #[track_caller]
 fn assert_detected(promise: &str, build: impl Fn(&mut Builder, bool)) {
-    let list_failures = |is_doctored| {
+    let list_failures = |is_corrupted| {
         let mut builder = Builder::new();
-        build(&mut builder, is_doctored);
+        build(&mut builder, is_corrupted);
         let mut verdicts = check_history(&builder.finish());
         verdicts.retain(|verdict| !verdict.violations.is_empty());
         verdicts
@@ -112,76 +112,76 @@ fn assert_detected(promise: &str, build: impl Fn(&mut Builder, bool)) {
     let failures = list_failures(false);
     assert!(failures.is_empty(), "the correct history has {failures:?}");
     let failures = list_failures(true);
-    assert!(failures.iter().any(|verdict| verdict.promise == promise), "the doctored history has only {failures:?}");
+    assert!(failures.iter().any(|verdict| verdict.promise == promise), "the corrupted history has only {failures:?}");
 }
 
 #[test]
 fn detects_lost_commit() {
-    assert_detected("durability", |builder, is_doctored| {
+    assert_detected("durability", |builder, is_corrupted| {
         builder.commit(transfer(&[(1, 5)], None));
-        builder.0.accounts[1].log.pop_if(|_| is_doctored);
+        builder.0.accounts[1].log.pop_if(|_| is_corrupted);
     });
 }
 
 #[test]
 fn detects_royalty_paid_in_part() {
-    assert_detected("atomicity", |builder, is_doctored| {
+    assert_detected("atomicity", |builder, is_corrupted| {
         builder.commit(purchase()).exchanges[0].answer = Answer::Committed(None);
-        builder.0.accounts[3].log.pop_if(|_| is_doctored);
+        builder.0.accounts[3].log.pop_if(|_| is_corrupted);
     });
 }
 
 #[test]
 fn detects_call_applied_twice() {
-    assert_detected("atomicity", |builder, is_doctored| {
+    assert_detected("atomicity", |builder, is_corrupted| {
         builder.commit(transfer(&[(1, 5)], None));
-        is_doctored.then(|| builder.append_entry(2, 1, 5));
+        is_corrupted.then(|| builder.append_entry(2, 1, 5));
     });
 }
 
 #[test]
 fn detects_fractured_read() {
-    assert_detected("atomicity", |builder, is_doctored| {
+    assert_detected("atomicity", |builder, is_corrupted| {
         let old = builder.observe(3);
         builder.commit(purchase()).exchanges[0].end = 9 * SECOND;
-        builder.read(Request::Query, &[builder.observe(2), if is_doctored { old } else { builder.observe(3) }]);
+        builder.read(Request::Query, &[builder.observe(2), if is_corrupted { old } else { builder.observe(3) }]);
     });
 }
 
 #[test]
 fn detects_dirty_read() {
-    assert_detected("atomicity", |builder, is_doctored| {
+    assert_detected("atomicity", |builder, is_corrupted| {
         let seen = builder.observe(1);
-        builder.read(Request::Query, &[Observation { version: usize::from(is_doctored), ..seen }]);
+        builder.read(Request::Query, &[Observation { version: usize::from(is_corrupted), ..seen }]);
     });
 }
 
 #[test]
 fn detects_unbalanced_audit() {
-    assert_detected("atomicity", |builder, is_doctored| {
+    assert_detected("atomicity", |builder, is_corrupted| {
         let mut observations = [0, 1, 2, 3].map(|account| builder.observe(account));
-        observations[0].credit = Some(INITIAL_CREDIT + i64::from(is_doctored));
+        observations[0].credit = Some(INITIAL_CREDIT + i64::from(is_corrupted));
         builder.read(Request::Query, &observations).action = Action::Audit { accounts: vec![0, 1, 2, 3] };
     });
 }
 
 #[test]
 fn detects_false_lack_of_funds() {
-    assert_detected("atomicity", |builder, is_doctored| {
+    assert_detected("atomicity", |builder, is_corrupted| {
         let message = serde_json::to_string(&builder.observe(1)).unwrap();
-        let delta = -INITIAL_BALANCE - i64::from(!is_doctored);
+        let delta = -INITIAL_BALANCE - i64::from(!is_corrupted);
         builder.abort(transfer(&[(1, delta)], None), ErrorCode::ApplicationError, &message);
     });
 }
 
 #[test]
 fn detects_opposite_write_orders() {
-    assert_detected("strict serializability", |builder, is_doctored| {
+    assert_detected("strict serializability", |builder, is_corrupted| {
         for _ in 0..2 {
             let exchange = &mut builder.commit(transfer(&[(1, 0), (3, 0)], None)).exchanges[0];
             (exchange.end, exchange.answer) = (9 * SECOND, Answer::Committed(None));
         }
-        is_doctored.then(|| builder.0.accounts[3].log.swap(0, 1));
+        is_corrupted.then(|| builder.0.accounts[3].log.swap(0, 1));
     });
 }
 
@@ -189,9 +189,9 @@ fn detects_opposite_write_orders() {
 fn detects_stale_reads() {
     for (promise, request) in [("strict serializability", Request::Call), ("query snapshots", Request::Query)] {
         // Without the flag, the read overlaps the write.
-        assert_detected(promise, |builder, is_doctored| {
+        assert_detected(promise, |builder, is_corrupted| {
             let old = builder.observe(1);
-            builder.commit(transfer(&[(1, 5)], None)).exchanges[0].end += if is_doctored { 0 } else { SECOND };
+            builder.commit(transfer(&[(1, 5)], None)).exchanges[0].end += if is_corrupted { 0 } else { SECOND };
             builder.read(request, &[old]);
         });
     }
@@ -199,41 +199,41 @@ fn detects_stale_reads() {
 
 #[test]
 fn detects_query_that_misses_what_another_saw() {
-    assert_detected("query snapshots", |builder, is_doctored| {
+    assert_detected("query snapshots", |builder, is_corrupted| {
         let old = builder.observe(3);
         builder.commit(purchase()).exchanges[0].end = 9 * SECOND;
         builder.read(Request::Query, &[builder.observe(2)]);
-        builder.read(Request::Query, &[if is_doctored { old } else { builder.observe(3) }]);
+        builder.read(Request::Query, &[if is_corrupted { old } else { builder.observe(3) }]);
     });
 }
 
 #[test]
 fn detects_query_that_sees_delivery_before_send() {
-    assert_detected("query snapshots", |builder, is_doctored| {
+    assert_detected("query snapshots", |builder, is_corrupted| {
         let old = builder.observe(1);
         builder.commit(transfer(&[(1, 5)], Some(3))).exchanges[0].end = 9 * SECOND;
         builder.append_entry(-2, 3, 0);
-        builder.read(Request::Query, &[builder.observe(3), if is_doctored { old } else { builder.observe(1) }]);
+        builder.read(Request::Query, &[builder.observe(3), if is_corrupted { old } else { builder.observe(1) }]);
     });
 }
 
 #[test]
 fn detects_diverged_or_uncompared_replicas() {
-    assert_detected("turn order", |builder, is_doctored| {
-        is_doctored.then(|| builder.0.turn_samples[1].digests[0].1 = "b".into());
+    assert_detected("turn order", |builder, is_corrupted| {
+        is_corrupted.then(|| builder.0.turn_samples[1].digests[0].1 = "b".into());
     });
-    assert_detected("turn order", |builder, is_doctored| _ = builder.0.turn_samples.pop_if(|_| is_doctored));
+    assert_detected("turn order", |builder, is_corrupted| _ = builder.0.turn_samples.pop_if(|_| is_corrupted));
 }
 
 #[test]
 fn detects_lost_duplicated_and_reordered_messages() {
     // Operations 2 and 3 overlap and have one sender. Operation 4 follows both, from another object of the timeline.
-    for doctored_order in [&[2_i64, 3][..], &[2, 3, 3, 4], &[3, 2, 4], &[2, 4, 3]] {
-        assert_detected("messages", |builder, is_doctored| {
+    for corrupted_order in [&[2_i64, 3][..], &[2, 3, 3, 4], &[3, 2, 4], &[2, 4, 3]] {
+        assert_detected("messages", |builder, is_corrupted| {
             builder.commit(transfer(&[(0, 1)], Some(3))).exchanges[0].end += SECOND;
             builder.commit(transfer(&[(0, 1)], Some(3)));
             builder.commit(transfer(&[(1, 1)], Some(3)));
-            let order = if is_doctored { doctored_order } else { &[2, 3, 4] };
+            let order = if is_corrupted { corrupted_order } else { &[2, 3, 4] };
             order.iter().for_each(|number| builder.append_entry(-number, 3, 0));
         });
     }
@@ -241,16 +241,16 @@ fn detects_lost_duplicated_and_reordered_messages() {
 
 #[test]
 fn detects_message_of_aborted_transaction() {
-    assert_detected("messages", |builder, is_doctored| {
+    assert_detected("messages", |builder, is_corrupted| {
         builder.abort(transfer(&[(0, 1)], Some(3)), ErrorCode::TimelineUnavailable, "");
-        is_doctored.then(|| builder.append_entry(-2, 3, 0));
+        is_corrupted.then(|| builder.append_entry(-2, 3, 0));
     });
 }
 
 #[test]
 fn detects_changed_outcome() {
-    assert_detected("outcomes", |builder, is_doctored| {
-        let answer = if is_doctored { Answer::Aborted(None) } else { Answer::Committed(None) };
+    assert_detected("outcomes", |builder, is_corrupted| {
+        let answer = if is_corrupted { Answer::Aborted(None) } else { Answer::Committed(None) };
         add_answer(builder.commit(purchase()), Request::Outcome, answer);
     });
 }
@@ -259,13 +259,13 @@ fn detects_changed_outcome() {
 fn detects_unknown_outcome_and_refused_commit() {
     let refusal = Answer::Refused(Failure { code: ErrorCode::Overloaded, message: String::new() });
     for (call_answer, outcome) in [(Answer::Unknown, Answer::Unknown), (refusal, Answer::Committed(None))] {
-        assert_detected("outcomes", |builder, is_doctored| {
+        assert_detected("outcomes", |builder, is_corrupted| {
             let operation = builder.commit(purchase());
-            operation.exchanges[0].answer = if is_doctored { call_answer.clone() } else { Answer::Unknown };
+            operation.exchanges[0].answer = if is_corrupted { call_answer.clone() } else { Answer::Unknown };
             add_answer(
                 operation,
                 Request::Outcome,
-                if is_doctored { outcome.clone() } else { Answer::Committed(None) },
+                if is_corrupted { outcome.clone() } else { Answer::Committed(None) },
             );
         });
     }
@@ -273,27 +273,27 @@ fn detects_unknown_outcome_and_refused_commit() {
 
 #[test]
 fn detects_effect_of_aborted_call() {
-    assert_detected("outcomes", |builder, is_doctored| {
+    assert_detected("outcomes", |builder, is_corrupted| {
         builder.abort(transfer(&[(1, 5)], None), ErrorCode::TimelineUnavailable, "");
-        is_doctored.then(|| builder.append_entry(2, 1, 5));
+        is_corrupted.then(|| builder.append_entry(2, 1, 5));
     });
 }
 
 #[test]
 fn detects_repeat_with_another_result() {
-    assert_detected("outcomes", |builder, is_doctored| {
+    assert_detected("outcomes", |builder, is_corrupted| {
         let operation = builder.commit(purchase());
         let answer =
-            if is_doctored { Answer::Committed(Some(Vec::new())) } else { operation.exchanges[0].answer.clone() };
+            if is_corrupted { Answer::Committed(Some(Vec::new())) } else { operation.exchanges[0].answer.clone() };
         add_answer(operation, Request::Call, answer);
     });
 }
 
 #[test]
 fn detects_cancellation_that_nobody_requested() {
-    assert_detected("outcomes", |builder, is_doctored| {
+    assert_detected("outcomes", |builder, is_corrupted| {
         let operation = builder.abort(purchase(), ErrorCode::Cancelled, "");
-        (!is_doctored).then(|| add_answer(operation, Request::Outcome, Answer::Aborted(None)));
+        (!is_corrupted).then(|| add_answer(operation, Request::Outcome, Answer::Aborted(None)));
     });
 }
 
@@ -301,8 +301,8 @@ fn detects_cancellation_that_nobody_requested() {
 fn detects_wrong_behavior_during_outage() {
     for defect in ["commit without majority", "blocked account", "unnamed timeline", "no refusal", "unrelated failure"]
     {
-        assert_detected("availability", |builder, is_doctored| {
-            let has_defect = |name| is_doctored && name == defect;
+        assert_detected("availability", |builder, is_corrupted| {
+            let has_defect = |name| is_corrupted && name == defect;
             builder.add_outage(|builder| {
                 let message = if has_defect("unnamed timeline") { "unavailable" } else { "timeline=11" };
                 let code = ErrorCode::TimelineUnavailable;
@@ -317,34 +317,36 @@ fn detects_wrong_behavior_during_outage() {
 
 #[test]
 fn detects_misuse_of_licenses() {
-    assert_detected("revocation", |builder, is_doctored| {
+    assert_detected("revocation", |builder, is_corrupted| {
         builder.commit(purchase());
         builder.commit(purchase());
-        builder.commit(Action::Download { account: 1, license: if is_doctored { 2 } else { 3 } });
+        builder.commit(Action::Download { account: 1, license: if is_corrupted { 2 } else { 3 } });
     });
-    assert_detected("revocation", |builder, is_doctored| {
+    assert_detected("revocation", |builder, is_corrupted| {
         builder.commit(purchase());
-        (!is_doctored).then(|| builder.commit(purchase()));
+        (!is_corrupted).then(|| builder.commit(purchase()));
         builder.abort(Action::Download { account: 1, license: 2 }, ErrorCode::ReferenceRevoked, "");
     });
-    assert_detected("revocation", |builder, is_doctored| {
+    assert_detected("revocation", |builder, is_corrupted| {
         builder.commit(purchase());
-        is_doctored.then(|| builder.commit(Action::CallOutsideFacet { account: 1, license: 2 }));
+        is_corrupted.then(|| builder.commit(Action::CallOutsideFacet { account: 1, license: 2 }));
     });
 }
 
 #[test]
 fn detects_repeated_migration() {
-    assert_detected("migration", |builder, is_doctored| {
-        builder.0.accounts[0].migrated_versions = vec![1, if is_doctored { 1 } else { 2 }];
+    assert_detected("migration", |builder, is_corrupted| {
+        builder.0.accounts[0].migrated_versions = vec![1, if is_corrupted { 1 } else { 2 }];
     });
 }
 
 #[test]
 fn detects_crash_and_lasting_outage() {
-    assert_detected("liveness", |builder, is_doctored| builder.0.incidents.extend(is_doctored.then(|| "crash".into())));
-    assert_detected("liveness", |builder, is_doctored| {
+    assert_detected("liveness", |builder, is_corrupted| {
+        builder.0.incidents.extend(is_corrupted.then(|| "crash".into()))
+    });
+    assert_detected("liveness", |builder, is_corrupted| {
         builder.0.faults.push(Fault { end: 2 * SECOND - 1, ..Fault::default() });
-        builder.commit(transfer(&[(0, 1), (if is_doctored { 1 } else { 2 }, 1)], None));
+        builder.commit(transfer(&[(0, 1), (if is_corrupted { 1 } else { 2 }, 1)], None));
     });
 }

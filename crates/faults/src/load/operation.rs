@@ -49,8 +49,8 @@ impl<'a> OperationDriver<'a> {
         let is_keyed = self.flip_coin(0.4);
         let key = is_keyed.then(|| TransactionId::Keyed(format!("{}-{}", self.load.key_prefix, self.number)));
         // Some calls time out while they are being committed.
-        let is_hurried = self.flip_coin(0.04);
-        let timeout = if is_hurried { self.choose_delay() + Duration::from_millis(1) } else { REQUEST_TIMEOUT };
+        let has_short_timeout = self.flip_coin(0.04);
+        let timeout = if has_short_timeout { self.choose_delay() + Duration::from_millis(1) } else { REQUEST_TIMEOUT };
         let Invocation { target, method, arguments } = &self.invocation;
         let options = CallOptions { id: key, timeout: Some(timeout), ..CallOptions::default() };
         let mut call = self.choose_client().prepare_call(*target, method, arguments, options)?;
@@ -83,7 +83,7 @@ impl<'a> OperationDriver<'a> {
             if self.is_refused() && self.flip_coin(0.5) {
                 break;
             }
-            if is_hurried || (!self.is_refused() && self.flip_coin(0.5)) {
+            if has_short_timeout || (!self.is_refused() && self.flip_coin(0.5)) {
                 self.ask_outcome(&id).await;
             } else {
                 send_native_call().await;

@@ -163,7 +163,7 @@ impl Replica {
                 membership.members.iter().filter(|member| known.members.iter().all(|other| other.id != member.id))
             {
                 if member.id.node != self.member.id.node {
-                    context.peers.introduce_node(member.id.node);
+                    context.peers.start_handshake(member.id.node);
                     self.send_message(
                         context,
                         member.id,

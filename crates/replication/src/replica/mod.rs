@@ -284,8 +284,8 @@ impl Replica {
             // The leader replaces the member.
         } else if !is_hosted && sender.serial == 0 && (membership.version == 0 || self.leader.is_none()) {
             // Without a leader there is no snapshot, and the election may need the vote of this founder.
-            let genesis = NodeMessage::Genesis { timeline: self.timeline, membership: membership.clone() };
-            context.outbox.send_message(sender.node, genesis);
+            let message = NodeMessage::InitialMembership { timeline: self.timeline, membership: membership.clone() };
+            context.outbox.send_message(sender.node, message);
         } else if progress.is_some_and(|progress| is_hosted || progress.matched == 0) {
             context.queues.snapshot_requests.insert((self.timeline, sender));
         }

@@ -21,7 +21,7 @@ use crate::{
     replica::Replica,
 };
 
-/// Nodes other than the first wait this many ticks for its `Genesis` before they probe.
+/// Nodes other than the first wait this many ticks for its `InitialMembership` before they probe.
 const STANDBY_TICK_COUNT: u32 = 3;
 /// Voters other than the first wait this many `election_delay`s longer before their first campaign.
 const STANDBY_ELECTION_DELAY_COUNT: u32 = 8;
@@ -136,8 +136,9 @@ impl Replicator {
             let membership = replica.membership();
             let member = membership.find_member(sender).filter(|_| membership.version == 0);
             if member.is_some_and(|member| !self.context.peers.is_lost(member)) {
-                let genesis = NodeMessage::Genesis { timeline: replica.timeline, membership: membership.clone() };
-                self.context.outbox.send_message(sender, genesis);
+                let message =
+                    NodeMessage::InitialMembership { timeline: replica.timeline, membership: membership.clone() };
+                self.context.outbox.send_message(sender, message);
             }
         }
         let incarnation = self.boot_history.get_current_boot().incarnation;
@@ -155,7 +156,7 @@ impl Replicator {
         if probe.boot_id != self.boot_history.get_current_boot().id {
             return;
         }
-        // The replicas of an existing timeline send this node a `Genesis` or a snapshot.
+        // The replicas of an existing timeline send this node an `InitialMembership` or a snapshot.
         existing.iter().for_each(|timeline| self.creations.cancel(*timeline));
         for &timeline in absent {
             let Some(creation) = self.creations.pending.get_mut(&timeline) else { continue };
@@ -173,7 +174,9 @@ impl Replicator {
         let Some(Creation { nodes, members, .. }) = self.creations.pending.remove(&timeline) else { return };
         let membership = Arc::new(Membership { version: 0, members, target: nodes, generation: 0 });
         for node in membership.voters().filter(|node| *node != self.context.config.node) {
-            self.context.outbox.send_message(node, NodeMessage::Genesis { timeline, membership: membership.clone() });
+            self.context
+                .outbox
+                .send_message(node, NodeMessage::InitialMembership { timeline, membership: membership.clone() });
         }
         self.create_initial_replica(timeline, membership);
     }

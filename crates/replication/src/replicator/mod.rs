@@ -96,7 +96,9 @@ impl Replicator {
             NodeMessage::CreationReply { probe, incarnation, absent, existing } => {
                 self.handle_creation_reply(sender, probe, incarnation, &absent, &existing);
             }
-            NodeMessage::Genesis { timeline, membership } => self.create_initial_replica(timeline, membership),
+            NodeMessage::InitialMembership { timeline, membership } => {
+                self.create_initial_replica(timeline, membership)
+            }
             NodeMessage::SnapshotChunk(route, chunk) => self.handle_snapshot_chunk(sender, route, *chunk),
             NodeMessage::SnapshotReply { session_id, reply } => self.handle_snapshot_reply(session_id, reply),
         }

@@ -47,7 +47,7 @@ fn empty_disk_is_no_first_boot_to_a_node_without_the_replica() {
 fn late_messages_do_not_recreate_a_replica_on_an_empty_disk() {
     let mut cluster = Cluster::new(1, 4, use_small_limits);
     cluster.recorded_messages = Some(Vec::new());
-    // Node 2 gets one replica from a `Genesis`, and one from a snapshot.
+    // Node 2 gets one replica from an `InitialMembership`, and one from a snapshot.
     cluster.create_timelines(1, &get_nodes(&[1, 2, 3]));
     cluster.create_timelines(1, &get_nodes(&[1, 3, 4]));
     cluster.wait_for_commits(ms(500));

@@ -61,8 +61,8 @@ impl Host for Runner<'_> {
             Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
             Native::GetRandom => Ok(context.new_number(self.math_generator.generate_fraction())),
             Native::HasConsole => {
-                let has_room = self.tables.console_lines.borrow().len() < MAX_CONSOLE_LINE_COUNT;
-                Ok(context.new_boolean(self.settings.has_console && has_room))
+                let has_capacity = self.tables.console_lines.borrow().len() < MAX_CONSOLE_LINE_COUNT;
+                Ok(context.new_boolean(self.settings.has_console && has_capacity))
             }
             Native::WriteConsole => self.write_console(first, second).map(return_undefined),
             Native::ChargeSteps => {

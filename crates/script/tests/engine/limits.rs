@@ -79,12 +79,12 @@ fn exhaustion_at_any_point_ends_the_execution_and_nothing_else() {
         }";
     let mut harness = Harness::new(source);
     let bundle = compile_source(source).encode();
-    let (generous, mut returned_count) = (Limits { cpu_time: Duration::MAX, ..Limits::for_lane(Lane::Inline) }, 0);
+    let (base_limits, mut returned_count) = (Limits { cpu_time: Duration::MAX, ..Limits::for_lane(Lane::Inline) }, 0);
     for step in 0..150 {
         let limits = match step % 3 {
-            0 => Limits { heap_bytes: step * 20_000, bigint_block_bytes: 1 << 20, ..generous },
-            1 => Limits { bigint_block_bytes: step * 700, ..generous },
-            _ => Limits { stack_bytes: step * 100, bigint_block_bytes: 1 << 20, ..generous },
+            0 => Limits { heap_bytes: step * 20_000, bigint_block_bytes: 1 << 20, ..base_limits },
+            1 => Limits { bigint_block_bytes: step * 700, ..base_limits },
+            _ => Limits { stack_bytes: step * 100, bigint_block_bytes: 1 << 20, ..base_limits },
         };
         harness.engine = ScriptEngine::with_limits(Lane::Inline, limits);
         harness.engine.install_deploy(DeployNumber(1), &bundle).unwrap();

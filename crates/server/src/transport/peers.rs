@@ -74,13 +74,13 @@ struct Peer {
 pub(super) struct PeerTable {
     peers: FxHashMap<NodeId, Peer>,
     /// The number of background dials that the rate limit allows now.
-    warm_allowance: f64,
+    warm_dial_budget: f64,
     random: SmallRng,
 }
 
 impl PeerTable {
     pub fn new(node: NodeId) -> Self {
-        Self { peers: FxHashMap::default(), warm_allowance: 0.0, random: SmallRng::seed_from_u64(node.0.into()) }
+        Self { peers: FxHashMap::default(), warm_dial_budget: 0.0, random: SmallRng::seed_from_u64(node.0.into()) }
     }
 
     fn get_or_insert(&mut self, node: NodeId, now: Instant) -> &mut Peer {
@@ -344,8 +344,8 @@ impl Transport {
     pub(super) fn sweep_peers(&mut self, elapsed: Duration) {
         let (now, peer_timeout) = (self.now, self.config.peer_timeout);
         let warm_rate = f64::from(self.config.warm_connections_per_second);
-        let allowance = self.peers.warm_allowance + warm_rate * elapsed.as_secs_f64();
-        self.peers.warm_allowance = allowance.min(1.0 + warm_rate / 4.0);
+        let budget = self.peers.warm_dial_budget + warm_rate * elapsed.as_secs_f64();
+        self.peers.warm_dial_budget = budget.min(1.0 + warm_rate / 4.0);
 
         let (mut expired, mut replies, mut dials, mut warm_dials) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for (&node, peer) in &mut self.peers.peers {
@@ -387,8 +387,8 @@ impl Transport {
             }
         }
         // A random order keeps all nodes from dialing the same peer at once.
-        while self.peers.warm_allowance >= 1.0 && !warm_dials.is_empty() {
-            self.peers.warm_allowance -= 1.0;
+        while self.peers.warm_dial_budget >= 1.0 && !warm_dials.is_empty() {
+            self.peers.warm_dial_budget -= 1.0;
             dials.push(warm_dials.swap_remove(self.peers.random.random_range(0..warm_dials.len())));
         }
 

@@ -44,7 +44,7 @@ fn run_fault_scenario(seed: u64, is_changing_membership: bool) -> Result<Statist
     simulation.clients.stale_route_probability = 0.2;
     let mut injector = FaultInjector::new(SmallRng::from_rng(&mut rng));
     if rng.random_bool(0.1) {
-        injector.disturb_founding(&mut simulation)?;
+        injector.inject_founding_faults(&mut simulation)?;
     }
     simulation.deploy(rng.random_range(2..=6))?;
 

@@ -33,10 +33,10 @@ fn prepared_attempt_stalls_neither_its_session_nor_other_cells() {
 }
 
 #[test]
-fn rival_at_any_step_does_not_overwrite_the_sale() {
+fn concurrent_call_at_any_step_does_not_overwrite_the_sale() {
     sweep_frames(submit_transfer, |simulation, interruption| {
-        let rivals = [B, C].map(|root| simulation.submit_call(root, vec![append(B, 0)]).1);
-        assert_eq!(wait_for_errors(simulation, &[interruption.task, rivals[0], rivals[1]])?, [None; 3]);
+        let competitors = [B, C].map(|root| simulation.submit_call(root, vec![append(B, 0)]).1);
+        assert_eq!(wait_for_errors(simulation, &[interruption.task, competitors[0], competitors[1]])?, [None; 3]);
         assert_eq!(get_length(simulation, B, 0)?, 3);
         Ok(())
     });

@@ -62,27 +62,27 @@ fn move_finishes_after_a_power_loss_of_either_end_at_any_time() -> TestResult {
 }
 
 /// A commit is on two of three replicas. One of the two loses its disk while the other is down. The stale replica and
-/// the amnesiac one must not form a majority, however often the latter restarts.
+/// the one that lost data must not form a majority, however often the latter restarts.
 #[test]
 fn replica_with_an_empty_or_copied_disk_does_not_count_toward_a_majority() -> TestResult {
     for is_empty in [false, true] {
         let mut simulation = start_cluster()?;
-        let [leader, amnesiac, stale] = list_replicas_with_leader_first(&mut simulation)?;
-        let old_copy = simulation.cluster.get_machine(amnesiac).data_directory.duplicate(false);
+        let [leader, data_loss_node, stale] = list_replicas_with_leader_first(&mut simulation)?;
+        let old_copy = simulation.cluster.get_machine(data_loss_node).data_directory.duplicate(false);
         simulation.cluster.crash_node(stale, Crash::Process);
         let (_, task) = simulation.submit_call(B, vec![append(B, 0)]);
         expect_commit(&mut simulation, task)?;
 
         simulation.cluster.crash_node(leader, Crash::Process);
-        simulation.cluster.crash_node(amnesiac, Crash::Process);
-        simulation.cluster.get_machine(amnesiac).data_directory =
+        simulation.cluster.crash_node(data_loss_node, Crash::Process);
+        simulation.cluster.get_machine(data_loss_node).data_directory =
             if is_empty { DataDirectory::new(1) } else { old_copy };
         simulation.cluster.start_node(stale);
         let (_, task) = simulation.submit_call(B, vec![append(B, 0)]);
         for _ in 0..3 {
-            simulation.cluster.start_node(amnesiac);
+            simulation.cluster.start_node(data_loss_node);
             simulation.run_for(TIMEOUT)?;
-            simulation.cluster.crash_node(amnesiac, Crash::Process);
+            simulation.cluster.crash_node(data_loss_node, Crash::Process);
         }
         assert_eq!(simulation.clients.get_task(task).result, None);
         simulation.verify()?;
