@@ -4,7 +4,7 @@ use std::{
     cell::RefCell,
     collections::BTreeSet,
     fs::{DirBuilder, OpenOptions},
-    io::{self, Write},
+    io::Write,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     pin::pin,
     time::{Duration, SystemTime},

@@ -151,7 +151,7 @@ fn check_backup(seed: u64) -> Result<u64, Violation> {
     simulation.run_for(Duration::from_secs(2))?;
     let request = DirectoryRequest::ReadCatalog { first_timeline: TimelineId::DIRECTORY, is_cached: false };
     let catalog = simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(request))?;
-    if seed % 3 == 0 {
+    if seed.is_multiple_of(3) {
         simulation.cluster.network.noise = Noise { loss: 0.005, duplication: 0.02, lateness: 0.02 };
     }
     let tasks = submit_load(&mut simulation);
