@@ -115,8 +115,14 @@ impl Pins {
             }
             let unsealed = cut.find_timelines(|_, timeline| timeline.source == Source::Unknown);
             if !unsealed.is_empty() {
+                // A timeline can have a majority of replicas and still no leader, if one of them is a copy.
+                let is_late = Instant::now() >= deadline;
+                let has_new_loss = is_late && is_salvage && unsealed.iter().any(|id| !lost_timelines.contains(id));
+                if has_new_loss {
+                    lost_timelines.extend(&unsealed);
+                }
                 ensure!(
-                    Instant::now() < deadline,
+                    !is_late || has_new_loss,
                     "no replica was sealed within timeout={SEAL_TIMEOUT:?} for {}",
                     describe_timelines(&unsealed)
                 );
