@@ -127,7 +127,7 @@ impl Default for Settings {
             max_queue_delay: Duration::from_millis(150),
             max_running_transactions: 20_000,
             hot_conflict_count: 4,
-            max_batch_members: 512,
+            max_batch_members: 1024,
             max_queued_members: 2048,
             min_relay_destinations: 12,
             max_inline_rounds: 8,

@@ -47,7 +47,7 @@ use crate::{
 
 /// The execution time after which [`Transactions::run`] returns, so that the node reads and writes its sockets.
 const MAX_RUN_TIME: Duration = Duration::from_millis(2);
-const MAX_RUN_TRANSACTIONS: usize = 1024;
+const MAX_RUN_STEPS: usize = 1024;
 
 pub struct Transactions {
     shared: Shared,
@@ -128,23 +128,20 @@ impl Transactions {
             self.expire_results(host);
         }
         self.handle_inputs(host);
-        self.dispatch_loopback(host);
         while let Some(mut timers) = self.shared.timers.pop_due(host.now.monotonic) {
             self.drain_in_groups(host, &mut timers, Self::prefetch_timers, Self::handle_timer);
         }
-        let time_limit = host.engine.get_busy_time() + MAX_RUN_TIME;
+        self.run_steps(host, MAX_RUN_TIME, Self::run_queue);
+        // A hot row is locked while the messages of its batch wait here.
+        let time_budget = if self.shared.is_relaying { MAX_RUN_TIME / 16 } else { MAX_RUN_TIME };
         let mut unprefetched_count = self.executor.iter_admitted().len();
-        for _ in 0..MAX_RUN_TRANSACTIONS {
-            if (1..=unprefetched_count).contains(&self.executor.iter_admitted().len()) {
-                self.prefetch_transactions(host);
-                unprefetched_count = self.executor.iter_admitted().len().saturating_sub(PREFETCH_GROUP_SIZE);
+        self.run_steps(host, time_budget, |this, host| {
+            if (1..=unprefetched_count).contains(&this.executor.iter_admitted().len()) {
+                this.prefetch_transactions(host);
+                unprefetched_count = this.executor.iter_admitted().len().saturating_sub(PREFETCH_GROUP_SIZE);
             }
-            self.dispatch_loopback(host);
-            if !(self.run_queue(host) || self.run_transaction(host)) || host.engine.get_busy_time() > time_limit {
-                break;
-            }
-        }
-        self.dispatch_loopback(host);
+            this.run_transaction(host)
+        });
         if std::mem::take(&mut self.shared.is_relaying) {
             self.shared.relay_outputs();
         }
@@ -158,6 +155,24 @@ impl Transactions {
 
     pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, Output> {
         self.shared.outputs.drain(..)
+    }
+
+    /// Repeats `step` until it returns false or the engine has run for `time_budget`.
+    fn run_steps(
+        &mut self,
+        host: &mut Host,
+        time_budget: Duration,
+        mut step: impl FnMut(&mut Self, &mut Host) -> bool,
+    ) {
+        let time_limit = host.engine.get_busy_time() + time_budget;
+        self.dispatch_loopback(host);
+        for _ in 0..MAX_RUN_STEPS {
+            let has_run = step(self, host);
+            self.dispatch_loopback(host);
+            if !has_run || host.engine.get_busy_time() > time_limit {
+                break;
+            }
+        }
     }
 
     fn dispatch_loopback(&mut self, host: &mut Host) {

@@ -7,7 +7,7 @@ use vatline_commit::{AttemptId, CommitMessage, Descriptor, Report};
 use vatline_model::{Invocation, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 use crate::{
-    cells::{Fetched, Work},
+    cells::{Fetched, RowWork, Work},
     claim::Claim,
     outcomes::Verdict,
 };
@@ -134,8 +134,15 @@ pub(crate) enum FetchMode {
     /// The leader's latest state, without locks.
     Latest,
     /// Like `Latest`, once the locks of `footprint` are free, and keeping them from younger transactions for a time.
-    /// Hot rows are left out unless `is_unbatched`, because the transaction will join their queue.
-    Reserve { priority: Priority, footprint: Arc<Work>, duration_ms: u32, is_unbatched: bool },
+    /// Hot rows are left out unless `is_unbatched`, because the transaction will join their queue. With
+    /// `attracting_queue`, the users of the hot rows are directed to that queue.
+    Reserve {
+        priority: Priority,
+        footprint: Arc<Work>,
+        duration_ms: u32,
+        is_unbatched: bool,
+        attracting_queue: Option<RowAddress>,
+    },
     /// The committed state at `timestamp`. `first_contact` is the clock of a node when the query first reached it.
     Snapshot { timestamp: Timestamp, first_contact: Option<(NodeId, Timestamp)>, is_long: bool },
 }
@@ -169,8 +176,16 @@ pub(crate) struct HotRow {
     pub columns: Vec<Key>,
     /// A recent copy, if the row is small. It is enough to discover which other rows a transaction needs.
     pub row: Option<Row>,
+    pub advice: Advice,
+}
+
+/// How the users of a hot row should join a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Advice {
     /// Batches are aborting, so members should reserve their other cells before they join.
     pub is_reserving: bool,
+    /// The queue of a lower row, whose batches keep using this one. `None` is the row's own queue.
+    pub queue: Option<RowAddress>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -201,6 +216,8 @@ pub(crate) struct Member {
     pub invocation: Invocation,
     pub claim: Claim,
     pub inputs: Fetched,
+    /// Its other hot rows, with its locks on them.
+    pub hot_rows: Vec<(RowAddress, RowWork)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -212,6 +212,21 @@ impl RowWork {
         (!columns.is_empty() || blocks(self, other) || blocks(other, self)).then_some(columns)
     }
 
+    /// Adds the locks of `other`. Both are footprints.
+    pub fn merge_footprint(&mut self, other: &Self) {
+        self.is_read_whole |= other.is_read_whole;
+        if other.base != RowBase::Existing {
+            self.base = RowBase::Cleared;
+        }
+        for CellWork { column, is_read, write } in &other.cells {
+            let cell = self.get_or_insert_cell(column);
+            cell.is_read |= is_read;
+            if !cell.is_exclusive() && *write != Write::None {
+                cell.write = write.clone();
+            }
+        }
+    }
+
     /// Returns the same locks without the values. If `is_exact`, counters are also locked against other additions.
     pub fn to_footprint(&self, is_exact: bool) -> Self {
         let strip = |cell: &CellWork| {

@@ -135,13 +135,19 @@ impl Workspace {
         Fetched { rows: rows.collect(), scans: self.source_scans.clone(), vats: Vec::new() }
     }
 
-    /// Returns the fetched rows that were changed by more than commuting additions, with the changes applied.
-    pub fn iter_rewritten_rows(&self) -> impl Iterator<Item = (&RowAddress, Row)> {
-        let is_rewritten =
-            |work: &RowWork| work.base == RowBase::Cleared || work.cells.iter().any(|cell| cell.is_self_conflicting());
-        let rewritten =
-            self.rows.iter().filter(move |(_, state)| state.original.is_some() && is_rewritten(&state.work));
-        rewritten.map(|(address, state)| (address, state.get_row()))
+    /// Returns the changed rows whose result is known. Outside the timelines that are `is_local`, it leaves out new rows
+    /// and those with only commuting additions, which the next batch is unlikely to read.
+    pub fn predict_rows(&self, is_local: impl Fn(TimelineId) -> bool) -> BTreeMap<RowAddress, Row> {
+        let is_predicted = |(address, state): &(&RowAddress, &RowState)| {
+            let is_rewritten = || {
+                state.work.base == RowBase::Cleared || state.work.cells.iter().any(|cell| cell.is_self_conflicting())
+            };
+            let is_known = state.original.is_some() || state.work.base != RowBase::Existing;
+            is_known
+                && state.work.is_changed()
+                && ((state.original.is_some() && is_rewritten()) || is_local(address.timeline))
+        };
+        self.rows.iter().filter(is_predicted).map(|(address, state)| (address.clone(), state.get_row())).collect()
     }
 
     pub fn get_written_byte_count(&self) -> usize {

@@ -178,6 +178,7 @@ impl Transactions {
             has_timer: false,
             is_original: false,
             repeats: Vec::new(),
+            window: None,
         };
         self.executor.admitted.push_back_mut(Box::new(transaction))
     }

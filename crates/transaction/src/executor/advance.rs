@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Host, Output, Transactions,
-    cells::{RowBase, RowWork, Work, Works, Workspace},
+    cells::{Fetched, RowBase, RowWork, Work, Works, Workspace},
     claim::{Claim, Retention, digest_request, execute_turn},
     leader::Freshness,
     outcomes::{OutcomeId, Outcomes, Verdict},
@@ -86,8 +86,13 @@ impl Transactions {
             let choose_copy = &|address: &_, fetched: Option<_>| {
                 fetched.or_else(|| self.executor.hot_hints.get_copy(host.now, address))
             };
-            let mut source =
-                LocalSource { leaders: &self.leaders, timelines: host.timelines, fetched: cache, choose_copy };
+            let mut source = LocalSource {
+                leaders: &self.leaders,
+                timelines: host.timelines,
+                predicted_rows: None,
+                fetched: cache,
+                choose_copy,
+            };
             execute_turn(host.engine, invocation, claim.as_ref(), &mut source)
         } else {
             execute_turn(host.engine, invocation, None, cache)
@@ -114,7 +119,7 @@ impl Transactions {
                 self.submit(host, transaction, workspace, Err(failure), freshness);
             }
             Execution::Incomplete => {
-                if let Some(failure) = self.shed_hot_load(host, &transaction, |hot| workspace.has_seen(hot)) {
+                if let Err(failure) = self.enter_window(host, &mut transaction, |hot| workspace.has_seen(hot)) {
                     return self.refuse(host, transaction, failure);
                 }
                 transaction.incomplete_count += 1;
@@ -159,6 +164,8 @@ impl Transactions {
             return self.interrupt(host, transaction);
         };
         if workspace.is_confined_to(root) {
+            let inputs =
+                if leader.contention.has_hot_rows(host.now) { workspace.copy_inputs() } else { Fetched::default() };
             let work = workspace.into_work(freshness == Freshness::Unknown);
             return match leader.check_work(&self.shared, host, &work, transaction.priority, freshness) {
                 Ok(()) => {
@@ -169,10 +176,8 @@ impl Transactions {
                 Err(refusal) => {
                     let works = [(root, Arc::new(work))].into();
                     match self.find_queue(host, &transaction, &works) {
-                        Some((hot, _)) if hot.timeline == root => {
-                            self.forward(host, transaction, hot, works, Default::default())
-                        }
-                        _ => self.retry(host, transaction, &works, vec![(root, refusal)]),
+                        Some(destination) => self.forward(host, transaction, destination, works, inputs),
+                        None => self.retry(host, transaction, &works, vec![(root, refusal)]),
                     }
                 }
             };
@@ -184,10 +189,13 @@ impl Transactions {
             return self.wait_for_timeline(host, transaction, timeline);
         }
         match self.find_queue(host, &transaction, &works) {
-            Some((_, true)) if works.keys().any(|timeline| !transaction.reserved.contains(timeline)) => {
+            Some(destination)
+                if destination.is_reserving
+                    && works.keys().any(|timeline| !transaction.reserved.contains(timeline)) =>
+            {
                 self.reserve(host, transaction, &works)
             }
-            Some((hot, _)) => self.forward(host, transaction, hot, works, inputs),
+            Some(destination) => self.forward(host, transaction, destination, works, inputs),
             None => {
                 match self.start_attempt(host, transaction.id, Preference::Prefer(root), transaction.priority, &works) {
                     Ok(()) => {
@@ -356,6 +364,9 @@ impl Transactions {
         self.release_reservations(host, &mut transaction);
         self.abandon_job(&mut transaction);
         self.executor.resume_repeats(&transaction);
+        if let Some(hot) = &transaction.window {
+            self.executor.windows.record_finish(host, hot);
+        }
         if !transaction.is_in_doubt {
             transaction.cache.vats.iter().for_each(|&(_, timeline)| host.placement.return_spare_vat(timeline));
         }

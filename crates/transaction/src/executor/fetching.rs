@@ -99,6 +99,7 @@ impl Transactions {
                 footprint: footprint.clone(),
                 duration_ms: extension.as_millis() as u32,
                 is_unbatched: !transaction.can_join_batch(),
+                attracting_queue: None,
             };
             round.send(
                 &mut self.shared,

@@ -3,15 +3,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{Failure, Key, Lane, Now, Row, RowAddress, TimelineId};
+use vatline_model::{Key, Lane, Now, Row, RowAddress, TimelineId};
 
-use super::{Origin, Phase, Transaction, advance::Durability};
+use super::{Phase, Transaction, advance::Durability};
 use crate::{
     Host, Transactions,
-    cells::{Fetched, Works},
+    cells::{Fetched, RowWork, Works},
     leader::touches_columns,
     router::Health,
-    wire::{HotRow, Member, MemberResult, Request, TaskId},
+    wire::{Advice, HotRow, Member, MemberResult, Request, TaskId},
 };
 
 /// On a large cluster a node sees few transactions of a hot row, and should still remember it for the next.
@@ -21,6 +21,14 @@ const MAX_HINTS: usize = 1024;
 /// like any other. That stalls the queue for a whole commit, so it must not follow from a few aborted batches.
 pub(super) const MAX_EJECTION_SCORE: u32 = 16;
 const MAX_MEMBER_BYTES: usize = 64 << 10;
+
+pub(super) struct Destination {
+    queue: RowAddress,
+    /// The transaction's hot rows, with its locks on them.
+    hot_rows: Vec<(RowAddress, RowWork)>,
+    /// The transaction must first reserve its other cells.
+    pub is_reserving: bool,
+}
 
 #[derive(Debug)]
 struct HotHint {
@@ -32,8 +40,6 @@ struct HotHint {
 #[derive(Debug, Default)]
 pub(super) struct HotHints {
     hints: BTreeMap<RowAddress, HotHint>,
-    /// The queue that was last full, the method that filled it, and until when that is assumed to last.
-    full_queue: Option<(RowAddress, String, Duration)>,
 }
 
 impl HotHints {
@@ -67,75 +73,55 @@ impl Transaction {
 }
 
 impl Transactions {
-    /// Returns the hot row whose queue the transaction should join, and whether it must reserve its other cells first.
-    /// Of several hot rows it takes the lowest, so that transactions which share them meet in one queue.
-    pub(super) fn find_queue(
-        &self,
-        host: &Host,
-        transaction: &Transaction,
-        works: &Works,
-    ) -> Option<(RowAddress, bool)> {
+    /// Returns the queue that the transaction should join, if it uses a hot row. Of several it takes the lowest, so that
+    /// transactions which share hot rows meet in one queue.
+    pub(super) fn find_queue(&self, host: &Host, transaction: &Transaction, works: &Works) -> Option<Destination> {
         if !transaction.can_join_batch() {
             return None;
         }
-        works.iter().find_map(|(&timeline, work)| {
+        let mut destination: Option<Destination> = None;
+        for (&timeline, work) in works {
             let leader = self.leaders.get(&timeline);
-            work.rows.iter().find_map(|(key, row)| {
+            for (key, row) in &work.rows {
                 let address = RowAddress { timeline, key: key.clone() };
-                let is_reserving = match leader {
-                    Some(leader) => leader.contention.find_hot(host.now, key, row)?,
+                let advice = match leader {
+                    Some(leader) => leader.contention.find_hot(host.now, key, row),
                     None => {
-                        self.executor
-                            .hot_hints
-                            .get(host.now, &address)
-                            .filter(|hot| touches_columns(row, &hot.columns))?
-                            .is_reserving
+                        let hint = self.executor.hot_hints.get(host.now, &address);
+                        hint.filter(|hot| touches_columns(row, &hot.columns)).map(|hot| hot.advice.clone())
                     }
                 };
-                Some((address, is_reserving))
-            })
-        })
-    }
-
-    /// Only a root refuses, because only it can know that no copy of the transaction is queued.
-    pub(crate) fn handle_queue_full(&mut self, host: &Host, task: TaskId, duration_ms: u32) {
-        if let Some(Transaction { phase: Phase::Forwarded { hot, .. }, invocation, .. }) =
-            self.executor.waiting.get(&task).map(Box::as_ref)
-        {
-            let until = host.now.monotonic + Duration::from_millis(duration_ms.into());
-            self.executor.hot_hints.full_queue = Some((hot.clone(), invocation.method.clone(), until));
+                let Some(Advice { is_reserving, queue }) = advice else { continue };
+                let is_healthy = |queue: &RowAddress| self.shared.router.get_health(queue.timeline) == Health::Healthy;
+                let queue = queue.filter(is_healthy).unwrap_or_else(|| address.clone());
+                let chosen = destination.get_or_insert_with(|| Destination {
+                    queue: queue.clone(),
+                    hot_rows: Vec::new(),
+                    is_reserving,
+                });
+                chosen.queue = queue.min(chosen.queue.clone());
+                chosen.is_reserving |= is_reserving;
+                chosen.hot_rows.push((address, row.to_footprint(false)));
+            }
         }
-    }
-
-    /// Returns the reason to refuse a new call that is on its way to a full queue, before anything is fetched for it.
-    pub(super) fn shed_hot_load(
-        &mut self,
-        host: &Host,
-        transaction: &Transaction,
-        uses_row: impl Fn(&RowAddress) -> bool,
-    ) -> Option<Failure> {
-        let (hot, method, until) = self.executor.hot_hints.full_queue.as_ref()?;
-        let is_new_call = transaction.round == 0 && matches!(transaction.origin, Origin::Call { .. });
-        let is_shed =
-            host.now.monotonic < *until && is_new_call && transaction.invocation.method == *method && uses_row(hot);
-        let timeline = hot.timeline;
-        is_shed
-            .then(|| self.describe_overload(&format!("the queue of a contended object in timeline {timeline} is full")))
+        destination
     }
 
     pub(super) fn forward(
         &mut self,
         host: &mut Host,
         mut transaction: Box<Transaction>,
-        hot: RowAddress,
+        Destination { queue: hot, mut hot_rows, .. }: Destination,
         works: Works,
         mut inputs: Fetched,
     ) {
-        if let Some(failure) = self.shed_hot_load(host, &transaction, |address| *address == hot) {
+        self.executor.windows.open(host, &hot, &transaction.invocation.method);
+        if let Err(failure) = self.enter_window(host, &mut transaction, |address| *address == hot) {
             return self.refuse(host, transaction, failure);
         }
         inputs.rows.retain(|address, _| address.timeline != hot.timeline);
         inputs.scans.retain(|(timeline, _), _| *timeline != hot.timeline);
+        hot_rows.retain(|(address, _)| *address != hot);
         inputs.vats.clone_from(&transaction.cache.vats);
         if inputs.get_byte_count() + transaction.invocation.arguments.len() > MAX_MEMBER_BYTES {
             transaction.ejection_score = MAX_EJECTION_SCORE;
@@ -143,7 +129,7 @@ impl Transactions {
         }
         // A stale member aborts its whole batch. The root's rows are the likeliest to change, and reserving them is free.
         let root = transaction.get_root();
-        if let Some(leader) = self.leaders.get_mut(&root).filter(|_| root != hot.timeline) {
+        if let Some(leader) = self.leaders.get_mut(&root).filter(|_| works.len() > 1 || root != hot.timeline) {
             if !leader.try_reserve(&mut self.shared, host, transaction.priority, works[&root].clone()) {
                 return self.reserve(host, transaction, &works);
             }
@@ -161,6 +147,7 @@ impl Transactions {
             invocation: transaction.invocation.clone(),
             claim: transaction.get_claim().expect("a query does not commit"),
             inputs,
+            hot_rows,
         };
         let node = self.shared.send_request(host, hot.timeline, Request::Enqueue(Box::new(member)), false);
         self.suspend(host, transaction, Phase::Forwarded { hot, works, node, sent_at: host.now.monotonic });

@@ -12,8 +12,10 @@ mod background;
 mod batch;
 mod fetching;
 mod forwarding;
+mod queue;
 mod repeats;
 mod round;
+mod shedding;
 mod source;
 
 use std::{
@@ -27,7 +29,7 @@ use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
 use vatline_model::{Epoch, Failure, Invocation, Lane, NodeId, Reference, RowAddress, TimelineId, Timestamp};
 
-use self::{attempts::Attempt, batch::Queue, forwarding::HotHints, round::Round};
+use self::{attempts::Attempt, forwarding::HotHints, queue::Queue, round::Round, shedding::Windows};
 use crate::{
     Requester,
     cells::{Fetched, Works},
@@ -131,6 +133,8 @@ struct Transaction {
     is_original: bool,
     /// Later requests with the same id.
     repeats: Vec<TaskId>,
+    /// The hot row against whose window it counts.
+    window: Option<RowAddress>,
 }
 
 impl Transaction {
@@ -168,7 +172,8 @@ pub(crate) struct Executor {
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     attempts: BTreeMap<AttemptId, Attempt>,
     hot_hints: HotHints,
-    queues: BTreeMap<TaskId, Queue>,
+    windows: Windows,
+    queues: BTreeMap<TaskId, Box<Queue>>,
     queue_ids: BTreeMap<RowAddress, TaskId>,
     ready_queues: VecDeque<TaskId>,
 }
@@ -184,6 +189,7 @@ impl Executor {
             originals: BTreeMap::new(),
             attempts: BTreeMap::new(),
             hot_hints: HotHints::default(),
+            windows: Windows::default(),
             queues: BTreeMap::new(),
             queue_ids: BTreeMap::new(),
             ready_queues: VecDeque::new(),

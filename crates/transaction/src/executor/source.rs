@@ -1,5 +1,7 @@
 //! The rows that an execution on the protocol thread can read without waiting.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::FxHashMap;
 use vatline_model::{Key, Row, RowAddress, Scan, TimelineId, Timelines};
 
@@ -12,6 +14,8 @@ use crate::{
 pub(super) struct LocalSource<'a> {
     pub leaders: &'a FxHashMap<TimelineId, Box<Leader>>,
     pub timelines: &'a mut dyn Timelines,
+    /// Rows as an undecided attempt would leave them. They take precedence.
+    pub predicted_rows: Option<&'a BTreeMap<RowAddress, Row>>,
     pub fetched: &'a mut Fetched,
     /// Returns a copy that the node has, given the fetched one.
     pub choose_copy: &'a dyn Fn(&RowAddress, Option<Row>) -> Option<Row>,
@@ -19,6 +23,9 @@ pub(super) struct LocalSource<'a> {
 
 impl RowSource for LocalSource<'_> {
     fn get_row(&mut self, address: &RowAddress) -> Option<Row> {
+        if let Some(row) = self.predicted_rows.and_then(|rows| rows.get(address)) {
+            return Some(row.clone());
+        }
         if self.leaders.contains_key(&address.timeline) {
             return Some(self.timelines.read_row(address.timeline, &address.key));
         }

@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{Key, KeySpace, Now, Row, TimelineId, admin::transaction::ContendedCell};
+use vatline_model::{Key, KeySpace, Now, Row, RowAddress, TimelineId, admin::transaction::ContendedCell};
 
-use crate::{Settings, cells::RowWork, wire::HotRow};
+use crate::{
+    Settings,
+    cells::RowWork,
+    wire::{Advice, HotRow},
+};
 
 /// Conflicts count towards heat if each follows the last within this time.
 const CONFLICT_WINDOW: Duration = Duration::from_millis(100);
@@ -23,6 +27,18 @@ struct Heat {
     total_count: u64,
     updated_at: Duration,
     reserving_until: Duration,
+    /// See [`Advice::queue`], with its expiry.
+    queue: Option<(RowAddress, Duration)>,
+}
+
+impl Heat {
+    fn is_hot_at(&self, now: Now) -> bool {
+        self.is_hot && now.monotonic <= self.updated_at + COOLING_TIME
+    }
+    fn get_advice(&self, now: Now) -> Advice {
+        let queue = self.queue.as_ref().filter(|(_, expiry)| now.monotonic < *expiry).map(|(queue, _)| queue.clone());
+        Advice { is_reserving: now.monotonic < self.reserving_until, queue }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -69,11 +85,17 @@ impl Contention {
         heat.is_hot
     }
 
-    /// Records that a transaction found the queue of `key` busy, which would have been a conflict without it.
-    pub fn record_queueing(&mut self, now: Now, key: &Key) {
+    /// Records that transactions on `key` met in a queue, which would have been a conflict without it. `lower_queue` is
+    /// that queue if it belongs to a lower row.
+    pub fn record_queueing(&mut self, now: Now, key: &Key, lower_queue: Option<&RowAddress>) {
         if let Some(heat) = self.rows.get_mut(key) {
             heat.total_count += 1;
             heat.updated_at = now.monotonic;
+            if let Some(queue) =
+                lower_queue.filter(|&queue| heat.get_advice(now).queue.is_none_or(|current| *queue <= current))
+            {
+                heat.queue = Some((queue.clone(), now.monotonic + COOLING_TIME));
+            }
         }
     }
 
@@ -84,10 +106,14 @@ impl Contention {
         }
     }
 
-    /// If `row` uses hot columns of `key`, returns whether members should reserve their other cells.
-    pub fn find_hot(&self, now: Now, key: &Key, row: &RowWork) -> Option<bool> {
+    pub fn has_hot_rows(&self, now: Now) -> bool {
+        self.rows.values().any(|heat| heat.is_hot_at(now))
+    }
+
+    /// Returns `None` unless `row` uses hot columns of `key`.
+    pub fn find_hot(&self, now: Now, key: &Key, row: &RowWork) -> Option<Advice> {
         let heat = self.get_heat(now, key).filter(|heat| touches_columns(row, &heat.columns))?;
-        Some(now.monotonic < heat.reserving_until)
+        Some(heat.get_advice(now))
     }
 
     pub fn describe_hot_row(&self, now: Now, key: &Key, row: &Row) -> Option<HotRow> {
@@ -95,7 +121,7 @@ impl Contention {
             key: key.clone(),
             columns: heat.columns.clone(),
             row: (row.as_bytes().len() <= MAX_COPIED_ROW_BYTES).then(|| row.clone()),
-            is_reserving: now.monotonic < heat.reserving_until,
+            advice: heat.get_advice(now),
         })
     }
 
@@ -113,6 +139,6 @@ impl Contention {
     }
 
     fn get_heat(&self, now: Now, key: &Key) -> Option<&Heat> {
-        self.rows.get(key).filter(|heat| heat.is_hot && now.monotonic <= heat.updated_at + COOLING_TIME)
+        self.rows.get(key).filter(|heat| heat.is_hot_at(now))
     }
 }

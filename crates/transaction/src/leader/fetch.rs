@@ -36,7 +36,11 @@ impl Leader {
     pub fn handle_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
         match fetch.mode {
             FetchMode::Latest => self.reply_latest(shared, host, origin, &fetch),
-            FetchMode::Reserve { priority, ref footprint, duration_ms, .. } => {
+            FetchMode::Reserve { priority, ref footprint, duration_ms, ref attracting_queue, .. } => {
+                for (queue, (key, _)) in attracting_queue.iter().cycle().zip(&footprint.rows) {
+                    let is_lower = (queue.timeline, &queue.key) < (self.timeline, key);
+                    self.contention.record_queueing(host.now, key, is_lower.then_some(queue));
+                }
                 let waiters = self.insert_reservation(
                     shared,
                     host,

@@ -1,0 +1,361 @@
+//! Group commit at the leader of a hot row.
+//!
+//! Transactions that need the row wait in its queue. They execute back to back, each on the writes of those before it,
+//! and commit as one attempt over the union of their participants, so the row is locked once per batch.
+//!
+//! The next batch executes while the previous one commits, on the assumption that it will. It is prepared only after
+//! that decision, and is validated like any attempt, so no attempt depends on the outcome of another.
+//!
+//! Members bring copies of their other rows. Copies of other hot rows would be stale, so the queue reserves and fetches
+//! those itself before each batch. It also tells their leaders, who then direct their transactions here: rows that are
+//! contended together end up in one queue.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use vatline_model::{Row, RowAddress, TimelineId, Timestamp};
+
+use super::{
+    batch::{Committing, Forming},
+    round::{Round, fetch_footprint},
+};
+use crate::{
+    Host, Transactions,
+    cells::{Fetched, RowWork, Work},
+    timers::Timer,
+    wire::{FetchMode, FetchResult, HotRow, Member, MemberResult, Priority, Reply, Request, TaskId},
+};
+
+/// How long the queue's own copy of a row is preferred to the members' copies.
+const COPY_LIFETIME: Duration = Duration::from_millis(250);
+const MAX_SHEDDING_TIME: Duration = Duration::from_millis(500);
+
+pub(super) struct Queued {
+    pub member: Box<Member>,
+    pub queued_at: Duration,
+    pub abort_count: u32,
+}
+
+/// The queue's reservation on the shared rows of its first `member_count` members.
+struct Reservation {
+    priority: Priority,
+    timelines: Vec<TimelineId>,
+    member_count: usize,
+    round: Round,
+}
+
+pub(super) struct Queue {
+    pub id: TaskId,
+    pub address: RowAddress,
+    /// Those that have not executed.
+    pub members: VecDeque<Queued>,
+    pub forming: Forming,
+    pub committing: Option<Committing>,
+    reservation: Option<Reservation>,
+    /// Rows on which a batch was refused, to be reserved like hot ones, with their locks and the time at which that ends.
+    pub refused_rows: BTreeMap<RowAddress, (RowWork, Duration)>,
+    /// Remote rows that recent batches wrote or reserved, with their expiry.
+    pub copies: BTreeMap<RowAddress, (Row, Duration)>,
+    /// Rises with each refused batch and falls with each committed one.
+    pub refusal_score: u32,
+    round: u32,
+    /// The latest batch needed a reservation, so executing the next one early is likely to be wasted.
+    was_reserved: bool,
+    is_scheduled: bool,
+}
+
+impl Queue {
+    pub fn store_copies(&mut self, host: &Host, rows: impl IntoIterator<Item = (RowAddress, Row)>) {
+        let expiry = host.now.monotonic + COPY_LIFETIME;
+        self.copies.extend(rows.into_iter().map(|(address, row)| (address, (row, expiry))));
+    }
+
+    /// Discards the executions of the forming batch.
+    pub fn dissolve_forming(&mut self) {
+        std::mem::take(&mut self.forming)
+            .members
+            .into_iter()
+            .rev()
+            .for_each(|executed| self.members.push_front(executed.queued));
+    }
+
+    fn is_idle(&self) -> bool {
+        self.members.is_empty()
+            && self.forming.members.is_empty()
+            && self.committing.is_none()
+            && self.reservation.is_none()
+    }
+
+    /// Iterates over the rows that must be reserved for `member`.
+    fn iter_shared_rows<'a>(&'a self, member: &'a Member) -> impl Iterator<Item = (&'a RowAddress, &'a RowWork)> {
+        let is_used = |address: &RowAddress| {
+            address.timeline == self.address.timeline || member.inputs.rows.contains_key(address)
+        };
+        let refused = self.refused_rows.iter().filter(move |(address, _)| is_used(address));
+        member
+            .hot_rows
+            .iter()
+            .map(|(address, row)| (address, row))
+            .chain(refused.map(|(address, (row, _))| (address, row)))
+    }
+
+    fn needs_reservation(&self, queued: &Queued) -> bool {
+        self.iter_shared_rows(&queued.member).next().is_some()
+    }
+
+    /// Returns a priority older than every member's, so that no reservation of theirs blocks the batch.
+    fn choose_priority(&self, fresh: Priority) -> Priority {
+        let members = self.forming.members.iter().map(|executed| &executed.queued).chain(&self.members);
+        let oldest = members.map(|queued| queued.member.priority.start).fold(fresh.start, Timestamp::min);
+        Priority {
+            start: Timestamp(oldest.0.saturating_sub(1)),
+            incarnation: self.id.0 as u32 ^ self.round.reverse_bits(),
+            ..fresh
+        }
+    }
+}
+
+impl Transactions {
+    pub(crate) fn enqueue_member(&mut self, host: &mut Host, timeline: TimelineId, member: Box<Member>) {
+        let address = RowAddress { timeline, key: member.key.clone() };
+        let id = self.executor.queue_ids.get(&address).copied().unwrap_or_else(|| self.create_queue(host, &address));
+        self.update_queue(id, |this, queue| {
+            if let Some(leader) = this.leaders.get_mut(&timeline).filter(|_| !queue.is_idle()) {
+                leader.contention.record_queueing(host.now, &address.key, None);
+            }
+            // The queue's reservation may wait for one that waits for this member's, so it must be the oldest.
+            if queue
+                .reservation
+                .as_ref()
+                .is_some_and(|held| !held.round.is_complete() && member.priority < held.priority)
+            {
+                this.release_shared_rows(host, queue);
+            }
+            if queue.members.len() >= this.shared.settings.max_queued_members {
+                let queue_delay =
+                    queue.members.front().map_or(Duration::ZERO, |oldest| host.now.monotonic - oldest.queued_at);
+                let duration_ms = (queue_delay / 2).min(MAX_SHEDDING_TIME).as_millis() as u32;
+                this.shared.reply(member.priority.executor, Reply::QueueFull { task: member.task, duration_ms });
+            }
+            queue.members.push_back(Queued { member, queued_at: host.now.monotonic, abort_count: 0 });
+        });
+    }
+
+    /// Takes the next step of a queue that has changed. Returns false if there is none.
+    pub(crate) fn run_queue(&mut self, host: &mut Host) -> bool {
+        let Some(id) = self.executor.ready_queues.pop_front() else { return false };
+        let Some(mut queue) = self.executor.queues.remove(&id) else { return true };
+        queue.is_scheduled = self.step_queue(host, &mut queue);
+        if queue.is_scheduled {
+            self.executor.ready_queues.push_back(id);
+        }
+        self.executor.queues.insert(id, queue);
+        true
+    }
+
+    /// Returns true if another step can follow without any input.
+    fn step_queue(&mut self, host: &mut Host, queue: &mut Queue) -> bool {
+        if !self.leaders.contains_key(&queue.address.timeline) {
+            queue.dissolve_forming();
+            self.release_shared_rows(host, queue);
+            self.eject_members(host, queue, |_| true, &MemberResult::Ejected { refused_rows: Vec::new() });
+            return false;
+        }
+        if queue.committing.is_some() {
+            let is_predictable = |queue: &Queue| {
+                !queue.was_reserved && queue.members.front().is_some_and(|next| !queue.needs_reservation(next))
+            };
+            return self.execute_members(host, queue, is_predictable);
+        }
+        let mut priority = queue.choose_priority(self.shared.create_attempt_id(host.now));
+        match &queue.reservation {
+            Some(reservation) if !reservation.round.is_complete() => return false,
+            Some(reservation) => {
+                priority = priority.min(reservation.priority);
+                let (member_count, queued_count) = (reservation.member_count, queue.members.len());
+                let has_more =
+                    self.execute_members(host, queue, |queue| queued_count - queue.members.len() < member_count);
+                if let Some(reservation) = queue.reservation.as_mut().filter(|_| has_more) {
+                    reservation.member_count -= queued_count - queue.members.len();
+                    return true;
+                }
+            }
+            None => {
+                let executed = queue.forming.members.iter().map(|executed| &executed.queued);
+                if executed.chain(&queue.members).any(|queued| queue.needs_reservation(queued)) {
+                    queue.dissolve_forming();
+                    return self.reserve_shared_rows(host, queue, priority);
+                }
+                self.execute_members(host, queue, |_| true);
+            }
+        }
+        queue.was_reserved = queue.reservation.is_some();
+        self.commit_batch(host, queue, priority);
+        self.release_shared_rows(host, queue);
+        !queue.members.is_empty()
+    }
+
+    fn create_queue(&mut self, host: &Host, address: &RowAddress) -> TaskId {
+        let id = self.executor.create_task_id();
+        let queue = Queue {
+            id,
+            address: address.clone(),
+            members: VecDeque::new(),
+            forming: Forming::default(),
+            committing: None,
+            reservation: None,
+            refused_rows: BTreeMap::new(),
+            copies: BTreeMap::new(),
+            refusal_score: 0,
+            round: 0,
+            was_reserved: false,
+            is_scheduled: false,
+        };
+        self.executor.queues.insert(id, Box::new(queue));
+        self.executor.queue_ids.insert(address.clone(), id);
+        self.shared.schedule(host.now, self.shared.settings.probe_delay, Timer::Task(id));
+        id
+    }
+
+    /// Calls `update` on a queue, and schedules its next step.
+    pub(super) fn update_queue(&mut self, id: TaskId, update: impl FnOnce(&mut Self, &mut Queue)) {
+        let Some(mut queue) = self.executor.queues.remove(&id) else { return };
+        update(self, &mut queue);
+        if !queue.is_idle() && !std::mem::replace(&mut queue.is_scheduled, true) {
+            self.executor.ready_queues.push_back(id);
+        }
+        self.executor.queues.insert(id, queue);
+    }
+
+    /// Returns true if there is nothing to wait for.
+    fn reserve_shared_rows(&mut self, host: &mut Host, queue: &mut Queue, priority: Priority) -> bool {
+        let member_count = queue.members.len().min(self.shared.settings.max_batch_members);
+        let mut rows: BTreeMap<&RowAddress, RowWork> = BTreeMap::new();
+        for (address, row) in
+            queue.members.iter().take(member_count).flat_map(|queued| queue.iter_shared_rows(&queued.member))
+        {
+            rows.entry(address).or_default().merge_footprint(row);
+        }
+        let mut footprints: BTreeMap<TimelineId, Work> = BTreeMap::new();
+        for (address, row) in rows {
+            footprints.entry(address.timeline).or_default().rows.push((address.key.clone(), row));
+        }
+        // Nothing else writes the queue's own row for long, so one wait is enough.
+        queue.refused_rows.remove(&queue.address);
+        queue.round += 1;
+        let (mut round, timelines) = (Round::new(host), footprints.keys().copied().collect());
+        for (timeline, footprint) in footprints {
+            let footprint = Arc::new(footprint);
+            let attracting_queue = (member_count > 1).then(|| queue.address.clone());
+            let mode = FetchMode::Reserve {
+                priority,
+                footprint: footprint.clone(),
+                duration_ms: 0,
+                is_unbatched: true,
+                attracting_queue,
+            };
+            round.send(
+                &mut self.shared,
+                host,
+                timeline,
+                fetch_footprint(queue.id, queue.round, &footprint, mode),
+                false,
+            );
+        }
+        queue.reservation.insert(Reservation { priority, timelines, member_count, round }).round.is_complete()
+    }
+
+    fn release_shared_rows(&mut self, host: &mut Host, queue: &mut Queue) {
+        let Some(Reservation { priority, timelines, .. }) = queue.reservation.take() else { return };
+        for timeline in timelines {
+            self.shared.send_request(host, timeline, Request::Release(priority), false);
+        }
+    }
+
+    pub(super) fn handle_queue_fetched(
+        &mut self,
+        host: &mut Host,
+        id: TaskId,
+        round_number: u32,
+        timeline: TimelineId,
+        result: FetchResult,
+    ) {
+        self.update_queue(id, |this, queue| {
+            let reservation = queue.reservation.as_mut();
+            let Some(pending) =
+                reservation.and_then(|reservation| reservation.round.take_pending(timeline, round_number))
+            else {
+                return;
+            };
+            if let FetchResult::Rows { rows, scans, .. } = result {
+                let mut fetched = Fetched::default();
+                pending.store_reply(timeline, rows, scans, &mut fetched);
+                return queue.store_copies(host, fetched.rows);
+            }
+            // The rows are in doubt. Their users find that out alone.
+            let is_affected =
+                |address: &RowAddress| address.timeline == timeline && pending.fetch.keys.contains(&address.key);
+            let is_own_timeline = timeline == queue.address.timeline;
+            queue.refused_rows.retain(|address, _| !is_affected(address));
+            let is_user = |member: &Member| is_own_timeline || member.inputs.rows.keys().any(is_affected);
+            this.eject_members(host, queue, is_user, &MemberResult::Incomplete);
+            this.release_shared_rows(host, queue);
+        });
+    }
+
+    pub(super) fn poll_queue(&mut self, host: &mut Host, id: TaskId) {
+        self.update_queue(id, |this, queue| {
+            queue.copies.retain(|_, (_, expiry)| host.now.monotonic < *expiry);
+            queue.refused_rows.retain(|_, (_, until)| host.now.monotonic < *until);
+            if let Some(reservation) = &mut queue.reservation {
+                reservation.round.poll(&mut this.shared, host);
+            }
+        });
+        let Some(queue) = self.executor.queues.get(&id) else { return };
+        if queue.is_idle() && queue.copies.is_empty() {
+            self.executor.queue_ids.remove(&queue.address);
+            self.executor.queues.remove(&id);
+        } else {
+            self.shared.schedule(host.now, self.shared.settings.probe_delay, Timer::Task(id));
+        }
+    }
+
+    fn eject_members(
+        &mut self,
+        host: &mut Host,
+        queue: &mut Queue,
+        is_ejected: impl Fn(&Member) -> bool,
+        result: &MemberResult,
+    ) {
+        let hot_row = self.describe_hot_row(host, &queue.address);
+        queue.members.retain(|queued| {
+            let is_ejected = is_ejected(&queued.member);
+            if is_ejected {
+                self.dequeue(&queued.member, result.clone(), &hot_row);
+            }
+            !is_ejected
+        });
+    }
+
+    pub(super) fn dequeue(&mut self, member: &Member, result: MemberResult, hot_row: &Option<HotRow>) {
+        self.shared.reply(member.priority.executor, member.create_reply(result, hot_row));
+    }
+
+    pub(super) fn describe_hot_row(&self, host: &mut Host, address: &RowAddress) -> Option<HotRow> {
+        let leader = self.leaders.get(&address.timeline)?;
+        leader.contention.describe_hot_row(
+            host.now,
+            &address.key,
+            &host.timelines.read_row(address.timeline, &address.key),
+        )
+    }
+}
+
+impl Member {
+    pub(super) fn create_reply(&self, result: MemberResult, hot_row: &Option<HotRow>) -> Reply {
+        Reply::Dequeued { task: self.task, round: self.round, result, hot_row: hot_row.clone() }
+    }
+}
