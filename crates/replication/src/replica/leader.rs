@@ -279,7 +279,10 @@ impl Replica {
         for position in 0..self.membership().members.len() {
             let member = self.membership().members[position];
             let Some(progress) = self.raft.prs().get(member.id.to_raft_id()) else { continue };
-            let is_current = progress.matched == last_index && progress.committed_index >= commit_index;
+            // A follower that has everything can still be in the probe state, in which it is never promoted.
+            let is_current = progress.state == ProgressState::Replicate
+                && progress.matched == last_index
+                && progress.committed_index >= commit_index;
             if member.id == self.member.id || is_current || !context.is_available(&member) {
                 continue;
             }
