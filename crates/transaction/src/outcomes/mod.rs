@@ -1,8 +1,9 @@
 //! The permanent record of which transaction ids committed, and the temporary record of their results.
 //!
 //! A session's outcomes in a timeline are runs of consecutive numbers with equal outcome. The newest runs are in the
-//! session's head row, which each of its turns rewrites. Older ones move to immutable archive rows, so that the head
-//! stays small however many aborts interrupt the runs.
+//! session's head row, which each of its turns rewrites. Older ones move to archive rows, so that the head stays small
+//! however many aborts interrupt the runs. An archive row's key ends in its highest number, and it holds every archived
+//! run above the row before it, so a lookup reads at most one.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,6 @@ use crate::{
 
 const NUMBERED_TAG: u8 = 0;
 const KEYED_TAG: u8 = 1;
-const ARCHIVE_PAGE_ROWS: u32 = 64;
 
 /// The encoded result of a transaction, or the reason why it aborted.
 pub(crate) type Verdict = Result<Bytes, Failure>;
@@ -100,19 +100,17 @@ struct SessionHead {
     highest_expired: Option<u64>,
 }
 
-impl SessionHead {
-    fn insert(&mut self, number: u64, is_committed: bool) {
-        let index = self.runs.partition_point(|run| run.last < number);
-        assert!(self.runs.get(index).is_none_or(|run| run.first > number), "second outcome for number={number}");
-        self.runs.insert(index, Run { first: number, last: number, is_committed });
-        self.runs.dedup_by(|next, previous| {
-            let is_joined = previous.last + 1 == next.first && previous.is_committed == next.is_committed;
-            if is_joined {
-                previous.last = next.last;
-            }
-            is_joined
-        });
-    }
+fn insert_run(runs: &mut Vec<Run>, run: Run) {
+    let index = runs.partition_point(|other| other.last < run.first);
+    assert!(runs.get(index).is_none_or(|other| other.first > run.last), "second outcome for a number of run={run:?}");
+    runs.insert(index, run);
+    runs.dedup_by(|next, previous| {
+        let is_joined = previous.last + 1 == next.first && previous.is_committed == next.is_committed;
+        if is_joined {
+            previous.last = next.last;
+        }
+        is_joined
+    });
 }
 
 fn find_in_runs(runs: &[Run], number: u64) -> Option<Outcome> {
@@ -136,18 +134,7 @@ impl Outcomes<'_> {
         if outcome.is_some() || head.highest_archived < Some(number) {
             return outcome;
         }
-        // An archive row's key ends in its highest number. A late outcome can be in any row from there on.
-        let end = KeyRange::from_prefix(&key).end;
-        let mut start = key.with_suffix(&number.to_be_bytes());
-        loop {
-            let scan = Scan::forward(KeyRange { start, end: end.clone() }, ARCHIVE_PAGE_ROWS);
-            let rows = self.timelines.scan_rows(self.timeline, &scan);
-            let outcome = rows.iter().find_map(|(_, row)| find_in_runs(&decode_row::<Vec<Run>>(row)?, number));
-            if outcome.is_some() {
-                return outcome;
-            }
-            start = rows.last()?.0.get_successor();
-        }
+        find_in_runs(&self.find_archive_row(&key, number)?, number)
     }
 
     pub fn find_result(&mut self, id: &OutcomeId) -> Option<StoredResult> {
@@ -166,13 +153,15 @@ impl Outcomes<'_> {
             return self.timelines.insert_row(self.timeline, key, encode_row(&write.outcome));
         };
         let mut head = self.read_head(&key);
-        head.insert(number, write.outcome.is_committed);
+        insert_run(&mut head.runs, Run { first: number, last: number, is_committed: write.outcome.is_committed });
         if head.runs.len() > max_run_count {
-            let archived: Vec<Run> = head.runs.drain(..max_run_count.div_ceil(2).max(1)).collect();
-            let highest_number = archived.last().expect("at least one run is archived").last;
-            head.highest_archived = head.highest_archived.max(Some(highest_number));
-            let archive_key = key.clone().with_suffix(&highest_number.to_be_bytes());
-            self.timelines.insert_row(self.timeline, archive_key, encode_row(&archived));
+            let mut archived: Vec<Run> = head.runs.drain(..max_run_count.div_ceil(2).max(1)).collect();
+            let newest = archived.split_off(archived.partition_point(|run| Some(run.last) < head.highest_archived));
+            self.archive_late_runs(&key, &archived, max_run_count);
+            if let Some(run) = newest.last() {
+                head.highest_archived = Some(run.last);
+                self.write_archive_row(&key, &newest);
+            }
         }
         self.timelines.write_row(self.timeline, key, encode_row(&head));
     }
@@ -193,7 +182,38 @@ impl Outcomes<'_> {
         self.timelines.write_row(self.timeline, result_key, Row::default());
     }
 
+    /// Returns the runs of the archive row that `number` belongs to.
+    fn find_archive_row(&mut self, head_key: &Key, number: u64) -> Option<Vec<Run>> {
+        let range =
+            KeyRange { start: head_key.clone().with_suffix(&number.to_be_bytes()), ..KeyRange::from_prefix(head_key) };
+        decode_row(&self.timelines.scan_rows(self.timeline, &Scan::forward(range, 1)).pop()?.1)
+    }
+
+    fn write_archive_row(&mut self, head_key: &Key, runs: &[Run]) {
+        let highest_number = runs.last().expect("an archive row has a run").last;
+        self.timelines.write_row(
+            self.timeline,
+            head_key.clone().with_suffix(&highest_number.to_be_bytes()),
+            encode_row(&runs),
+        );
+    }
+
+    /// Merges runs that fill gaps between archived numbers into their rows, and splits rows that become too long.
+    fn archive_late_runs(&mut self, head_key: &Key, mut late_runs: &[Run], max_run_count: usize) {
+        while let Some(first) = late_runs.first() {
+            let mut runs = self.find_archive_row(head_key, first.first).expect("a higher number is archived");
+            let highest_number = runs.last().expect("an archive row has a run").last;
+            let (own_runs, remaining) = late_runs.split_at(late_runs.partition_point(|run| run.last < highest_number));
+            own_runs.iter().for_each(|&run| insert_run(&mut runs, run));
+            runs.chunks(2 * max_run_count.max(1)).for_each(|chunk| self.write_archive_row(head_key, chunk));
+            late_runs = remaining;
+        }
+    }
+
     fn read_head(&mut self, key: &Key) -> SessionHead {
         decode_row(&self.timelines.read_row(self.timeline, key)).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,102 @@
+use std::collections::BTreeMap;
+
+use proptest::{prelude::*, test_runner::RngSeed};
+use vatline_model::{BatchNumber, LeaderStatus, NodeId, Timestamp, TurnRecord, Urgency};
+
+use super::*;
+
+const MAX_RUN_COUNT: usize = 4;
+
+#[derive(Default)]
+struct MemoryTimeline {
+    rows: BTreeMap<Key, Row>,
+    scanned_row_count: usize,
+}
+
+impl Timelines for MemoryTimeline {
+    fn read_row(&mut self, _: TimelineId, key: &Key) -> Row {
+        self.rows.get(key).cloned().unwrap_or_default()
+    }
+
+    fn scan_rows(&mut self, _: TimelineId, scan: &Scan) -> Vec<(Key, Row)> {
+        let range = self.rows.range(scan.range.start.clone()..scan.range.end.clone());
+        let rows: Vec<_> = range.take(scan.limit as usize).map(|(key, row)| (key.clone(), row.clone())).collect();
+        self.scanned_row_count += rows.len();
+        rows
+    }
+
+    fn write_row(&mut self, _: TimelineId, key: Key, row: Row) {
+        self.rows.insert(key, row);
+    }
+
+    fn record_turn(&mut self, _: TimelineId, _: TurnRecord) {}
+
+    fn request_commit(&mut self, _: TimelineId, _: Timestamp, _: Urgency) -> BatchNumber {
+        BatchNumber(0)
+    }
+
+    fn get_leader_status(&self, _: TimelineId) -> LeaderStatus {
+        LeaderStatus::NotHosted
+    }
+
+    fn is_backlogged(&self, _: TimelineId) -> bool {
+        false
+    }
+
+    fn is_suspected(&self, _: NodeId) -> bool {
+        false
+    }
+}
+
+impl MemoryTimeline {
+    fn write_outcome(&mut self, number: u64, is_committed: bool) {
+        let write = OutcomeWrite { id: create_id(number), outcome: Outcome { is_committed, request: None } };
+        Outcomes { timelines: self, timeline: TimelineId(1) }.write_outcome(&write, MAX_RUN_COUNT);
+    }
+
+    fn find_outcome(&mut self, number: u64) -> Option<bool> {
+        let outcome = Outcomes { timelines: self, timeline: TimelineId(1) }.find_outcome(&create_id(number));
+        outcome.map(|outcome| outcome.is_committed)
+    }
+}
+
+fn create_id(number: u64) -> OutcomeId {
+    OutcomeId::Numbered { session: SessionId([7; 16]), number }
+}
+
+#[test]
+fn consecutive_commits_take_one_short_row() {
+    let mut timeline = MemoryTimeline::default();
+    (0..100_000).for_each(|number| timeline.write_outcome(number, true));
+    assert_eq!(timeline.rows.len(), 1);
+    assert!(timeline.rows.values().all(|row| row.as_bytes().len() < 16));
+    assert_eq!([0, 99_999, 100_000].map(|number| timeline.find_outcome(number)), [Some(true), Some(true), None]);
+}
+
+#[test]
+fn a_missing_old_number_reads_one_archive_row() {
+    let mut timeline = MemoryTimeline::default();
+    (0..10_000).for_each(|number| timeline.write_outcome(2 * number, true));
+    assert_eq!(timeline.find_outcome(1), None);
+    assert_eq!(timeline.scanned_row_count, 1);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn outcomes_in_any_order_are_found(
+        writes in prop::collection::vec((prop_oneof![0..300u64, u64::MAX - 3..=u64::MAX], prop::bool::weighted(0.8)), 0..400),
+    ) {
+        let (mut timeline, mut expected) = (MemoryTimeline::default(), BTreeMap::new());
+        for (number, is_committed) in writes {
+            if timeline.find_outcome(number).is_none() {
+                prop_assert_eq!(expected.insert(number, is_committed), None);
+                timeline.write_outcome(number, is_committed);
+            }
+        }
+        for number in (0..301).chain(u64::MAX - 4..=u64::MAX) {
+            prop_assert_eq!(timeline.find_outcome(number), expected.get(&number).copied());
+        }
+    }
+}
