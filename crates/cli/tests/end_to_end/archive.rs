@@ -127,3 +127,15 @@ fn discarded_turns_are_counted_and_reported_as_a_gap() {
     let read_archive = ["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()];
     cluster.assert_failure(&read_archive, "has a gap before turn index=7");
 }
+
+/// Only a node with an archive exports every metric.
+#[test]
+fn alert_rules_use_only_exported_metrics() {
+    let (cluster, _) = start_archiving_cluster(1, "");
+    let (_, metrics) = cluster.send_http(1, "GET", "/metrics", b"").unwrap();
+    let alert_rules = include_str!("../../../../deploy/alerts.yml");
+    for name in alert_rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_') {
+        let is_exported = metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name));
+        assert!(is_exported || !name.starts_with("vatline_"), "the alert rules use the unknown metric {name}");
+    }
+}

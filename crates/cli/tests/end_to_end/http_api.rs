@@ -127,12 +127,6 @@ fn bad_requests_get_clear_errors_and_tokens_stay_out_of_logs_and_metrics() {
     let metrics = get("/metrics").1;
     assert!(metrics.contains("vatline_http_responses_total{status=\"413\"} 4\n"), "{metrics}");
     assert!(!metrics.contains("vt1_") && !cluster.read_node_log(1).contains("vt1_"));
-
-    let alert_rules = include_str!("../../../../deploy/alerts.yml");
-    for name in alert_rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_') {
-        let is_exported = metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name));
-        assert!(is_exported || !name.starts_with("vatline_"), "the alert rules use the unknown metric {name}");
-    }
 }
 
 #[test]
