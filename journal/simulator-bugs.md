@@ -11,6 +11,7 @@ A seed applies to the commit at which it was found. The first 5,200 seeds of the
 | 847 | The same | Only a learner knew that the removal of a voter was committed. The voters still needed three votes of four, and two nodes were gone | A replica without a leader tells the others its commit index |
 | 48934 | The same | A founder had crashed before it created its replica, the membership had changed since, and another voter lost its disk. Only a leader could give the founder a replica, and no leader could be elected without it | The founder gets an empty replica that can vote |
 | 13325 | The same | A leader committed its own removal. Its node was no longer watched, so it was never suspected | A removed leader does not count as live |
+| 82258 | A move never finished | A learner had every entry but was still in Raft's probe state, in which it is not promoted, and an idle leader probes only followers that lack something | It probes in that state too |
 | 4599 | Promise 5: cells stayed locked | An acceptor answered each recovery ballot to the dead leader of a timeline that it did not host. Nothing waits for such an answer, so nothing probed. Acknowledgements of messages had the same fault. On a large cluster this is the usual case | A request names its sender as the leader |
 | 15459, 21099 | Promise 5: cells stayed in doubt after the loss of one timeline | The witness was a spare vat that had been placed on a dead node and had never started | Witnesses come from the founding vats |
 | 4560, 4527, 4054, 2678 | Group commit never finished | Once a queue's delay passed the roots' timeout, each member was forwarded again. The queue executed only abandoned copies, whose batches were refused | A queue ejects a member at half that timeout |
@@ -23,6 +24,13 @@ A seed applies to the commit at which it was found. The first 5,200 seeds of the
 Only the first bug gave a wrong answer. None was in Paxos Commit, locking or validation; most were in membership changes
 and in finding leaders.
 
+## The first 100,000 seeds
+
+Seeds 0 to 99,999 ran in blocks of 5,000, each on the latest commit of its time, from 6377aaf to de17858: eight builds in
+all, because the code kept changing. They took 6,138 s of CPU and ran 12.9 million calls and queries. Seven seeds failed, all
+for lack of progress or for spinning, with four causes: 4463, 12285, 48934 and 82258 above. Each of the seven passed with
+its fix. No single commit has had all 100,000.
+
 ## Options for two voters
 
 Not founding a vat on two nodes would have been one line. But a cluster of three with one node down could then create no
@@ -34,5 +42,5 @@ a review found that, not the simulator.
 
 The scenarios for seeds 1890, 3115, 4599, 15459 and 2947 were each seen to fail with the fix removed. The scenario of a
 long queue passes without its fix, because the livelock also needs stale copies from clients. That bug, and those of seeds
-2822, 847, 48934, 13325, 6164, 12285 and 4463, are guarded only by random seeds, which hit them between once in 1,300 and
-once in 50,000.
+2822, 847, 48934, 13325, 82258, 6164, 12285 and 4463, are guarded only by random seeds, which hit them between once in 1,300 and
+once in 100,000.
