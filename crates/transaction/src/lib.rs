@@ -95,7 +95,7 @@ impl Transactions {
             TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
                 let leader = Box::new(Leader::start(&mut self.shared, host, timeline, epoch, clock));
                 assert!(self.leaders.insert(timeline, leader).is_none(), "timeline={timeline} was gained twice");
-                self.shared.confirm_own_leadership(host, timeline);
+                self.shared.announce_leadership(host, timeline);
             }
             TimelineEvent::LeadershipLost { timeline } => {
                 let successor = self.find_other_leader(host, timeline);
@@ -198,9 +198,9 @@ impl Transactions {
             Body::Reply(Reply::QueueFull { task, duration_ms }) => self.handle_queue_full(host, task, duration_ms),
             Body::Bounce(routed) => self.shared.park_request(host, routed),
             Body::Probe { timeline, origin } => {
-                self.shared.report_leader(host, timeline, origin, self.leaders.contains_key(&timeline))
+                self.shared.handle_probe(host, timeline, origin, self.leaders.contains_key(&timeline))
             }
-            Body::LeaderReport { timeline, reporter, status, is_serving } => {
+            Body::Reply(Reply::LeaderReport { timeline, reporter, status, is_serving }) => {
                 self.shared.handle_leader_report(host, timeline, reporter, status, is_serving);
             }
             Body::Relay(messages) => {

@@ -2,8 +2,14 @@
 //!
 //! Nothing is watched in advance. Whoever has waited too long for a timeline calls [`Shared::probe_timeline`], and its
 //! replicas are then asked until one says that it serves. How long that has failed is the timeline's [`Health`].
+//!
+//! Every node of a large cluster may be waiting for the same hot timeline, so the replicas are asked rarely. They
+//! remember who asked, and the one that becomes leader says so at once.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use vatline_commit::CommitMessage;
@@ -13,7 +19,7 @@ use crate::{
     Host,
     shared::Shared,
     timers::Timer,
-    wire::{Body, Request, Routed},
+    wire::{Body, Reply, Request, Routed},
 };
 
 const MAX_PARKED_REQUESTS: usize = 4096;
@@ -41,6 +47,8 @@ struct Hint {
 struct Probe {
     started_at: Duration,
     requested_at: Duration,
+    /// When the replicas are next asked.
+    next_round_at: Duration,
     /// The node that was thought to lead, until it answers.
     silent_leader: Option<NodeId>,
     /// Since when replicas have reported nothing but a missing majority.
@@ -56,6 +64,8 @@ pub(crate) struct Router {
     probes: BTreeMap<TimelineId, Probe>,
     /// Nodes that disconnected or ignored a probe, and have sent nothing since.
     silent_nodes: FxHashSet<NodeId>,
+    /// For timelines that this node hosts and does not serve, the nodes that have probed them, and when the last did.
+    watchers: BTreeMap<TimelineId, (BTreeSet<NodeId>, Duration)>,
 }
 
 impl Router {
@@ -86,7 +96,7 @@ impl Router {
         self.suggest_leader(timeline, routed.origin);
     }
 
-    fn suggest_leader(&mut self, timeline: TimelineId, leader: NodeId) {
+    pub fn suggest_leader(&mut self, timeline: TimelineId, leader: NodeId) {
         if self.hints.get(&timeline).is_none_or(|hint| hint.leader != leader) {
             self.hints.insert(timeline, Hint { leader, confirmed_at: None });
         }
@@ -158,17 +168,37 @@ impl Shared {
         self.start_probe(host, timeline).health
     }
 
-    /// Ends a probe of `timeline` when this node has become its leader.
-    pub fn confirm_own_leadership(&mut self, host: &Host, timeline: TimelineId) {
-        if self.router.probes.contains_key(&timeline) {
-            self.report_leader(host, timeline, self.node, true);
+    /// Tells the nodes that are looking for the leader of `timeline` that this node has become it.
+    pub fn announce_leadership(&mut self, host: &Host, timeline: TimelineId) {
+        let (mut nodes, probed_at) = self.router.watchers.remove(&timeline).unwrap_or_default();
+        if host.now.monotonic > probed_at + self.settings.unavailability_timeout {
+            nodes.clear();
         }
+        nodes.extend(self.router.probes.contains_key(&timeline).then_some(self.node));
+        self.is_relaying |= !nodes.is_empty();
+        nodes.into_iter().for_each(|node| self.report_leader(host, timeline, node, true));
     }
 
-    /// Answers a probe.
-    pub fn report_leader(&mut self, host: &Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {
+    pub fn handle_probe(&mut self, host: &Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {
+        if !is_serving && host.timelines.get_leader_status(timeline) != LeaderStatus::NotHosted {
+            let (nodes, probed_at) = self.router.watchers.entry(timeline).or_default();
+            if host.now.monotonic
+                > std::mem::replace(probed_at, host.now.monotonic) + self.settings.unavailability_timeout
+            {
+                nodes.clear();
+            }
+            nodes.insert(origin);
+        }
+        self.report_leader(host, timeline, origin, is_serving);
+    }
+
+    fn report_leader(&mut self, host: &Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {
         let status = host.timelines.get_leader_status(timeline);
-        self.send(origin, Body::LeaderReport { timeline, reporter: self.node, status, is_serving }, false);
+        self.send(
+            origin,
+            Body::Reply(Reply::LeaderReport { timeline, reporter: self.node, status, is_serving }),
+            false,
+        );
     }
 
     pub fn handle_leader_report(
@@ -189,6 +219,7 @@ impl Shared {
             }
         }
         if is_serving {
+            self.router.set_silent(reporter, false);
             self.router.hints.insert(timeline, Hint { leader: reporter, confirmed_at: Some(now) });
             let Some(probe) = self.router.probes.remove(&timeline) else { return };
             self.router.silent_nodes.extend(probe.silent_leader);
@@ -210,23 +241,32 @@ impl Shared {
             self.router.probes.remove(&timeline);
             return;
         }
-        let has_no_quorum = probe.no_quorum_since.is_some_and(|time| now >= time + settings.unavailability_timeout / 4);
+        let has_no_quorum = probe.no_quorum_since.is_some_and(|time| now >= time + settings.unavailability_timeout / 6);
         if has_no_quorum || now >= probe.started_at + settings.unavailability_timeout {
             probe.health = Health::Unavailable;
             probe.parked = Vec::new();
         } else if now >= probe.started_at + settings.suspicion_timeout {
             probe.health = probe.health.max(Health::Suspected);
         }
+        let is_round_due = now >= probe.next_round_at;
         let interval =
-            if probe.health == Health::Unavailable { settings.probe_delay * 2 } else { settings.probe_delay / 3 };
+            if probe.health == Health::Unavailable { settings.probe_delay * 3 } else { settings.probe_delay / 2 };
+        // The presumed leader was asked when the probe started.
+        let asked_node = probe.silent_leader.filter(|_| probe.next_round_at == started_at);
+        if is_round_due {
+            probe.next_round_at = now + settings.probe_delay * 5 / 2;
+        }
         self.schedule(host.now, interval, Timer::Probe { timeline, started_at });
+        if !is_round_due {
+            return;
+        }
 
         let mut nodes = host.placement.get_replicas(timeline).to_vec();
         if nodes.is_empty() || self.router.get_health(timeline) != Health::Healthy {
             host.placement.request_refresh();
         }
         nodes.extend(self.router.hints.get(&timeline).map(|hint| hint.leader).filter(|leader| !nodes.contains(leader)));
-        for node in nodes {
+        for node in nodes.into_iter().filter(|&node| Some(node) != asked_node) {
             self.send(node, Body::Probe { timeline, origin: self.node }, false);
         }
     }
@@ -241,11 +281,12 @@ impl Shared {
                 Some(node) => self.send(node, Body::Probe { timeline, origin: self.node }, false),
                 None => host.placement.request_refresh(),
             }
-            self.schedule(host.now, self.settings.probe_delay / 3, Timer::Probe { timeline, started_at: now });
+            self.schedule(host.now, self.settings.probe_delay / 2, Timer::Probe { timeline, started_at: now });
         }
         let probe = self.router.probes.entry(timeline).or_insert_with(|| Probe {
             started_at: now,
             requested_at: now,
+            next_round_at: now,
             silent_leader,
             no_quorum_since: None,
             health: Health::Healthy,

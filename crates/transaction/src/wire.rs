@@ -43,12 +43,6 @@ pub(crate) enum Body {
         timeline: TimelineId,
         origin: NodeId,
     },
-    LeaderReport {
-        timeline: TimelineId,
-        reporter: NodeId,
-        status: LeaderStatus,
-        is_serving: bool,
-    },
     /// Messages to pass on, so that one node need not write a frame to each of many.
     Relay(Vec<(NodeId, Relayed)>),
 }
@@ -111,6 +105,12 @@ pub(crate) enum Reply {
         round: u32,
         result: MemberResult,
         hot_row: Option<HotRow>,
+    },
+    LeaderReport {
+        timeline: TimelineId,
+        reporter: NodeId,
+        status: LeaderStatus,
+        is_serving: bool,
     },
     /// The member is queued, and its root should refuse similar transactions for a time.
     QueueFull {
@@ -216,6 +216,8 @@ pub(crate) struct Member {
     pub invocation: Invocation,
     pub claim: Claim,
     pub inputs: Fetched,
+    /// The leaders of its participants, as its root has just found them.
+    pub leaders: Vec<(TimelineId, NodeId)>,
     /// Its other hot rows, with its locks on them.
     pub hot_rows: Vec<(RowAddress, RowWork)>,
 }

@@ -16,6 +16,8 @@ use crate::{
     wire::{Prepare, Priority, Refusal, Request, TaskId},
 };
 
+const MAX_PROBED_TIMELINES: usize = 12;
+
 pub(super) struct Attempt {
     learner: Learner,
     owner: TaskId,
@@ -94,9 +96,15 @@ impl Transactions {
     pub(crate) fn handle_attempt_timer(&mut self, host: &mut Host, id: AttemptId) {
         let Some(attempt) = self.executor.attempts.get(&id) else { return };
         let shared = &mut self.shared;
-        let mut has_failed = host.now.monotonic > attempt.started_at + shared.settings.recovery_timeout * 3;
+        // Probing every participant of a large batch costs more than the batch. Its members bring fresh routes instead,
+        // and their roots find a failed participant when they fetch from it again.
+        let is_probed =
+            attempt.routes.len() <= MAX_PROBED_TIMELINES || self.executor.waiting.contains_key(&attempt.owner);
+        let timeout =
+            if is_probed { shared.settings.recovery_timeout * 3 } else { shared.settings.recovery_timeout * 3 / 4 };
+        let mut has_failed = host.now.monotonic > attempt.started_at + timeout;
         for &(timeline, node) in &attempt.routes {
-            has_failed |= shared.probe_timeline(host, timeline) != Health::Healthy;
+            has_failed |= is_probed && shared.probe_timeline(host, timeline) != Health::Healthy;
             has_failed |= node.is_some_and(|node| shared.router.is_silent(node));
         }
         if has_failed {

@@ -148,6 +148,10 @@ impl Transactions {
             claim: transaction.get_claim().expect("a query does not commit"),
             inputs,
             hot_rows,
+            leaders: works
+                .keys()
+                .filter_map(|&timeline| Some((timeline, self.shared.router.choose_node(host, timeline)?)))
+                .collect(),
         };
         let node = self.shared.send_request(host, hot.timeline, Request::Enqueue(Box::new(member)), false);
         self.suspend(host, transaction, Phase::Forwarded { hot, works, node, sent_at: host.now.monotonic });
@@ -203,10 +207,11 @@ impl Transactions {
         let Phase::Forwarded { hot, node, sent_at, .. } = &phase else { unreachable!("the caller matched the phase") };
         let shared = &mut self.shared;
         let age = host.now.monotonic.saturating_sub(*sent_at);
-        let is_lost = age >= shared.settings.probe_delay
-            && (shared.probe_timeline(host, hot.timeline) != Health::Healthy
-                || node.is_some_and(|node| shared.router.is_silent(node))
-                || age > shared.settings.recovery_timeout * 2);
+        // A probe for each member of a slow queue would add to the load that makes it slow.
+        let is_late = age >= shared.settings.probe_delay * 4;
+        let is_lost = node.is_some_and(|node| shared.router.is_silent(node))
+            || (is_late && shared.probe_timeline(host, hot.timeline) != Health::Healthy)
+            || age > shared.settings.recovery_timeout * 2;
         if is_lost { self.reconsider(host, transaction) } else { self.suspend(host, transaction, phase) }
     }
 }

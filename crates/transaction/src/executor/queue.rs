@@ -121,6 +121,7 @@ impl Queue {
 impl Transactions {
     pub(crate) fn enqueue_member(&mut self, host: &mut Host, timeline: TimelineId, member: Box<Member>) {
         let address = RowAddress { timeline, key: member.key.clone() };
+        member.leaders.iter().for_each(|&(timeline, leader)| self.shared.router.suggest_leader(timeline, leader));
         let id = self.executor.queue_ids.get(&address).copied().unwrap_or_else(|| self.create_queue(host, &address));
         self.update_queue(id, |this, queue| {
             if let Some(leader) = this.leaders.get_mut(&timeline).filter(|_| !queue.is_idle()) {
