@@ -1,6 +1,6 @@
 //! Load generation and verification, through the public client only.
 //!
-//! [`furlong`] is the main job. It is a [`driver::Workload`]: it generates requests, and records their answers in a
+//! [`furlong`] is the main job. It is a `driver::Workload`: it generates requests, and records their answers in a
 //! ledger that is compared with the cluster's state after the run. [`hot_object`] is another workload, and [`width`]
 //! times single operations at small and large sizes.
 //!

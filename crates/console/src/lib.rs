@@ -5,7 +5,7 @@
 //! # Invariants
 //! - Every endpoint needs the operator's credential in the `Authorization` header. There is no cookie, so another site
 //!   cannot act through an operator's browser.
-//! - No response contains a token: every document passes through [`response::Document`].
+//! - No response contains a token: every document passes through `response::Document`.
 //! - The page loads nothing from another origin, and its content security policy forbids turning text into markup.
 
 mod activity;

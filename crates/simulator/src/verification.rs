@@ -85,7 +85,7 @@ impl Simulation {
         self.retry_check(Self::check_all_quiescent)
     }
 
-    /// Repeats `check` while it reports a lack of progress, for up to [`PROGRESS_TIMEOUT`].
+    /// Repeats `check` while it reports a lack of progress, for up to `PROGRESS_TIMEOUT`.
     pub fn retry_check(&mut self, mut check: impl FnMut(&mut Self) -> Result<(), Violation>) -> Result<(), Violation> {
         let (deadline, mut delay) = (self.time() + PROGRESS_TIMEOUT, Duration::from_millis(100));
         loop {

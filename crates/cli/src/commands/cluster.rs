@@ -38,7 +38,7 @@ pub struct InitArguments {
     /// The hosts, each as HOST or HOST:PORT.
     #[arg(long, value_delimiter = ',', group = "host_list")]
     hosts: Vec<String>,
-    /// A file with one host per line: HOST[:PORT] [nodes=COUNT] [domain=FAILURE_DOMAIN].
+    /// A file with one host per line: `HOST[:PORT] [nodes=COUNT] [domain=FAILURE_DOMAIN]`.
     #[arg(long, value_name = "FILE", group = "host_list")]
     hosts_file: Option<PathBuf>,
     /// A node uses about one core, so run several on a larger host.
