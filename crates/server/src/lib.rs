@@ -34,6 +34,7 @@ mod export_thread;
 mod http;
 mod inbox;
 mod known_members;
+mod pacing;
 mod process;
 mod protocol;
 mod request_sampler;

@@ -1,7 +1,8 @@
 //! The protocol thread: it feeds the sans-IO [`Node`] and performs its effects.
 //!
 //! Each iteration reads everything that is ready, flushes the node once, writes each socket once, and hands one batch
-//! to the log thread. The longer an iteration takes, the more the next one batches.
+//! to the log thread. The longer an iteration takes, the more the next one batches, and
+//! [`Pacer`] spaces the iterations of a busy node.
 
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,7 @@ use crate::{
     export_thread::ExportThread,
     inbox::{Inbox, Input},
     known_members::KnownMembers,
+    pacing::Pacer,
     process,
     request_sampler::RequestSampler,
     sealed_id::IdKey,
@@ -117,15 +119,21 @@ impl ProtocolThread {
 
     fn run_event_loop(&mut self) -> anyhow::Result<()> {
         let (mut inputs, mut batches) = (Vec::new(), Vec::new());
+        let mut pacer = Pacer::new(Instant::now());
         loop {
             self.flush_node(&mut batches);
             if self.is_stopped() {
                 return Ok(());
             }
+            let pause = pacer.end_iteration(Instant::now());
+            if !pause.is_zero() {
+                std::thread::sleep(pause);
+            }
             let timeout =
                 self.dispatcher.node.get_deadline().saturating_sub(self.dispatcher.clock.read_now().monotonic);
             let is_waiting = !timeout.is_zero() && self.inbox.prepare_to_wait();
             self.transport.wait(if is_waiting { timeout } else { Duration::ZERO })?;
+            pacer.begin_iteration(Instant::now());
 
             self.inbox.take_inputs(&mut inputs);
             for input in inputs.drain(..) {

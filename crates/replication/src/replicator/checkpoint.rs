@@ -108,15 +108,20 @@ impl Replicator {
     /// Reports that [`CheckpointJob::execute`] has succeeded.
     pub fn handle_checkpoint_done(&mut self, now: Now) {
         self.begin_input(now);
-        for run in self.checkpoints.job_runs.take().expect("a checkpoint job is outstanding") {
-            self.with_replica(run.timeline, |replica, _| {
-                replica.raft.mut_store().mark_checkpointed();
-                if let Some(leader) = &mut replica.leader {
-                    leader.rows.checkpointed_index = replica.raft.store().checkpointed_index;
-                }
-            });
-            self.checkpoints.history.push_run(run);
-        }
+        let mut runs = self.checkpoints.job_runs.take().expect("a checkpoint job is outstanding");
+        self.drain_with_prefetch(
+            &mut runs,
+            |run| run.timeline,
+            |replicator, run| {
+                replicator.with_replica(run.timeline, |replica, _| {
+                    replica.raft.mut_store().mark_checkpointed();
+                    if let Some(leader) = &mut replica.leader {
+                        leader.rows.checkpointed_index = replica.raft.store().checkpointed_index;
+                    }
+                });
+                replicator.checkpoints.history.push_run(run);
+            },
+        );
         self.acknowledge_stored_chunks();
     }
 
