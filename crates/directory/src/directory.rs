@@ -408,6 +408,10 @@ impl Placement for Directory {
         self.witness_count.min(self.context.map.timeline_count().saturating_sub(1))
     }
 
+    fn record_load(&mut self, timeline: TimelineId, write_count: u64) {
+        self.hosting.record_load(timeline, write_count);
+    }
+
     fn request_refresh(&mut self) {
         self.gossip.request_fetch(&mut self.context);
     }

@@ -14,6 +14,9 @@ pub trait Placement {
     /// The directory limits the rate of the resulting requests.
     fn request_refresh(&mut self);
 
+    /// Reports work of the leader of `timeline` that its row writes do not show, as a number of writes of equal cost.
+    fn record_load(&mut self, timeline: TimelineId, write_count: u64);
+
     /// Takes a running timeline that is probably unclaimed, with `replica_count` replicas (`None` is the cluster's
     /// default). Returns `None`, and asks the directory for more, if this node has no spare; the caller polls.
     fn take_spare_vat(&mut self, replica_count: Option<u8>) -> Option<TimelineId>;

@@ -37,6 +37,10 @@ impl Hosting {
         }
     }
 
+    pub fn record_load(&mut self, timeline: TimelineId, write_count: u64) {
+        self.shedder.record_load(timeline, write_count);
+    }
+
     pub fn is_map_verified(&self) -> bool {
         self.is_map_verified
     }

@@ -57,6 +57,8 @@ pub struct Shedder {
     window_start: Duration,
     /// The average writes per second of the led timelines that have had writes recently.
     loads: BTreeMap<TimelineId, f64>,
+    /// The work in this window that is not a write, in writes of equal cost.
+    reported_counts: BTreeMap<TimelineId, u64>,
     cool_down_end: Duration,
     imbalanced_window_count: u32,
     survey: Option<ExchangeId>,
@@ -66,6 +68,10 @@ pub struct Shedder {
 impl Shedder {
     pub fn get_load(&self) -> u64 {
         self.loads.values().sum::<f64>() as u64
+    }
+
+    pub fn record_load(&mut self, timeline: TimelineId, write_count: u64) {
+        *self.reported_counts.entry(timeline).or_default() += write_count;
     }
 
     fn get_timeline_load(&self, timeline: TimelineId) -> u64 {
@@ -95,7 +101,8 @@ impl Shedder {
             return;
         }
         self.window_start = context.now;
-        let write_counts = replicator.take_write_counts();
+        replicator.take_write_counts().into_iter().for_each(|(timeline, count)| self.record_load(timeline, count));
+        let write_counts: Vec<_> = std::mem::take(&mut self.reported_counts).into_iter().collect();
         let write_rate = write_counts.iter().map(|entry| entry.1).sum::<u64>() as f64 / elapsed.as_secs_f64();
         self.end_idle_isolation(context, exchanges, &write_counts);
         self.update_loads(context, elapsed, write_counts);

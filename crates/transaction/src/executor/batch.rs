@@ -34,6 +34,8 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 const SHARING_TIME: Duration = Duration::from_secs(1);
 /// A member whose batches aborted this often goes back to its root.
 const MAX_ABORTS: u32 = 4;
+/// A member costs the hot leader about as much CPU time as this many row writes, and a whole batch writes the row once.
+const WRITES_PER_MEMBER: u64 = 12;
 
 pub(super) struct Executed {
     pub queued: Queued,
@@ -139,6 +141,7 @@ impl Transactions {
         let predicted_rows = works.values().all(|work| work.scans.is_empty()).then_some(predicted_rows);
         let batch = Committing { members, works, predicted_rows };
         let hot = queue.address.timeline;
+        host.placement.record_load(hot, WRITES_PER_MEMBER * batch.members.len() as u64);
         self.shared.is_relaying = true;
         if batch.works.keys().eq([&hot]) {
             return self.commit_local_batch(host, queue, batch, priority);
