@@ -19,6 +19,7 @@ use std::{
     path::Path,
     sync::{
         Arc, Mutex, RwLock, RwLockReadGuard,
+        atomic::{AtomicBool, Ordering},
         mpsc::{self, SyncSender},
     },
     thread::{self, JoinHandle},
@@ -32,13 +33,19 @@ use lsm_tree::{
 };
 use vatline_model::{Key, Row, Scan, TimelineId};
 
-use self::{damage::convert_error, view::View, write_back::WriteBack};
+use self::{
+    damage::convert_error,
+    view::View,
+    write_back::{ThrottleFactory, WriteBack},
+};
 use crate::{Checkpoint, LogSequence, StateReader, StateStore, StorageError, files};
 
 const DATA_BLOCK_BYTES: u32 = 2048;
 /// The number of uncompacted checkpoints that starts a compaction. The library's own threshold counts tables, of which
 /// one large checkpoint has several.
 const COMPACTION_RUN_COUNT: usize = 6;
+/// From this many uncompacted checkpoints on, compaction runs at full speed.
+const URGENT_RUN_COUNT: usize = 10;
 /// With this many uncompacted checkpoints, the next waits for compaction, because each one slows reads.
 const MAX_UNCOMPACTED_RUN_COUNT: usize = 12;
 const COMPACTION_NICENESS: i32 = 10;
@@ -61,6 +68,7 @@ struct SharedTree {
     publication_lock: Mutex<()>,
     /// Serializes compactions.
     compaction_lock: Mutex<()>,
+    is_compaction_urgent: Arc<AtomicBool>,
     /// The error of a background compaction, until a checkpoint reports it.
     compaction_error: Mutex<Option<StorageError>>,
 }
@@ -68,7 +76,7 @@ struct SharedTree {
 impl LsmStore {
     /// Durably creates an empty store in the new directory `directory`.
     pub(crate) fn create(directory: &Path) -> Result<(), StorageError> {
-        open_tree(directory, 0).map(drop).map_err(convert_error("create", directory))
+        open_tree(directory, 0, Arc::default()).map(drop).map_err(convert_error("create", directory))
     }
 
     pub(crate) fn open(directory: &Path, cache_bytes: u64, directory_lock: File) -> Result<Self, StorageError> {
@@ -76,7 +84,9 @@ impl LsmStore {
         tables::verify_manifest(directory)?;
         // If only the process crashed, its last checkpoint is readable but may not be durable.
         files::sync_directory(directory)?;
-        let tree = open_tree(directory, cache_bytes).map_err(convert_error("open", directory))?;
+        let is_compaction_urgent = Arc::<AtomicBool>::default();
+        let tree = open_tree(directory, cache_bytes, is_compaction_urgent.clone())
+            .map_err(convert_error("open", directory))?;
         let directory: Arc<Path> = directory.into();
         let shared = Arc::new(SharedTree {
             view: RwLock::new(View::capture(&tree, directory.clone())),
@@ -84,6 +94,7 @@ impl LsmStore {
             tree,
             publication_lock: Mutex::default(),
             compaction_lock: Mutex::default(),
+            is_compaction_urgent,
             compaction_error: Mutex::default(),
         });
 
@@ -106,7 +117,7 @@ impl LsmStore {
     }
 }
 
-fn open_tree(directory: &Path, cache_bytes: u64) -> lsm_tree::Result<AnyTree> {
+fn open_tree(directory: &Path, cache_bytes: u64, is_urgent: Arc<AtomicBool>) -> lsm_tree::Result<AnyTree> {
     let sequence_counter = SequenceNumberCounter::default();
     let tree = Config::new(directory, sequence_counter.clone(), SequenceNumberCounter::default())
         .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
@@ -115,7 +126,7 @@ fn open_tree(directory: &Path, cache_bytes: u64) -> lsm_tree::Result<AnyTree> {
         // An unpartitioned index or filter can exceed a shard of the cache, and is then read again for every lookup.
         .index_block_partitioning_policy(PartitioningPolicy::all(true))
         .filter_block_partitioning_policy(PartitioningPolicy::all(true))
-        .with_compaction_filter_factory(Some(Arc::new(WriteBack::new(directory))))
+        .with_compaction_filter_factory(Some(Arc::new(ThrottleFactory { directory: directory.to_owned(), is_urgent })))
         .open()?;
     sequence_counter.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
     Ok(tree)
@@ -161,12 +172,14 @@ impl StateStore for LsmStore {
         }
         shared.compaction_error.lock().expect(NOT_POISONED).take().map_or(Ok(()), Err)?;
         if shared.tree.l0_run_count() >= MAX_UNCOMPACTED_RUN_COUNT {
+            shared.is_compaction_urgent.store(true, Ordering::Relaxed);
             shared.compact_tables()?;
         }
         let stored = self.lock_view().clone();
         ingestion::ingest_checkpoint(&shared.tree, WriteBack::new(&shared.directory), &stored, checkpoint)
             .map_err(convert_error("write a checkpoint to", &shared.directory))?;
         shared.publish_view();
+        shared.is_compaction_urgent.store(shared.tree.l0_run_count() >= URGENT_RUN_COUNT, Ordering::Relaxed);
         if shared.tree.l0_run_count() >= COMPACTION_RUN_COUNT
             && let Some((sender, _)) = &self.compaction_thread
         {
@@ -208,6 +221,7 @@ impl StateReader for LsmStore {
 impl Drop for LsmStore {
     fn drop(&mut self) {
         if let Some((sender, thread)) = self.compaction_thread.take() {
+            self.shared.is_compaction_urgent.store(true, Ordering::Relaxed);
             drop(sender);
             if thread.join().is_err() {
                 tracing::error!("the compaction thread panicked");

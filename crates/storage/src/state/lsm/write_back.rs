@@ -2,11 +2,19 @@
 //!
 //! The library syncs a table once, when it is complete. Log commits would then queue behind up to 64 MiB of writes. It
 //! does not expose the open file, so this module syncs the newest table files by name.
+//!
+//! A compaction also pauses after each sync. At full speed it takes a core and most of the disk's bandwidth for seconds.
 
 use std::{
     fs::File,
     io,
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
 };
 
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context};
@@ -16,8 +24,10 @@ use super::tables;
 const SYNC_INTERVAL_BYTES: usize = 2 << 20;
 /// One ingestion and one compaction can run at the same time.
 const OPEN_TABLE_COUNT: usize = 2;
+/// A compaction that is not urgent pauses for this many times as long as it has worked.
+const PAUSE_RATIO: u32 = 3;
+const MAX_PAUSE: Duration = Duration::from_millis(100);
 
-#[derive(Clone)]
 pub(super) struct WriteBack {
     directory: PathBuf,
     unsynced_bytes: usize,
@@ -28,11 +38,11 @@ impl WriteBack {
         Self { directory: directory.to_owned(), unsynced_bytes: 0 }
     }
 
-    /// Counts bytes that go to a table, and syncs once enough have accumulated.
-    pub(super) fn add_bytes(&mut self, byte_count: usize) -> io::Result<()> {
+    /// Counts bytes that go to a table, and syncs once enough have accumulated. Returns true if it synced.
+    pub(super) fn add_bytes(&mut self, byte_count: usize) -> io::Result<bool> {
         self.unsynced_bytes += byte_count;
         if self.unsynced_bytes < SYNC_INTERVAL_BYTES {
-            return Ok(());
+            return Ok(false);
         }
         self.unsynced_bytes = 0;
         for path in tables::list_newest_tables(&self.directory, OPEN_TABLE_COUNT)? {
@@ -42,24 +52,42 @@ impl WriteBack {
                 result => result?.sync_data()?,
             }
         }
-        Ok(())
+        Ok(true)
     }
 }
 
+/// Creates a [`CompactionThrottle`] for each compaction.
+pub(super) struct ThrottleFactory {
+    pub directory: PathBuf,
+    /// Set while checkpoints outpace compaction, and when the store closes.
+    pub is_urgent: Arc<AtomicBool>,
+}
+
 /// A filter is the only hook into a running compaction. This one keeps every entry.
-impl CompactionFilter for WriteBack {
+struct CompactionThrottle {
+    write_back: WriteBack,
+    is_urgent: Arc<AtomicBool>,
+    resumed_at: Instant,
+}
+
+impl CompactionFilter for CompactionThrottle {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        self.add_bytes(item.key().len() + item.value()?.len())?;
+        if self.write_back.add_bytes(item.key().len() + item.value()?.len())? && !self.is_urgent.load(Ordering::Relaxed)
+        {
+            thread::sleep((self.resumed_at.elapsed() * PAUSE_RATIO).min(MAX_PAUSE));
+            self.resumed_at = Instant::now();
+        }
         Ok(Verdict::Keep)
     }
 }
 
-impl Factory for WriteBack {
+impl Factory for ThrottleFactory {
     fn name(&self) -> &str {
         "write-back"
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(self.clone())
+        let (write_back, is_urgent) = (WriteBack::new(&self.directory), self.is_urgent.clone());
+        Box::new(CompactionThrottle { write_back, is_urgent, resumed_at: Instant::now() })
     }
 }
