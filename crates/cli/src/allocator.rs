@@ -20,7 +20,7 @@ const CLASS_BYTES: usize = 16;
 /// The classes reach the arenas of QuickJS, which have 4 KiB and a header.
 const CLASS_COUNT: usize = 264;
 /// The most that one thread keeps in one class.
-const MAX_CLASS_BYTES: usize = 16 << 10;
+const MAX_CLASS_BYTES: usize = 64 << 10;
 
 /// Indexes in `mi_option_e` of mimalloc 3, for which its bindings have no constants.
 const PURGE_DELAY_OPTION: c_int = 15;

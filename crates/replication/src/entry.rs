@@ -12,7 +12,7 @@
 
 use serde::Deserialize;
 use smallvec::SmallVec;
-use vatline_model::{Key, Row, Timestamp, TurnRecord};
+use vatline_model::{Key, Row, Timestamp, TurnRecord, prefetch::prefetch_value};
 
 use crate::Membership;
 
@@ -171,6 +171,12 @@ impl Batch {
 
     pub fn get_byte_count(&self) -> usize {
         self.write_bytes + self.turns.len()
+    }
+
+    /// Starts to load the first writes and turns. A deferred batch leaves the CPU cache before it is proposed.
+    pub fn prefetch_contents(&self) {
+        self.writes.iter().take(4).for_each(prefetch_value);
+        self.turns.first().inspect(|byte| prefetch_value(*byte));
     }
 
     pub fn get_write_count(&self) -> usize {

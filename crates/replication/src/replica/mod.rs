@@ -136,7 +136,8 @@ impl Replica {
 
     /// Like [`Self::prefetch_parts`], for the tables of `raft`. It waits for their memory, so it goes last.
     pub fn prefetch_progress(&self) {
-        if self.leader.is_some() {
+        if let Some(leader) = &self.leader {
+            leader.batch.as_ref().inspect(|batch| batch.prefetch_contents());
             self.raft.prs().iter().for_each(|(_, progress)| prefetch_value(progress));
             // The set of voters has no address to prefetch, but an early lookup overlaps with the other misses.
             std::hint::black_box(self.raft.prs().conf().voters().contains(self.raft.id));
