@@ -186,7 +186,7 @@ impl Workspace {
     }
 
     /// Adds `member`, which executed with this workspace as its source. Its scans are already recorded here.
-    pub fn absorb(&mut self, member: Self) {
+    pub fn merge_member(&mut self, member: Self) {
         for (address, RowState { original, work }) in member.rows {
             let state = self.rows.entry(address).or_default();
             if state.original.is_none() && state.work.base == RowBase::Existing {

@@ -50,7 +50,7 @@ impl Transactions {
             };
             let answer = match *claim {
                 Claim::Outcome { id, retention } => {
-                    recall_answer(leader.open_outcomes(host), &transaction, id, retention)
+                    read_recorded_answer(leader.open_outcomes(host), &transaction, id, retention)
                 }
                 Claim::Inbox { source, position, .. } => {
                     (leader.read_inbox_position(host, source) >= position).then_some(ResponseBody::Done)
@@ -171,7 +171,7 @@ impl Transactions {
                 Ok(()) => {
                     leader.commit_directly(&mut self.shared, host, &work);
                     self.shared.counters.single_timeline_commits_total += u64::from(verdict.is_ok());
-                    self.settle(host, transaction, verdict, Durability::Proposed);
+                    self.answer_with_verdict(host, transaction, verdict, Durability::Proposed);
                 }
                 Err(refusal) => {
                     let works = [(root, Arc::new(work))].into();
@@ -223,15 +223,15 @@ impl Transactions {
                 self.shared.counters.cross_timeline_commits_total += u64::from(verdict.is_ok());
 
                 transaction.cache.vats.retain(|(_, timeline)| !works.contains_key(timeline));
-                self.settle(host, transaction, verdict, Durability::Durable);
+                self.answer_with_verdict(host, transaction, verdict, Durability::Durable);
             }
             Conclusion::Aborted => self.retry(host, transaction, &works, refusals),
-            Conclusion::Unknown => self.reconsider(host, transaction),
+            Conclusion::Unknown => self.restart_in_doubt(host, transaction),
         }
     }
 
     /// Starts over after an attempt whose decision only the root's log can tell.
-    pub(super) fn reconsider(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
+    pub(super) fn restart_in_doubt(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
         transaction.is_in_doubt = true;
         transaction.invalidate_cache();
         self.release_reservations(host, &mut transaction);
@@ -331,7 +331,7 @@ impl Transactions {
     }
 
     /// Answers with the verdict that this transaction has just recorded.
-    pub(super) fn settle(
+    pub(super) fn answer_with_verdict(
         &mut self,
         host: &mut Host,
         transaction: Box<Transaction>,
@@ -465,7 +465,7 @@ impl Transactions {
 }
 
 /// Returns the answer to a request whose id already has an outcome.
-fn recall_answer(
+fn read_recorded_answer(
     mut outcomes: Outcomes,
     transaction: &Transaction,
     id: OutcomeId,

@@ -125,7 +125,7 @@ impl Transactions {
         }
         let addresses = workspace.iter_addresses().cloned().collect();
         forming.byte_count += workspace.get_written_byte_count();
-        forming.workspace.absorb(workspace);
+        forming.workspace.merge_member(workspace);
         forming.members.push(Executed { queued, verdict, addresses, timelines });
         Ok(())
     }

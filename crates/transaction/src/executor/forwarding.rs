@@ -188,7 +188,7 @@ impl Transactions {
                 };
                 *commit_count += u64::from(verdict.is_ok());
 
-                self.settle(host, transaction, verdict, Durability::Durable);
+                self.answer_with_verdict(host, transaction, verdict, Durability::Durable);
             }
             MemberResult::Ejected { refused_rows } => {
                 transaction.ejection_score += 1;
@@ -199,7 +199,7 @@ impl Transactions {
                 transaction.ejection_score += MAX_EJECTION_SCORE / 2;
                 self.reserve(host, transaction, &works);
             }
-            MemberResult::Unknown => self.reconsider(host, transaction),
+            MemberResult::Unknown => self.restart_in_doubt(host, transaction),
         }
     }
 
@@ -212,6 +212,6 @@ impl Transactions {
         let is_lost = node.is_some_and(|node| shared.router.is_silent(node))
             || (is_late && shared.probe_timeline(host, hot.timeline) != Health::Healthy)
             || age > shared.settings.recovery_timeout * 2;
-        if is_lost { self.reconsider(host, transaction) } else { self.suspend(host, transaction, phase) }
+        if is_lost { self.restart_in_doubt(host, transaction) } else { self.suspend(host, transaction, phase) }
     }
 }

@@ -10,19 +10,19 @@ use crate::{
     wire::{Advice, HotRow},
 };
 
-/// Conflicts count towards heat if each follows the last within this time.
+/// Conflicts count towards state if each follows the last within this time.
 const CONFLICT_WINDOW: Duration = Duration::from_millis(100);
-/// A hot row cools after this time without a conflict.
-const COOLING_TIME: Duration = Duration::from_millis(500);
+/// A row stops being hot after this time without a conflict.
+const HOT_TIMEOUT: Duration = Duration::from_millis(500);
 const REPORTED_TIME: Duration = Duration::from_secs(60);
 const MAX_TRACKED_ROWS: usize = 64;
 const MAX_COPIED_ROW_BYTES: usize = 2048;
 
 #[derive(Debug, Default)]
-struct Heat {
+struct RowState {
     columns: Vec<Key>,
     /// The number of conflicts since the last pause.
-    streak: u32,
+    recent_conflict_count: u32,
     is_hot: bool,
     total_count: u64,
     updated_at: Duration,
@@ -31,9 +31,9 @@ struct Heat {
     queue: Option<(RowAddress, Duration)>,
 }
 
-impl Heat {
+impl RowState {
     fn is_hot_at(&self, now: Now) -> bool {
-        self.is_hot && now.monotonic <= self.updated_at + COOLING_TIME
+        self.is_hot && now.monotonic <= self.updated_at + HOT_TIMEOUT
     }
     fn get_advice(&self, now: Now) -> Advice {
         let queue = self.queue.as_ref().filter(|(_, expiry)| now.monotonic < *expiry).map(|(queue, _)| queue.clone());
@@ -43,7 +43,7 @@ impl Heat {
 
 #[derive(Debug, Default)]
 pub(crate) struct Contention {
-    rows: BTreeMap<Key, Heat>,
+    rows: BTreeMap<Key, RowState>,
 }
 
 /// Returns true if `row` uses any of `columns`.
@@ -63,82 +63,82 @@ impl Contention {
     /// Returns true if the row is now hot.
     pub fn record_conflict(&mut self, settings: &Settings, now: Now, key: &Key, columns: Vec<Key>) -> bool {
         if key[0] < KeySpace::Object as u8 || columns.is_empty() {
-            return self.get_heat(now, key).is_some();
+            return self.get_hot_state(now, key).is_some();
         }
         if self.rows.len() >= MAX_TRACKED_ROWS && !self.rows.contains_key(key) {
-            let coldest = self.rows.iter().min_by_key(|(_, heat)| heat.updated_at).map(|(key, _)| key.clone());
-            self.rows.remove(&coldest.expect("the map is full"));
+            let oldest = self.rows.iter().min_by_key(|(_, state)| state.updated_at).map(|(key, _)| key.clone());
+            self.rows.remove(&oldest.expect("the map is full"));
         }
-        let heat = self.rows.entry(key.clone()).or_default();
-        if now.monotonic > heat.updated_at + if heat.is_hot { COOLING_TIME } else { CONFLICT_WINDOW } {
-            *heat = Heat { total_count: heat.total_count, ..Heat::default() };
+        let state = self.rows.entry(key.clone()).or_default();
+        if now.monotonic > state.updated_at + if state.is_hot { HOT_TIMEOUT } else { CONFLICT_WINDOW } {
+            *state = RowState { total_count: state.total_count, ..RowState::default() };
         }
         for column in columns {
-            if !heat.columns.contains(&column) {
-                heat.columns.push(column);
+            if !state.columns.contains(&column) {
+                state.columns.push(column);
             }
         }
-        heat.streak = heat.streak.saturating_add(1);
-        heat.is_hot = heat.streak >= settings.hot_conflict_count;
-        heat.total_count += 1;
-        heat.updated_at = now.monotonic;
-        heat.is_hot
+        state.recent_conflict_count = state.recent_conflict_count.saturating_add(1);
+        state.is_hot = state.recent_conflict_count >= settings.hot_conflict_count;
+        state.total_count += 1;
+        state.updated_at = now.monotonic;
+        state.is_hot
     }
 
     /// Records that transactions on `key` met in a queue, which would have been a conflict without it. `lower_queue` is
     /// that queue if it belongs to a lower row.
     pub fn record_queueing(&mut self, now: Now, key: &Key, lower_queue: Option<&RowAddress>) {
-        if let Some(heat) = self.rows.get_mut(key) {
-            heat.total_count += 1;
-            heat.updated_at = now.monotonic;
+        if let Some(state) = self.rows.get_mut(key) {
+            state.total_count += 1;
+            state.updated_at = now.monotonic;
             if let Some(queue) =
-                lower_queue.filter(|&queue| heat.get_advice(now).queue.is_none_or(|current| *queue <= current))
+                lower_queue.filter(|&queue| state.get_advice(now).queue.is_none_or(|current| *queue <= current))
             {
-                heat.queue = Some((queue.clone(), now.monotonic + COOLING_TIME));
+                state.queue = Some((queue.clone(), now.monotonic + HOT_TIMEOUT));
             }
         }
     }
 
     /// Asks members to reserve their other cells for the next second.
     pub fn require_reservations(&mut self, now: Now, key: &Key) {
-        if let Some(heat) = self.rows.get_mut(key) {
-            heat.reserving_until = now.monotonic + Duration::from_secs(1);
+        if let Some(state) = self.rows.get_mut(key) {
+            state.reserving_until = now.monotonic + Duration::from_secs(1);
         }
     }
 
     pub fn has_hot_rows(&self, now: Now) -> bool {
-        self.rows.values().any(|heat| heat.is_hot_at(now))
+        self.rows.values().any(|state| state.is_hot_at(now))
     }
 
     /// Returns `None` unless `row` uses hot columns of `key`.
     pub fn find_hot(&self, now: Now, key: &Key, row: &RowWork) -> Option<Advice> {
-        let heat = self.get_heat(now, key).filter(|heat| touches_columns(row, &heat.columns))?;
-        Some(heat.get_advice(now))
+        let state = self.get_hot_state(now, key).filter(|state| touches_columns(row, &state.columns))?;
+        Some(state.get_advice(now))
     }
 
     pub fn describe_hot_row(&self, now: Now, key: &Key, row: &Row) -> Option<HotRow> {
-        self.get_heat(now, key).map(|heat| HotRow {
+        self.get_hot_state(now, key).map(|state| HotRow {
             key: key.clone(),
-            columns: heat.columns.clone(),
+            columns: state.columns.clone(),
             row: (row.as_bytes().len() <= MAX_COPIED_ROW_BYTES).then(|| row.clone()),
-            advice: heat.get_advice(now),
+            advice: state.get_advice(now),
         })
     }
 
     pub fn list_cells(&self, now: Now, timeline: TimelineId) -> impl Iterator<Item = ContendedCell> {
-        let recent = self.rows.iter().filter(move |(_, heat)| now.monotonic < heat.updated_at + REPORTED_TIME);
-        recent.flat_map(move |(key, heat)| {
+        let recent = self.rows.iter().filter(move |(_, state)| now.monotonic < state.updated_at + REPORTED_TIME);
+        recent.flat_map(move |(key, state)| {
             let object: String = key.iter().skip(1).take(12).map(|byte| format!("{byte:02x}")).collect();
-            heat.columns.iter().map(move |column| ContendedCell {
+            state.columns.iter().map(move |column| ContendedCell {
                 timeline,
                 object: object.clone(),
                 field: describe_column(column),
-                transaction_count: heat.total_count,
+                transaction_count: state.total_count,
             })
         })
     }
 
-    fn get_heat(&self, now: Now, key: &Key) -> Option<&Heat> {
-        self.rows.get(key).filter(|heat| heat.is_hot_at(now))
+    fn get_hot_state(&self, now: Now, key: &Key) -> Option<&RowState> {
+        self.rows.get(key).filter(|state| state.is_hot_at(now))
     }
 }
