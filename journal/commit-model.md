@@ -33,19 +33,25 @@ No configuration has a violation, and each reaches commit, abort and forgetting.
 | 2 | participant | 1 | 0 | 50,002 | yes |
 | 2 | witness | 1 | 0 | 37,944 | yes |
 | 2 | participant | 2 | 0 | 1,788,322 | no |
-LARGE_ROWS
+| 2 | participant | 1 | 1, and the deposed leader stops | 374,688 | yes |
+| 2 | participant | 1 | 1 | 7,216,019 (18 minutes on 10 threads) | no |
+| 2 | participant | 2 | 1, and the deposed leader stops | 14,187,036 (9 minutes on 6 threads) | no |
+
+The configuration with 7 million states also reaches a late recovery that chooses to abort a forgotten commit, without
+effect.
 
 | Broken obligation of the caller | Violated property | States until found |
 |---|---|---|
 | Gated messages leave before the commit | A commit has every vote | 8,905 |
 | Entries carry no clock | A participant prepares at most once | 1,845 |
 | A gated message without writes gets no entry | The learner's conclusion is true | 1,831 |
-| A new leader drops the acceptor records | Applied decisions agree | DROP_COUNT |
+| A new leader drops the acceptor records | Applied decisions agree | 168,903 |
 
 Those four counts vary a little between runs, because the search is parallel.
 
 ## Not covered
 
-Two recoveries together with a leader change did not finish in 8 minutes, even when only searching for the bug of a new
-leader that reuses its predecessor's epoch. That is the case in which the epoch in a ballot matters, so only the
-simulator exercises it.
+- Two recoveries together with a lingering leader, and a recovery with 3 participants, were not run to completion.
+- A fifth bug, a new leader that reuses its predecessor's epoch, needs two recoveries and a leader change. A
+  breadth-first search found no counterexample in 10 minutes and did not finish, so it was removed. The model therefore
+  does not show that the epoch in a ballot is needed.

@@ -18,7 +18,7 @@ transaction and replication layers.
 ## Runs
 
 All used the development profile, with assertions. The local machine has 32 cores and was shared, at a load average of 45
-to 120, so its times are upper bounds. **No run has shown a safety violation or a crashed node.**
+to 120, so its times are upper bounds. **No run has shown lost data, a wrong result or a panic.**
 
 | Run | Commit | Load | Operations | Result |
 |---|---|---|---|---|
@@ -29,7 +29,13 @@ to 120, so its times are upper bounds. **No run has shown a safety violation or 
 | CI, three clusters at once | 6377aaf | 80/s, 96 accounts | 8,684 | Passed in 48 s |
 | 9 one-core machines | 7cae541 | 200/s, 216 accounts | 64,002 | Passed the checks, but collapsed twice |
 | Same, without wide calls | 6377aaf | 200/s, 216 accounts | 14,402 | Passed |
-MORE_ROWS
+| Local, seeds 1 to 3, 97 faults | 6377aaf | 80/s, 96 accounts | 47,016 | `availability` 4, from a defect of that check; otherwise passed |
+| Local, all 18 faults | 7a6b4f2 | the default | 53,508 | Passed the checks, but collapsed |
+| Same | dd00603 | the default | 46,653 | Collapse: `availability` 1 |
+| Same | dd00603 | 200/s, 216 accounts | 22,618 | Collapse; `outcomes` 1, the refused query |
+| Same | de17858 | the default | 46,391 | Collapse; `outcomes` 3, the refused query; `liveness` 1, SIGHUP |
+| Same | de17858 | 200/s, 216 accounts | 23,550 | Collapse; `liveness` 1, SIGHUP |
+| Local, 8 rolled-back disks | de17858 | 80/s, 96 accounts | 5,682 | Passed |
 
 CI was first written with 200/s on 15 accounts. It was set to the lighter load, before its first run, because the
 collapse below was already known. The command's default is still the load that fails.
@@ -43,8 +49,8 @@ not retrieved, so it has verdicts and no recovery times.
 
 ## Recovery times
 
-Commit gaps in ms, at 80/s. Without a fault, the gap at this rate is already 200 to 400 ms, so the target of a move cannot
-be resolved.
+Commit gaps in ms, at 80/s. The gap during a deploy, which pauses nothing, is already 170 to 640 ms at this rate, so the
+200 ms target of a move cannot be resolved.
 
 | Fault | Target | Local | CI | 9 machines, while collapsing |
 |---|---|---|---|---|
@@ -75,7 +81,14 @@ Removing parts of the load, after one burst of 600 operations at 200/s (one run 
 
 So the wide read-only call sustains the collapse. The same audit as a query does no harm.
 
-COLLAPSE_STATE
+**It is not fixed.** After de17858 more of the excess is refused with `overloaded`, and the local runs recovered during
+their second half, but calls still took up to 53 s. The load generator itself was starved of CPU at the start of those
+runs, and the test on separate machines was not repeated.
+
+### A query's timeout is reported as a refusal
+
+When a node gives up on a query, the Rust client returns `Error::Refused` with the code `timeout`. Its documentation
+allows only `Error::Timeout` for that. It is harmless and still open; `outcomes` fails on it.
 
 ### `timeline_unavailable` from a timeline that has a majority
 
@@ -90,3 +103,25 @@ The first runs began with seconds of `timeline_unavailable` before any fault. Th
 `/proc`; making it lazy did not help. The load itself had gaps of seconds. Growing the table of file descriptors at the
 start removed them, which fits Linux blocking a threaded process at each doubling of that table. The first two runs above
 had this defect, but the collapse also occurred without proxies, and after the fix.
+
+`availability` first required a commit on every account during an outage. At 80/s some accounts got no write, or only one
+just before the end, which gave four false alarms. It now requires a write that stalled in the first half. With that
+rule, the three histories pass, and the collapsed history of 7cae541 still fails.
+
+`rolled-back-disk` first replaced two directories, so the node noticed a copy from their inodes, and the peers' check was
+never needed. It now keeps the inodes, and the nodes log that peers refuted them. Only the runs on de17858 had this.
+
+In two runs the paused node ended with SIGHUP, at about the time when the shell that had started the run in the
+background exited. That fits the treatment of stopped processes in an orphaned process group. It was not confirmed.
+
+## Sensitivity
+
+One binary had three of the simulator's mutations at once.
+
+| Mutation | Result |
+|---|---|
+| A query does not wait for prepared attempts | Missed in 1,322 operations on 96 accounts. On 32 accounts, with 12 faults: `atomicity` 8, `query snapshots` 22. |
+| A message overtakes an undecided one | Missed in both runs |
+| A node ignores the peers that refute its disk | Missed in both runs, which had the defective `rolled-back-disk`. With the corrected fault, the run had not ended after 100 s, and gave no verdict. |
+
+So the light load of CI is a weak test of isolation. It should become the default load once that no longer collapses.

@@ -20,8 +20,6 @@ pub enum CallerBug {
     SkipsEmptyEntries,
     /// A new leader does not restore the acceptor records.
     DropsAcceptorRecords,
-    /// A new leader has the epoch of its predecessor.
-    ReusesEpoch,
 }
 
 /// What the committed log of a timeline holds about the attempt.
@@ -86,7 +84,7 @@ impl Leader {
     /// Returns the next leader, which knows only the committed log.
     pub fn elect_successor(&self) -> Intern<Self> {
         let log = self.log.expect("only the current leader has a successor");
-        let epoch = Epoch(self.epoch.0 + u64::from(self.bug != Some(CallerBug::ReusesEpoch)));
+        let epoch = Epoch(self.epoch.0 + 1);
         let record = log.record.clone().filter(|_| self.bug != Some(CallerBug::DropsAcceptorRecords));
         let site = Site::new(self.timeline, epoch, log.clock, log.vote.clone(), record);
         Intern::new(Self { epoch, site, ..self.clone() })

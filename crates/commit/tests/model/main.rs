@@ -109,10 +109,3 @@ fn dropping_acceptor_records_splits_the_decision() {
     let protocol = Protocol { do_leaders_linger: false, ..create_protocol(2, PARTICIPANTS_FIRST, 1, 1) };
     assert_bug_violates(CallerBug::DropsAcceptorRecords, AGREEMENT, protocol);
 }
-
-#[test]
-#[ignore = "takes minutes"]
-fn reusing_an_epoch_splits_the_decision() {
-    let protocol = Protocol { do_leaders_linger: false, ..create_protocol(2, PARTICIPANTS_FIRST, 2, 1) };
-    assert_bug_violates(CallerBug::ReusesEpoch, AGREEMENT, protocol);
-}

@@ -6,10 +6,12 @@ use anyhow::Context;
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use walkdir::WalkDir;
 
-/// Replaces `destination` with a copy of `source`.
+/// Replaces the contents of `destination` with a copy of those of `source`. The directory keeps its inode.
 pub fn replace_directory(source: &Path, destination: &Path) -> io::Result<()> {
-    if destination.exists() {
-        fs::remove_dir_all(destination)?;
+    fs::create_dir_all(destination)?;
+    for entry in fs::read_dir(destination)? {
+        let path = entry?.path();
+        if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
     }
     for entry in WalkDir::new(source) {
         let entry = entry?;
