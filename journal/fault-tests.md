@@ -17,7 +17,7 @@ transaction and replication layers.
 
 ## Runs
 
-All used the development profile, with assertions. The local machine has 32 cores and was shared, at a load average of 45
+All used the development profile, with assertions. The local machine has 32 cores and was shared, at a load average of 30
 to 120, so its times are upper bounds. **No run has shown lost data, a wrong result or a panic.**
 
 | Run | Commit | Load | Operations | Result |
@@ -35,6 +35,8 @@ to 120, so its times are upper bounds. **No run has shown lost data, a wrong res
 | Same | dd00603 | 200/s, 216 accounts | 22,618 | Collapse; `outcomes` 1, the refused query |
 | Same | de17858 | the default | 46,391 | Collapse; `outcomes` 3, the refused query; `liveness` 1, SIGHUP |
 | Same | de17858 | 200/s, 216 accounts | 23,550 | Collapse; `liveness` 1, SIGHUP |
+| Local, 4 faults, load average 50 | de17858 | the default, and 200/s on 216 accounts | 13,730 | Passed, no collapse |
+| Local, all 18 faults, load average 30 to 50 | de17858 | the default | 35,572 | Passed, no collapse |
 | Local, 8 rolled-back disks | de17858 | 80/s, 96 accounts | 5,682 | Passed |
 
 CI was first written with 200/s on 15 accounts. It was set to the lighter load, before its first run, because the
@@ -81,9 +83,11 @@ Removing parts of the load, after one burst of 600 operations at 200/s (one run 
 
 So the wide read-only call sustains the collapse. The same audit as a query does no harm.
 
-**It is not fixed.** After de17858 more of the excess is refused with `overloaded`, and the local runs recovered during
-their second half, but calls still took up to 53 s. The load generator itself was starved of CPU at the start of those
-runs, and the test on separate machines was not repeated.
+**On de17858 it depends on the machine's load.** At a load average of about 90, where the load generator itself was starved
+of CPU, calls still took up to 53 s, and the runs recovered only in their second half. At 30 to 50 the default load did
+not collapse: commit gaps were 119 ms after a kill, 873 ms after a pause, at most 1,246 ms after a cut and 158 ms in a
+move. One target was still missed: one-timeline writes took up to 4.0 s with one link cut, and 6.0 s in the backlog of
+`mixed`. The test on separate machines was not repeated, so the collapse is not shown to be gone.
 
 ### A query's timeout is reported as a refusal
 
@@ -124,4 +128,4 @@ One binary had three of the simulator's mutations at once.
 | A message overtakes an undecided one | Missed in both runs |
 | A node ignores the peers that refute its disk | Missed in both runs, which had the defective `rolled-back-disk`. With the corrected fault, the run had not ended after 100 s, and gave no verdict. |
 
-So the light load of CI is a weak test of isolation. It should become the default load once that no longer collapses.
+So the light load of CI is a weak test of isolation. It should become the default load once that passes on a busy machine.
