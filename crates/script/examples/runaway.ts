@@ -47,6 +47,11 @@ export default class Runaway extends Persistent {
   compareBackreferences() { for (;;) /^(a{50000})(?:\1b|a)*c/.test("a".repeat(200_000)); }
   compileAlternatives() { for (;;) new RegExp("a|".repeat(200_000)); }
   dropFromSparse() { new Array(HUGE).values().drop(HUGE).next(); }
+  sumSparse() { for (;;) (Math as any).sumPrecise(new Array(HUGE).keys()); }
+  searchIterator() { for (;;) (new Array(HUGE).values() as any).includes(1); }
+  joinIterator() { for (;;) (new Array(HUGE).values() as any).join(""); }
+  uniteWithSparse() { for (;;) (new Set() as any).union({ size: 1, has() {}, keys: () => new Array(HUGE).values() }); }
+  chainIterators() { let iterator = [1].values() as any; for (let index = 0; index < 200_000; index++) iterator = iterator.take(1); iterator.next(); }
   collectSparse() { for (;;) new Set(new Array(HUGE)); }
   parseNumber() { const text = "1".repeat(400_000); for (;;) Number(text); }
   compareStrings() { const [first, second] = ["é", "😀"].map((last) => "a".repeat(200_000).concat(last).trim()); for (;;) first < second; }

@@ -16,6 +16,8 @@ pub(crate) const MAX_OBJECT_BYTES: usize = vatline_model::MAX_ROW_BYTES / 2;
 pub(crate) const MAX_KEY_BYTES: usize = 4000;
 /// The keys, values and messages that one execution writes.
 pub(crate) const MAX_WRITTEN_BYTES: usize = 24 << 20;
+/// The map keys, scan bounds and undeclared field names that one execution reads. They are logged with its prepares.
+pub(crate) const MAX_READ_KEY_BYTES: usize = 64 << 20;
 /// The nesting of calls through references.
 pub(crate) const MAX_CALL_DEPTH: u32 = 1000;
 /// The number of times that a facet can be narrowed.

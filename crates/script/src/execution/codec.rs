@@ -12,6 +12,7 @@ use crate::quickjs::{JsResult, Kind, Resource, Thrown, Value};
 
 /// The clock is checked each time the output has advanced by this much.
 const CLOCK_CHECK_INTERVAL_BYTES: usize = 4096;
+const ACCESSOR_MESSAGE: &str = "an accessor cannot be stored or passed";
 /// A larger scratch buffer is freed after use.
 const MAX_SCRATCH_BYTES: usize = 64 << 10;
 
@@ -271,10 +272,13 @@ impl Encoder<'_, '_> {
         write_header: fn(&mut Writer, usize),
         describe_index: fn(usize) -> String,
     ) -> Result<(), EncodeError> {
-        let elements = array.elements()?;
-        write_header(self.writer, elements.len());
-        for (index, element) in elements.enumerate() {
-            self.write_value(&element?).map_err(|error| error.within(|| describe_index(index)))?;
+        let element_count = array.get_length()?;
+        write_header(self.writer, element_count as usize);
+        for index in 0..element_count {
+            // A getter could change what has been encoded, or what the guards check afterwards.
+            let element = array.get_own_element(index)?.ok_or_else(|| EncodeError::new_invalid(ACCESSOR_MESSAGE));
+            let result = element.and_then(|element| self.write_value(&element));
+            result.map_err(|error| error.within(|| describe_index(index as usize)))?;
         }
         Ok(())
     }
@@ -291,7 +295,7 @@ impl Encoder<'_, '_> {
             name.with_text(|text| self.writer.write_string(text))?;
             let result = match object.get_own(key.as_atom())? {
                 Some(value) => self.write_value(&value),
-                None => Err(EncodeError::new_invalid("an accessor cannot be stored or passed")),
+                None => Err(EncodeError::new_invalid(ACCESSOR_MESSAGE)),
             };
             result.map_err(|error| error.within(|| format!(".{}", runner.describe_key(key.as_atom()))))?;
         }

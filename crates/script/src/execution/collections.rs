@@ -75,7 +75,9 @@ impl Runner<'_> {
         lookup: fn(Key) -> CollectionOperation,
     ) -> JsResult<Value> {
         let collection = self.require_attachment(receiver, MAP)?;
-        let operation = lookup(self.encode_map_key(&collection, key)?);
+        let key = self.encode_map_key(&collection, key)?;
+        self.charge_read_key(key.len())?;
+        let operation = lookup(key);
         self.submit_operation(Operation::Collection { collection, operation })
     }
 
@@ -238,6 +240,8 @@ impl Runner<'_> {
         let prefix = collection.get_entry_prefix();
         while let Some(scan) = progress.get_next_page() {
             let rows = self.turn().scan_rows(prefix.timeline, &scan)?;
+            let last_key_bytes = rows.last().map_or(0, |(key, _)| key.len());
+            self.charge_read_key(scan.range.start.len() + scan.range.end.len() + last_key_bytes)?;
             for (key, row) in &rows {
                 self.charge_heap(row.as_bytes().len())?;
                 let value = self.decode_value(row.get_value().unwrap_or_default())?;

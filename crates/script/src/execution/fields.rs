@@ -59,7 +59,8 @@ impl Runner<'_> {
                 if !(1..=MAX_KEY_BYTES).contains(&column.len()) {
                     return Ok(None);
                 }
-                self.charge_heap(size_of::<FieldName>() + 2 * column.len())?;
+                self.charge_heap(size_of::<FieldName>() + column.len())?;
+                self.charge_read_key(column.len())?;
                 Rc::new(FieldName::new_undeclared(self.context.share_atom(key), column))
             }
         };

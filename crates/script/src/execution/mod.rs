@@ -38,7 +38,7 @@ use self::{objects::Instance, scheduler::Frame};
 use crate::{
     Limits,
     application::{Application, Class},
-    limits::MAX_WRITTEN_BYTES,
+    limits::{MAX_READ_KEY_BYTES, MAX_WRITTEN_BYTES},
     quickjs::{Context, JsResult, Resource, Thrown, Value},
     random::Generator,
     stack_trace,
@@ -72,6 +72,7 @@ pub struct Runner<'a> {
     /// Set by the first failure.
     early_end: Cell<Option<Box<Execution>>>,
     written_bytes: Cell<usize>,
+    read_key_bytes: Cell<usize>,
     id_generator: Generator,
     math_generator: Generator,
 }
@@ -119,6 +120,7 @@ impl<'a> Runner<'a> {
             result: Cell::new(None),
             early_end: Cell::new(None),
             written_bytes: Cell::new(0),
+            read_key_bytes: Cell::new(0),
             id_generator: Generator::new(invocation.seed, 0),
             math_generator: Generator::new(invocation.seed, 1),
         }
@@ -256,6 +258,16 @@ impl<'a> Runner<'a> {
             return Err(self.fail(ErrorCode::LimitExceeded, message));
         }
         Ok(())
+    }
+
+    /// Counts a key that becomes part of the read set.
+    fn charge_read_key(&self, byte_count: usize) -> JsResult<()> {
+        self.read_key_bytes.update(|total_bytes| total_bytes + byte_count);
+        if self.read_key_bytes.get() > MAX_READ_KEY_BYTES && !self.is_query() {
+            let message = format!("the keys that the transaction reads exceed max_read_key_bytes={MAX_READ_KEY_BYTES}");
+            return Err(self.fail(ErrorCode::LimitExceeded, message));
+        }
+        self.charge_heap(byte_count)
     }
 
     fn charge_heap(&self, byte_count: usize) -> JsResult<()> {

@@ -120,6 +120,35 @@ wrapMethods(Iterator.prototype, ["drop"], (original) =>
     return original.call(this, stepCount);
   });
 
+// QuickJS calls the `next` of a built-in iterator directly, without a poll or a check of the stack. So a chain of
+// helpers would overflow the stack, and a native loop over the holes of an array would not end.
+for (const iterator of [[].values().take(0), Iterator.from({ next() {} })]) {
+  wrapMethods(Object.getPrototypeOf(iterator), ["next"], (original) =>
+    function () {
+      return original.call(this);
+    });
+}
+
+function* iterateWithPolls(iterable) {
+  for (const value of iterable) yield value;
+}
+
+const continueWithPolls = (iterator) => iterateWithPolls({ [Symbol.iterator]: () => iterator });
+
+wrapMethods(Math, ["sumPrecise"], (original) => (numbers) => original(iterateWithPolls(numbers)));
+
+wrapMethods(Iterator.prototype, ["includes", "join"], (original) =>
+  function (...parameters) {
+    return apply(original, continueWithPolls(this), parameters);
+  });
+
+const SET_METHODS = ["difference", "intersection", "isDisjointFrom", "isSupersetOf", "symmetricDifference", "union"];
+wrapMethods(Set.prototype, SET_METHODS, (original) =>
+  function (other) {
+    const { size, has, keys } = other;
+    return original.call(this, { size, has: has.bind(other), keys: () => continueWithPolls(keys.call(other)) });
+  });
+
 // Normalization sorts each run of combining marks by insertion.
 const LONG_MARK_RUN = /\p{M}{32}/u;
 

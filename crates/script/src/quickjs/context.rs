@@ -11,6 +11,7 @@ use std::{
 };
 
 use rquickjs_sys as qjs;
+use vatline_model::Lane;
 
 use super::{Budget, Host, JsResult, OwnedAtom, Settlement, Thrown, Value, allocator, callbacks};
 use crate::Limits;
@@ -128,10 +129,13 @@ impl Context {
         let _exit = Exit(self);
         let available_bytes = stacker::remaining_stack().unwrap_or(usize::MAX).saturating_sub(STACK_RESERVE_BYTES);
         let limits = &Limits { stack_bytes: limits.stack_bytes.min(available_bytes), ..*limits };
+        // Native recursion, as in `JSON.parse`, never polls and ends in an error that code can catch. So its limit is
+        // the same in both lanes, or the result would depend on the lane.
+        let native_bytes = Limits::for_lane(Lane::Background).stack_bytes.min(available_bytes).max(limits.stack_bytes);
         // SAFETY: the runtime is live. The lifetime of `host` is erased, and `Exit` clears the pointer before it ends.
         unsafe {
             qjs::JS_UpdateStackTop(self.0.raw_runtime);
-            qjs::JS_SetMaxStackSize(self.0.raw_runtime, (limits.stack_bytes + STACK_MARGIN_BYTES) as qjs::size_t);
+            qjs::JS_SetMaxStackSize(self.0.raw_runtime, (native_bytes + STACK_MARGIN_BYTES) as qjs::size_t);
             self.0.host.set(Some(std::mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(host.into())));
         }
         self.budget().start(limits, start);

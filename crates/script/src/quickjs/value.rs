@@ -244,6 +244,13 @@ impl Value {
         unsafe { self.context.adopt(qjs::JS_GetPropertyUint32(self.context.as_raw(), self.raw, index)) }
     }
 
+    /// Returns an element without running a getter, or `None` for an accessor. A hole is `undefined`.
+    pub fn get_own_element(&self, index: u32) -> JsResult<Option<Self>> {
+        // SAFETY: the result is owned.
+        let key = unsafe { self.context.adopt_atom(qjs::JS_NewAtomUInt32(self.context.as_raw(), index)) }?;
+        self.get_own_or(key.as_atom(), Some(self.context.new_undefined()))
+    }
+
     /// Returns the `length` of an array.
     pub fn get_length(&self) -> JsResult<u32> {
         let mut length = 0;
@@ -272,13 +279,17 @@ impl Value {
 
     /// Returns the value of an own data property, or `None` for an accessor or an absent property.
     pub fn get_own(&self, key: Atom) -> JsResult<Option<Self>> {
+        self.get_own_or(key, None)
+    }
+
+    fn get_own_or(&self, key: Atom, absent: Option<Self>) -> JsResult<Option<Self>> {
         let (undefined, context) = (qjs::JS_UNDEFINED, &self.context);
         let mut descriptor =
             qjs::JSPropertyDescriptor { flags: 0, value: undefined, getter: undefined, setter: undefined };
         // SAFETY: the operands are live, and the values in a filled descriptor are owned.
         unsafe {
             if !check_status(qjs::JS_GetOwnProperty(context.as_raw(), &raw mut descriptor, self.raw, key.0))? {
-                return Ok(None);
+                return Ok(absent);
             }
             let [value, _, _] = [descriptor.value, descriptor.getter, descriptor.setter].map(|raw| context.wrap(raw));
             Ok((descriptor.flags as u32 & qjs::JS_PROP_GETSET == 0).then_some(value))

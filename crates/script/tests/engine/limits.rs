@@ -149,3 +149,55 @@ fn wide_turns_are_within_the_limits() {
     harness.expect_result("run", "10000");
     assert_eq!(harness.store.messages.len(), 20_000);
 }
+
+#[test]
+fn the_read_set_is_bounded() {
+    let mut harness = Harness::new(
+        "export default class Root extends Persistent {
+           map = new PersistentMap<string, number>();
+           async lookUp() { for (let index = 0; index < 20000; index++) await this.map.has('k'.repeat(3900) + index); }
+           async scan() { for (let index = 0; index < 20000; index++) await this.map.scan({ start: 'k'.repeat(3900) }); }
+         }",
+    );
+    for method in ["lookUp", "scan"] {
+        harness.expect_failure(method, ErrorCode::LimitExceeded, "max_read_key_bytes");
+    }
+}
+
+/// The getter would make the argument cyclic after it was encoded, and its guard would then recurse without end.
+#[test]
+fn an_array_element_with_a_getter_is_refused() {
+    let mut harness = Harness::new(
+        "type Tree = Tree[];
+         export default class Root extends Persistent {
+           receive(_tree: Tree) {}
+           run() {
+             const first: Tree = [];
+             const get = () => { first.push(first); return []; };
+             send(getRef(this)).receive(Object.defineProperty([first], 1, { get, enumerable: true }));
+           }
+         }",
+    );
+    harness.expect_failure("run", ErrorCode::InvalidValue, "arguments[0][1]: an accessor");
+}
+
+#[test]
+fn native_recursion_and_wrapped_built_ins_give_one_result_in_both_lanes() {
+    let source = "export default class Root extends Persistent {
+          parse() { try { return JSON.parse('['.repeat(5000) + ']'.repeat(5000)).length; } catch { return -1; } }
+          combine() {
+            const [first, second]: any[] = [new Set([1, 2]), new Map([[2, 0], [3, 0]])];
+            const iterator = first.union(second).values().map((value: number) => value * 2);
+            return [iterator.join('-'), first.isSupersetOf(new Set([2])), (Math as any).sumPrecise(first)];
+          }
+        }";
+    let run = move || {
+        for lane in [Lane::Inline, Lane::Background] {
+            let limits = Limits { cpu_time: Duration::from_secs(60), ..Limits::for_lane(lane) };
+            let mut harness = Harness::with_engine(ScriptEngine::with_limits(lane, limits), source);
+            harness.expect_result("parse", "1");
+            harness.expect_result("combine", r#"["2-4-6", true, 3]"#);
+        }
+    };
+    std::thread::Builder::new().stack_size(REQUIRED_THREAD_STACK_BYTES).spawn(run).unwrap().join().unwrap();
+}
