@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use http_body_util::BodyExt;
-use serde_json::{Map, Value as Json};
+use serde_json::Value as Json;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     task::block_in_place,
@@ -12,7 +12,9 @@ use tokio::{
 };
 use vatline_client::DEFAULT_TIMEOUT;
 use vatline_model::{ErrorCode, Failure, Token, TransactionId};
-use vatline_value::{MAX_DEPTH, Value, parse_token, parse_transaction_id};
+use vatline_value::{Value, parse_token, parse_transaction_id};
+
+use super::json::parse_json;
 
 /// Holds the largest value, 16 MiB, in base64.
 const MAX_BODY_BYTES: usize = 24 << 20;
@@ -83,7 +85,9 @@ async fn read_bytes<'a>(body: &mut Body, budget: &'a Semaphore) -> Result<(Vec<u
 }
 
 fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
-    let mut fields = parse_object(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))?;
+    let Json::Object(mut fields) = parse_json(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))? else {
+        return Err(refuse_request("the body must be a JSON object"));
+    };
     // A misspelled `id` would silently lose the idempotency of a call.
     if let Some(name) = fields.keys().find(|name| !FIELD_NAMES.contains(&name.as_str())) {
         return Err(refuse_request(format!("unknown field \"{name:.16}\": the fields are {}", FIELD_NAMES.join(", "))));
@@ -120,16 +124,4 @@ fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
         Some(_) => return Err(refuse_request(format!("timeout_ms must be a number from 1 to {MAX_TIMEOUT_MS}"))),
     };
     Ok(ApiRequest { target, method, arguments, id, timeout })
-}
-
-fn parse_object(bytes: &[u8]) -> Result<Map<String, Json>, Failure> {
-    match serde_json::from_slice(bytes) {
-        Ok(Json::Object(fields)) => Ok(fields),
-        Ok(_) => Err(refuse_request("the body must be a JSON object")),
-        // `serde_json` exposes this cause only through its message.
-        Err(error) if error.to_string().starts_with("recursion limit") => {
-            Err(Failure::new(ErrorCode::LimitExceeded, format!("the body's nesting exceeds max_depth={MAX_DEPTH}")))
-        }
-        Err(error) => Err(refuse_request(format!("the body is not valid JSON: {error}"))),
-    }
 }

@@ -5,6 +5,7 @@
 
 mod api;
 mod body;
+mod json;
 mod listener;
 mod monitoring;
 
