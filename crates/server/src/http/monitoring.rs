@@ -64,8 +64,16 @@ pub async fn handle_metrics(State(gateway): State<Arc<Gateway>>) -> Result<impl 
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 
+fn write_metric_header(text: &mut String, name: &str, kind: &str) -> std::fmt::Result {
+    let mut lines = include_str!("metric_help.txt").lines().filter_map(|line| line.split_once(' '));
+    if let Some((_, help)) = lines.find(|(listed, _)| name.strip_prefix("vatline_") == Some(listed)) {
+        writeln!(text, "# HELP {name} {help}")?;
+    }
+    writeln!(text, "# TYPE {name} {kind}")
+}
+
 /// Renders the Prometheus text format. Every number in a section of the report is `vatline_<section>_<field>`, so a
-/// layer adds a metric by adding a field.
+/// layer adds a metric by adding a field, and a line to `metric_help.txt`.
 fn render_metrics(report: &Value, response_counts: &BTreeMap<u16, u64>) -> Result<String, std::fmt::Error> {
     let mut text = String::new();
     for (section, fields) in report.as_object().into_iter().flatten() {
@@ -76,13 +84,15 @@ fn render_metrics(report: &Value, response_counts: &BTreeMap<u16, u64>) -> Resul
                 None => (field.clone(), value),
             };
             let kind = if field.ends_with("_total") { "counter" } else { "gauge" };
-            writeln!(text, "# TYPE vatline_{section}_{field} {kind}\nvatline_{section}_{field} {value}")?;
+            let name = format!("vatline_{section}_{field}");
+            write_metric_header(&mut text, &name, kind)?;
+            writeln!(text, "{name} {value}")?;
         }
     }
 
     let name = "vatline_request_duration_seconds";
     let histogram = DurationHistogram::deserialize(&report["server"]["request_durations"]).unwrap_or_default();
-    writeln!(text, "# TYPE {name} histogram")?;
+    write_metric_header(&mut text, name, "histogram")?;
     for (bound, count) in histogram.buckets {
         writeln!(text, "{name}_bucket{{le=\"{bound}\"}} {count}")?;
     }
@@ -90,14 +100,14 @@ fn render_metrics(report: &Value, response_counts: &BTreeMap<u16, u64>) -> Resul
     writeln!(text, "{name}_sum {}\n{name}_count {}", histogram.sum_seconds, histogram.sample_count)?;
 
     let name = "vatline_contended_cell_transactions";
-    writeln!(text, "# TYPE {name} gauge")?;
+    write_metric_header(&mut text, name, "gauge")?;
     for cell in Vec::<ContendedCell>::deserialize(&report["transactions"]["contended_cells"]).unwrap_or_default() {
         let ContendedCell { timeline, object, field, transaction_count } = cell;
         let field = field.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
         writeln!(text, r#"{name}{{timeline="{timeline}",object="{object}",field="{field}"}} {transaction_count}"#)?;
     }
 
-    writeln!(text, "# TYPE vatline_http_responses_total counter")?;
+    write_metric_header(&mut text, "vatline_http_responses_total", "counter")?;
     for (status, count) in response_counts {
         writeln!(text, r#"vatline_http_responses_total{{status="{status}"}} {count}"#)?;
     }
@@ -107,6 +117,17 @@ fn render_metrics(report: &Value, response_counts: &BTreeMap<u16, u64>) -> Resul
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_metric_has_help() {
+        use vatline_model::admin::{backup::ArchiveReport, server::ServerReport};
+        let mut report = json!(vatline_node::NodeReport::default());
+        (report["server"], report["archive"]) = (json!(ServerReport::default()), json!(ArchiveReport::default()));
+        let text = render_metrics(&report, &BTreeMap::new()).unwrap();
+        let names = text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next());
+        let undocumented: Vec<_> = names.filter(|name| !text.contains(&format!("# HELP {name} "))).collect();
+        assert_eq!(undocumented, [""; 0], "add these to metric_help.txt");
+    }
 
     #[test]
     fn converts_units_and_escapes_labels() {
