@@ -64,6 +64,10 @@ pub(crate) fn authorize_request(
                 |cause| Failure::new(ErrorCode::InvalidRequest, format!("invalid admin request: {cause}"));
             match serde_json::from_str(&json).map_err(|error| create_failure(error.to_string()))? {
                 AdminRequest::Transaction(request) => ClientRequest::Admin(request),
+                // The cut advances the clock, which must not overflow.
+                AdminRequest::Backup(BackupRequest::Seal { cut, .. }) if cut.0 > u64::MAX / 2 => {
+                    return Err(create_failure(format!("cut={} exceeds max_cut={}", cut.0, u64::MAX / 2)));
+                }
                 AdminRequest::Backup(request) => return Ok(AuthorizedRequest::Backup(request)),
                 AdminRequest::Directory(request) => return Ok(AuthorizedRequest::Directory(request)),
                 AdminRequest::Replication(request) => return Ok(AuthorizedRequest::Replication(request)),
@@ -82,7 +86,9 @@ fn check_operator(is_operator: bool) -> Result<(), Failure> {
 
 fn check_method(method: &str) -> Result<(), Failure> {
     if method.len() <= MAX_METHOD_BYTES {
-        return Ok(());
+        // With swapped parameters, a token would be stored in the turn's record.
+        let failure = || Failure::new(ErrorCode::InvalidRequest, "method must be the name of a method, not a token");
+        return vatline_value::parse_token(method).map_or(Ok(()), |_| Err(failure()));
     }
     let message = format!("method name of byte_count={} exceeds max_method_bytes={MAX_METHOD_BYTES}", method.len());
     Err(Failure::new(ErrorCode::LimitExceeded, message))
@@ -189,6 +195,10 @@ mod tests {
             get_call_refusal(Call { arguments: Value::Null.encode().unwrap(), ..call.clone() }),
             invalid_request
         );
+        let seal = serde_json::json!({"backup": {"seal": {"id": 1, "cut": u64::MAX}}});
+        assert_eq!(get_refusal(true, RequestBody::Admin(seal.to_string())), invalid_request);
+        let method = vatline_value::format_token(&call.target);
+        assert_eq!(get_call_refusal(Call { method, ..call.clone() }), invalid_request);
         assert_eq!(get_call_refusal(Call { method: "m".repeat(2000), ..call }), Some(ErrorCode::LimitExceeded));
     }
 }
