@@ -13,6 +13,7 @@ use crate::{
     context::Context,
     map::Version,
     message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Question, StatusAnswer},
+    retirement::Retirement,
 };
 
 /// Beyond this, questions are dropped, and their senders repeat them.
@@ -23,6 +24,7 @@ pub struct Answerer {
     /// Each question waits for the next flush, and for the map to reach its version.
     questions: BTreeMap<(NodeId, ExchangeId), (Version, Question)>,
     install_failure: Option<(DeployNumber, Failure)>,
+    pub retirement: Retirement,
 }
 
 impl Answerer {
@@ -62,7 +64,13 @@ impl Answerer {
                     status: replicator.get_leader_status(timeline),
                     is_serving: context.led_timelines.contains(&timeline),
                 },
-                Question::StoredClasses(classes) => find_stored_classes(context, replicator, &classes),
+                Question::StoredClasses(classes) => find_stored_classes(replicator, list_led_vats(context), &classes),
+                Question::RetireClasses(classes) => {
+                    self.retirement.set_classes(context, &classes);
+                    let mut vats = list_led_vats(context);
+                    vats.retain(|&vat| !classes.is_empty() && self.retirement.is_timeline_settled(replicator, vat));
+                    find_stored_classes(replicator, vats, &classes)
+                }
                 Question::Installation(deploy) => Answer::Installation(match &self.install_failure {
                     Some((failed_deploy, failure)) if *failed_deploy == deploy => Err(failure.clone()),
                     _ => Ok(()),
@@ -88,8 +96,11 @@ fn describe_node(context: &Context, replicator: &Replicator, transactions: Trans
     }
 }
 
-fn find_stored_classes(context: &Context, replicator: &mut Replicator, classes: &[String]) -> Answer {
-    let led_timelines: Vec<_> = context.led_timelines.range(TimelineId(1)..).copied().collect();
+fn list_led_vats(context: &Context) -> Vec<TimelineId> {
+    context.led_timelines.range(TimelineId(1)..).copied().collect()
+}
+
+fn find_stored_classes(replicator: &mut Replicator, led_timelines: Vec<TimelineId>, classes: &[String]) -> Answer {
     let mut stored_classes = BTreeSet::new();
     for &timeline in &led_timelines {
         let counts = replicator.read_row(timeline, &Key::new(KeySpace::ClassCount));

@@ -416,6 +416,10 @@ impl Placement for Directory {
         self.gossip.request_fetch(&mut self.context);
     }
 
+    fn is_class_retired(&self, class_name: &[u8]) -> bool {
+        self.answerer.retirement.contains(&self.context, class_name)
+    }
+
     fn take_spare_vat(&mut self, replica_count: Option<u8>) -> Option<TimelineId> {
         self.pools[get_pool_index(replica_count)].take_spare(&mut self.context)
     }

@@ -19,8 +19,10 @@ mod operations;
 mod planning;
 mod pool;
 mod restore;
+mod retirement;
 
 pub use config::{Config, MAX_NODE_ID, Settings, StartError};
 pub use directory::{Directory, DirectoryReport, Event};
 pub use message::Message;
+pub use planning::DEFAULT_REPLICA_COUNT;
 pub use restore::RestoredMap;

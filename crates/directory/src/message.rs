@@ -131,6 +131,8 @@ pub enum Question {
     StoredClasses(Vec<String>),
     Installation(DeployNumber),
     Load,
+    /// Like `StoredClasses`, and the receiver stops creating objects of exactly these classes.
+    RetireClasses(Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

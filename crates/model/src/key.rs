@@ -4,7 +4,7 @@ use std::{fmt, ops::Deref};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ObjectId, SmallBytes, TimelineId};
+use crate::{ObjectId, Row, SmallBytes, TimelineId};
 
 /// The maximum length of a row key, in bytes.
 pub const MAX_KEY_BYTES: usize = 4096;
@@ -133,6 +133,34 @@ pub struct Scan {
 impl Scan {
     pub fn forward(range: KeyRange, limit: u32) -> Self {
         Self { range, limit, is_reverse: false }
+    }
+}
+
+/// The first rows of a [`Scan`]. A row can have megabytes, so a row count alone bounds neither memory nor a frame.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScanPage {
+    pub rows: Vec<(Key, Row)>,
+    /// The size of the keys and the rows.
+    pub byte_count: usize,
+    /// The page has ended at one of its limits, so the range can have further rows.
+    pub is_full: bool,
+}
+
+impl ScanPage {
+    /// Takes at most `limit` of `rows`, and ends with the row that takes `byte_count` above `max_bytes`.
+    pub fn collect(mut rows: impl Iterator<Item = (Key, Row)>, limit: u32, max_bytes: usize) -> Self {
+        let mut page = Self::default();
+        while page.rows.len() < limit as usize && page.byte_count <= max_bytes {
+            let Some((key, row)) = rows.next() else { return page };
+            page.byte_count += key.len() + row.as_bytes().len();
+            page.rows.push((key, row));
+        }
+        Self { is_full: true, ..page }
+    }
+
+    /// Returns the key after which a scan continues, or `None` at the end of its range.
+    pub fn get_continuation(&self) -> Option<&Key> {
+        self.rows.last().filter(|_| self.is_full).map(|(key, _)| key)
     }
 }
 

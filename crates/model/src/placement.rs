@@ -17,6 +17,9 @@ pub trait Placement {
     /// Reports work of the leader of `timeline` that its row writes do not show, as a number of writes of equal cost.
     fn record_load(&mut self, timeline: TimelineId, write_count: u64);
 
+    /// Returns true if a deploy is dropping the class with this name, so that no object of it may be created.
+    fn is_class_retired(&self, class_name: &[u8]) -> bool;
+
     /// Takes a running timeline that is probably unclaimed, with `replica_count` replicas (`None` is the cluster's
     /// default). Returns `None`, and asks the directory for more, if this node has no spare; the caller polls.
     fn take_spare_vat(&mut self, replica_count: Option<u8>) -> Option<TimelineId>;

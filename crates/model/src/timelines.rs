@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorCode, Key, NodeId, ObjectId, Row, RowAddress, Scan, TimelineId, Timestamp};
+use crate::{ErrorCode, Key, NodeId, ObjectId, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp};
 
 /// Identifies one period of leadership. It is unique and increasing within a timeline: the log index of an entry that
 /// the leader committed before it began to serve.
@@ -77,7 +77,12 @@ pub trait Timelines {
     fn read_row(&mut self, timeline: TimelineId, key: &Key) -> Row;
 
     /// Returns the latest non-empty rows of `scan`, including writes that are not committed.
-    fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Vec<(Key, Row)>;
+    fn scan_page(&mut self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> ScanPage;
+
+    /// Like [`Self::scan_page`], for rows whose size is bounded otherwise.
+    fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Vec<(Key, Row)> {
+        self.scan_page(timeline, scan, usize::MAX).rows
+    }
 
     /// Adds a write to the open batch. An empty `row` deletes. All writes between two flushes commit atomically. The
     /// caller must call [`Self::request_commit`] before it returns to the node.

@@ -19,7 +19,6 @@ use crate::{
 };
 
 const PAGE_BYTES: usize = 1 << 20;
-const MAX_SCAN_ROW_COUNT: usize = 1024;
 
 /// The effect of the entries between the view and the cut.
 pub(crate) struct Overlay {
@@ -86,15 +85,12 @@ impl ExportJob {
         self.view.as_ref().map(|view| expect_readable(view.get_row(self.timeline, key))).unwrap_or_default()
     }
 
-    /// Scans start small and double, because the size of rows is unknown.
     fn scan_view(&self) -> impl Iterator<Item = (Key, Row)> {
-        let mut scan = Scan::forward(get_full_range(), 1);
+        let mut scan = Scan::forward(get_full_range(), u32::MAX);
         scan.range.start = self.start.clone();
         std::iter::from_fn(move || {
-            let rows = expect_readable(self.view.as_ref()?.scan_rows(self.timeline, &scan));
+            let rows = expect_readable(self.view.as_ref()?.scan_page(self.timeline, &scan, PAGE_BYTES)).rows;
             scan.range.start = rows.last()?.0.get_successor();
-            let byte_count: usize = rows.iter().map(|(key, row)| key.len() + row.as_bytes().len()).sum();
-            scan.limit = (PAGE_BYTES * rows.len() / byte_count).clamp(1, MAX_SCAN_ROW_COUNT.min(2 * rows.len())) as u32;
             Some(rows)
         })
         .flatten()

@@ -14,7 +14,7 @@ use indexmap::{
     map::{Entry, RawEntryApiV1},
 };
 use smallvec::SmallVec;
-use vatline_model::{Key, Row, Scan, TimelineId, prefetch::prefetch_bytes};
+use vatline_model::{Key, Row, Scan, ScanPage, TimelineId, prefetch::prefetch_bytes};
 use vatline_storage::{StateStore, StorageError};
 
 use crate::entry::{Batch, WriteKind, apply_patch, decode_row, decode_writes};
@@ -211,18 +211,18 @@ impl RowCache {
         }
     }
 
-    pub fn scan_rows(&mut self, store: &dyn StateStore, scan: &Scan) -> Vec<(Key, Row)> {
+    pub fn scan_page(&mut self, store: &dyn StateStore, scan: &Scan, max_bytes: usize) -> ScanPage {
         if scan.range.is_empty() || scan.limit == 0 {
-            return Vec::new();
+            return ScanPage::default();
         }
         self.index_spaces(scan);
         let keys = self.ordered_keys.range::<Key, _>(&scan.range.start..&scan.range.end);
         let get_cached = |key: &Key| (key.clone(), self.slots[key].row.clone());
-        let (stored, limit) = (self.scan_store(store, scan), scan.limit as usize);
+        let stored = self.scan_store(store, scan, max_bytes);
         if scan.is_reverse {
-            merge_rows(keys.rev().map(get_cached), stored, true).take(limit).collect()
+            ScanPage::collect(merge_rows(keys.rev().map(get_cached), stored, true), scan.limit, max_bytes)
         } else {
-            merge_rows(keys.map(get_cached), stored, false).take(limit).collect()
+            ScanPage::collect(merge_rows(keys.map(get_cached), stored, false), scan.limit, max_bytes)
         }
     }
 
@@ -243,12 +243,12 @@ impl RowCache {
 
     /// Iterates over all stored rows of the range, in pages that double from `scan.limit`. A checkpoint between two
     /// pages changes only rows that are cached.
-    fn scan_store(&self, store: &dyn StateStore, scan: &Scan) -> impl Iterator<Item = (Key, Row)> {
+    fn scan_store(&self, store: &dyn StateStore, scan: &Scan, max_bytes: usize) -> impl Iterator<Item = (Key, Row)> {
         let mut next_scan = Some(scan.clone());
         std::iter::from_fn(move || {
             let mut scan = next_scan.take()?;
-            let page = expect_readable(store.scan_rows(self.timeline, &scan));
-            if let Some((last_key, _)) = page.get(scan.limit as usize - 1) {
+            let page = expect_readable(store.scan_page(self.timeline, &scan, max_bytes));
+            if let Some(last_key) = page.get_continuation() {
                 if scan.is_reverse {
                     scan.range.end = last_key.clone();
                 } else {
@@ -257,7 +257,7 @@ impl RowCache {
                 scan.limit = scan.limit.saturating_mul(2);
                 next_scan = Some(scan).filter(|scan| !scan.range.is_empty());
             }
-            Some(page)
+            Some(page.rows)
         })
         .flatten()
     }

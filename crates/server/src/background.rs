@@ -140,7 +140,7 @@ impl BackgroundPool {
                     Ok(()) => self.workers.len() - 1,
                     Err(_) if !self.workers.is_empty() => return,
                     Err(error) => {
-                        let failure = Failure::new(ErrorCode::LimitExceeded, format!("cannot start a thread: {error}"));
+                        let failure = Failure::new(ErrorCode::Overloaded, format!("cannot start a thread: {error}"));
                         let fail_job = |job: Box<BackgroundJob>| JobResult::from_failure(job.id(), failure.clone());
                         return self.failures.extend(self.queue.drain(..).map(fail_job));
                     }

@@ -24,9 +24,11 @@ const SOURCE: &str = r#"
 import { Persistent } from "vatline";
 export default class Root extends Persistent {
   hang() {}
+  lackThread() { return 1; }
   getAnswer() { return 42; }
 }"#;
 
+static IS_THREAD_MISSING: AtomicBool = AtomicBool::new(true);
 static IS_TEST_FINISHED: AtomicBool = AtomicBool::new(false);
 
 /// Sends every call to the background lane, where `hang` does not return.
@@ -44,6 +46,9 @@ impl Engine for StuckEngine {
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
         if self.0 == Lane::Inline {
             return Execution::OverBudget;
+        }
+        if invocation.method == "lackThread" && IS_THREAD_MISSING.load(Ordering::Relaxed) {
+            return Execution::Failed(Failure::new(ErrorCode::Overloaded, "cannot start a thread"));
         }
         while invocation.method == "hang" && !IS_TEST_FINISHED.load(Ordering::Relaxed) {
             std::hint::spin_loop();
@@ -83,6 +88,13 @@ async fn a_stuck_execution_is_aborted_and_its_thread_replaced() {
     let result = call.send().await;
     assert!(matches!(&result, Err(Error::Aborted(failure)) if failure.code == ErrorCode::LimitExceeded), "{result:?}");
     assert_eq!(client.call(root, "getAnswer", &[]).await.unwrap().as_i64(), Some(42));
+
+    // A job that gets no thread is refused, and its id stays usable.
+    let mut refused_call = client.prepare_call(root, "lackThread", &[], CallOptions::default()).unwrap();
+    let result = refused_call.send().await;
+    assert!(matches!(&result, Err(Error::Refused(failure)) if failure.code == ErrorCode::Overloaded), "{result:?}");
+    IS_THREAD_MISSING.store(false, Ordering::Relaxed);
+    assert_eq!(refused_call.send().await, Ok(Some(1.into())));
 
     // The late result of the abandoned thread has no effect, and a stopped server releases its ports and directory.
     IS_TEST_FINISHED.store(true, Ordering::Relaxed);

@@ -159,3 +159,21 @@ fn compaction_bounds_the_number_of_files() {
         assert!(file_count < 10, "{name} has file_count={file_count}");
     }
 }
+
+#[test]
+fn a_page_ends_at_its_byte_limit_and_a_bound_can_exceed_the_key_limit() {
+    let directory = tempfile::tempdir().unwrap();
+    for store in [open_store(directory.path()), Arc::new(MemoryStore::new())] {
+        let mut checkpoint = Checkpoint::new(LogSequence::FIRST);
+        (0..10).for_each(|index| {
+            checkpoint.write_row(TimelineId(1), Key::from(&[index][..]), Row::from_value(&[0; 1000]))
+        });
+        store.apply_checkpoint(checkpoint).unwrap();
+        let [start, end] = [3, 0xff].map(|byte| Key::from(&vec![byte; 100_000][..]));
+        let scan = Scan::forward(KeyRange { start, end }, u32::MAX);
+        let page = store.scan_page(TimelineId(1), &scan, 2500).unwrap();
+        assert_eq!((page.rows.len(), page.get_continuation()), (3, Some(&Key::from(&[6][..]))));
+        let page = store.scan_page(TimelineId(1), &scan, 1 << 20).unwrap();
+        assert_eq!((page.rows.len(), page.get_continuation()), (6, None));
+    }
+}

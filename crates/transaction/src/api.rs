@@ -96,6 +96,8 @@ pub struct Settings {
     /// How long a new request may wait for its first execution before later ones are refused as `overloaded`.
     pub max_queue_delay: Duration,
     pub max_running_transactions: usize,
+    /// The size of the arguments of all running transactions above which requests are refused as `overloaded`.
+    pub max_argument_bytes: usize,
     /// The number of conflicts on a row, each within 100 ms of the last, that turns group commit on for it.
     pub hot_conflict_count: u32,
     pub max_batch_members: usize,
@@ -126,6 +128,7 @@ impl Default for Settings {
             result_retention: Duration::from_secs(24 * 3600),
             max_queue_delay: Duration::from_millis(150),
             max_running_transactions: 20_000,
+            max_argument_bytes: 256 << 20,
             hot_conflict_count: 4,
             max_batch_members: 1024,
             max_queued_members: 2048,

@@ -203,6 +203,8 @@ pub(crate) enum Refusal {
     OutboxFull {
         destination: TimelineId,
     },
+    /// The work creates an object of a class that a deploy is dropping.
+    ClassRetired,
 }
 
 /// A transaction that its root has forwarded to the leader of a hot row.

@@ -25,7 +25,8 @@ const CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 enum Step {
     Synchronize(ExchangeId),
-    /// `survey` is `None` between two rounds.
+    /// `survey` is `None` between two rounds. The first pass disturbs no transaction of a deploy that is refused. The
+    /// second retires the classes, so that its result stays true.
     CheckClasses {
         survey: Option<ExchangeId>,
         unchecked: BTreeSet<TimelineId>,
@@ -34,7 +35,12 @@ enum Step {
     },
     Store(ExchangeId),
     Install(ExchangeId),
-    /// Old code ran between the check and the installation, and can have created the first object of a dropped class.
+    /// Ends the retirement of a deploy that has failed.
+    Reinstate {
+        survey: ExchangeId,
+        failure: Failure,
+    },
+    /// A node that has restarted or was unreachable knows of no retirement, and can have run the old code.
     RecheckClasses {
         survey: ExchangeId,
         unreachable_nodes: Vec<NodeId>,
@@ -48,6 +54,7 @@ pub struct Deployment {
     /// The deploy that this one replaces.
     previous: DeployNumber,
     dropped_classes: Vec<String>,
+    is_retiring: bool,
     step: Step,
 }
 
@@ -90,7 +97,15 @@ impl Deployment {
         root_object: ObjectId,
     ) -> Self {
         let step = Step::Synchronize(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT));
-        Self { application, root_object, nonce, previous: DeployNumber(0), dropped_classes: Vec::new(), step }
+        Self {
+            application,
+            root_object,
+            nonce,
+            previous: DeployNumber(0),
+            dropped_classes: Vec::new(),
+            is_retiring: false,
+            step,
+        }
     }
 
     pub fn poll(
@@ -102,6 +117,12 @@ impl Deployment {
     ) -> Option<Result<DeployReply, Failure>> {
         let (unreachable_nodes, orphaned_classes) = match self.advance(context, exchanges, timelines) {
             Ok(result) => result?,
+            // After a timeout the deploy can still take effect.
+            Err(failure) if failure.code != ErrorCode::Timeout && std::mem::take(&mut self.is_retiring) => {
+                let survey = start_class_survey(context, exchanges, Question::RetireClasses(Vec::new()));
+                self.step = Step::Reinstate { survey, failure };
+                return None;
+            }
             Err(failure) => return Some(Err(failure)),
         };
         let root = sign_reference(context.map.deploy().expect("the deploy is in the map").root);
@@ -132,7 +153,10 @@ impl Deployment {
             }
             Step::CheckClasses { survey: survey @ None, next_round, .. } => {
                 if context.poll_timer(next_round, CLASS_CHECK_INTERVAL) {
-                    *survey = Some(start_class_survey(context, exchanges, &self.dropped_classes));
+                    let create_question =
+                        if self.is_retiring { Question::RetireClasses } else { Question::StoredClasses };
+                    *survey =
+                        Some(start_class_survey(context, exchanges, create_question(self.dropped_classes.clone())));
                 }
                 context.wake_at(*next_round);
             }
@@ -144,7 +168,11 @@ impl Deployment {
                 context.wake_now();
                 check_dropped_classes(&collect_stored_classes(answers, unchecked))?;
                 match unchecked.first() {
-                    None => self.start_storing(context, exchanges),
+                    None if self.is_retiring => self.start_storing(context, exchanges),
+                    None => {
+                        self.is_retiring = true;
+                        self.start_class_check(context);
+                    }
                     Some(timeline) if context.now >= *deadline => {
                         let classes = self.dropped_classes.join(", ");
                         let message = format!(
@@ -174,8 +202,12 @@ impl Deployment {
                 if self.dropped_classes.is_empty() {
                     return Ok(Some((unreachable_nodes, Vec::new())));
                 }
-                let survey = start_class_survey(context, exchanges, &self.dropped_classes);
+                let survey =
+                    start_class_survey(context, exchanges, Question::StoredClasses(self.dropped_classes.clone()));
                 self.step = Step::RecheckClasses { survey, unreachable_nodes };
+            }
+            Step::Reinstate { survey, failure } => {
+                return exchanges.take_answers(context, timelines, *survey).map_or(Ok(None), |_| Err(failure.clone()));
             }
             Step::RecheckClasses { survey, unreachable_nodes } => {
                 return Ok(exchanges.take_answers(context, timelines, *survey).map(|answers| {
@@ -199,12 +231,16 @@ impl Deployment {
         if self.dropped_classes.is_empty() {
             self.start_storing(context, exchanges);
         } else {
-            let unchecked = context.map.live_assignments().skip(1).map(|(timeline, _)| timeline).collect();
-            let deadline = context.now + CLASS_CHECK_TIMEOUT;
-            self.step = Step::CheckClasses { survey: None, unchecked, next_round: context.now, deadline };
-            context.wake_now();
+            self.start_class_check(context);
         }
         Ok(())
+    }
+
+    fn start_class_check(&mut self, context: &mut Context) {
+        let unchecked = context.map.live_assignments().skip(1).map(|(timeline, _)| timeline).collect();
+        let deadline = context.now + CLASS_CHECK_TIMEOUT;
+        self.step = Step::CheckClasses { survey: None, unchecked, next_round: context.now, deadline };
+        context.wake_now();
     }
 
     fn start_installation(&mut self, context: &Context, exchanges: &mut Exchanges) {
@@ -225,8 +261,8 @@ impl Deployment {
     }
 }
 
-fn start_class_survey(context: &Context, exchanges: &mut Exchanges, classes: &[String]) -> ExchangeId {
-    exchanges.start_survey(context, context.map.get_nodes(), Question::StoredClasses(classes.to_vec()), SURVEY_TIMEOUT)
+fn start_class_survey(context: &Context, exchanges: &mut Exchanges, question: Question) -> ExchangeId {
+    exchanges.start_survey(context, context.map.get_nodes(), question, SURVEY_TIMEOUT)
 }
 
 /// Returns the classes that have objects, and removes the timelines that were searched from `unchecked`.

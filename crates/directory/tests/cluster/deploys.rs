@@ -159,3 +159,33 @@ fn a_deploy_cannot_lower_the_version_of_a_class() {
     assert_eq!(deploy_version(3, 2), Ok(DeployNumber(2)));
     assert_eq!(deploy_version(4, 3), Ok(DeployNumber(3)));
 }
+
+fn count_retirements(cluster: &mut Cluster, class: &str) -> usize {
+    let nodes = cluster.get_running_nodes().into_iter();
+    nodes.filter(|&node| cluster.get_process(node).directory.is_class_retired(class.as_bytes())).count()
+}
+
+#[test]
+fn a_dropped_class_is_retired_before_the_deploy_and_its_prepared_objects_are_found() {
+    let mut cluster = Cluster::start(5, 9);
+    deploy(&mut cluster, "one", &["Root", "Account"]).unwrap();
+    let (vat, prepared_key) = (TimelineId(2), Key::new(KeySpace::Prepared).with_suffix(b"attempt"));
+    assert!(cluster.write_row(vat, prepared_key.clone(), Row::from_value(b"creates an account")));
+    let request = cluster.send_request(NodeId(1), build_request(1, "two", &["Root"]));
+    cluster.wait_until(SECOND, |cluster| count_retirements(cluster, "Account") == 5);
+    assert_eq!(count_retirements(&mut cluster, "Root"), 0);
+
+    cluster.run_for(SECOND);
+    set_class_count(&mut cluster, vat, "Account", 1);
+    assert!(cluster.write_row(vat, prepared_key, Row::default()));
+    let failure = cluster.wait_for_reply::<DeployReply>(request).unwrap_err();
+    assert!(failure.message.starts_with("the deploy drops class Account, which"), "{failure}");
+    assert_eq!(count_retirements(&mut cluster, "Account"), 0);
+    assert_installed(&mut cluster, 1, "one");
+
+    set_class_count(&mut cluster, vat, "Account", 0);
+    deploy(&mut cluster, "two", &["Root"]).unwrap();
+    assert_eq!(count_retirements(&mut cluster, "Account"), 5);
+    deploy(&mut cluster, "three", &["Root", "Account"]).unwrap();
+    assert_eq!(count_retirements(&mut cluster, "Account"), 0);
+}

@@ -215,6 +215,8 @@ impl Replica {
         self.drive_raft(context, |raft| {
             step_raft(raft, message);
             if let Some(progress) = raft.mut_prs().get_mut(raft_id) {
+                // In `raft` 0.7 a late rejection can lower `next_idx` to `matched`, where no probe's answer counts.
+                progress.next_idx = progress.next_idx.max(progress.matched + 1);
                 // A new allocation is in the CPU cache, which this buffer will not be at the timeline's next entry.
                 progress.ins.maybe_free_buffer();
             }

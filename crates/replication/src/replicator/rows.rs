@@ -2,8 +2,8 @@
 
 use smallvec::SmallVec;
 use vatline_model::{
-    BatchNumber, Key, LeaderStatus, NodeId, Row, RowAddress, Scan, TimelineId, Timelines, Timestamp, TurnRecord,
-    Urgency,
+    BatchNumber, Key, LeaderStatus, NodeId, Row, RowAddress, Scan, ScanPage, TimelineId, Timelines, Timestamp,
+    TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -60,8 +60,8 @@ impl Timelines for Replicator {
         })
     }
 
-    fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Vec<(Key, Row)> {
-        self.with_leader(timeline, |leader, context| leader.rows.scan_rows(&*context.store, scan))
+    fn scan_page(&mut self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> ScanPage {
+        self.with_leader(timeline, |leader, context| leader.rows.scan_page(&*context.store, scan, max_bytes))
     }
 
     fn write_row(&mut self, timeline: TimelineId, key: Key, row: Row) {

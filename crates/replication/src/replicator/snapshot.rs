@@ -26,9 +26,6 @@ const MAX_OUTGOING_SESSION_COUNT: usize = 64;
 const MAX_INCOMING_SESSION_COUNT: usize = 256;
 const RETRANSMISSION_TICK_COUNT: u32 = 4;
 const INCOMING_TIMEOUT_TICK_COUNT: u32 = 40;
-/// A page of a scan starts small and doubles, because the size of rows is unknown.
-const FIRST_PAGE_ROW_COUNT: u32 = 4;
-const MAX_PAGE_ROW_COUNT: u32 = 256;
 
 /// Returns the range of all keys.
 pub(crate) fn get_full_range() -> KeyRange {
@@ -51,19 +48,12 @@ struct Outgoing {
 impl Outgoing {
     /// Fills the chunk with about `max_bytes` of rows, and returns their size.
     fn read_chunk(&mut self, max_bytes: usize) -> usize {
-        let mut byte_count = 0;
-        while !self.chunk.is_last && byte_count < max_bytes.max(1) {
-            let page = expect_readable(self.view.scan_rows(self.route.timeline, &self.scan));
-            self.chunk.is_last = page.len() < self.scan.limit as usize;
-            let Some((last_key, _)) = page.last() else { break };
-            let page_bytes: usize = page.iter().map(|(key, row)| key.len() + row.as_bytes().len()).sum();
-            let fitting_row_count = (max_bytes * page.len() / page_bytes / 2).clamp(1, MAX_PAGE_ROW_COUNT as usize);
+        let page = expect_readable(self.view.scan_page(self.route.timeline, &self.scan, max_bytes));
+        if let Some(last_key) = page.get_continuation() {
             self.scan.range.start = last_key.get_successor();
-            self.scan.limit = (self.scan.limit * 2).min(fitting_row_count as u32);
-            self.chunk.rows.extend(page);
-            byte_count += page_bytes;
         }
-        byte_count
+        (self.chunk.rows, self.chunk.is_last) = (page.rows, !page.is_full);
+        page.byte_count
     }
 
     fn send_chunk(&mut self, context: &mut Context) {
@@ -165,7 +155,7 @@ impl Replicator {
             recipient,
             term,
             view: context.store.open_view(),
-            scan: Scan::forward(get_full_range(), FIRST_PAGE_ROW_COUNT),
+            scan: Scan::forward(get_full_range(), u32::MAX),
             chunk: SnapshotChunk { session_id, number: 0, header, rows: Vec::new(), is_last: false },
             is_chunk_due: true,
             silent_tick_count: 0,

@@ -4,6 +4,7 @@
 //! therefore reaches every protocol step without naming messages, and survives changes of the protocol. Every run ends
 //! with all the checkers.
 
+mod admission;
 mod backup;
 mod cells;
 mod commit;

@@ -120,3 +120,19 @@ fn receiver_acknowledges_to_the_new_leader_of_a_timeline_that_it_does_not_host()
     }
     Ok(())
 }
+
+/// As one log entry, enough of them would exceed the limit of a peer frame, and the timeline would never commit again.
+#[test]
+fn large_timers_that_are_due_together_fire_in_bounded_entries() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let steps = (0..30).map(|_| create_send(&mut simulation, B, 3000, &vec![Step::Throw; 200_000])).collect();
+    let (_, task) = simulation.submit_call(A, steps);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.cluster.captured_frames = Some(Vec::new());
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(sum_reports(&simulation, None, |report| report.messages_delivered_total), 30);
+    let max_frame_bytes = simulation.cluster.captured_frames.iter().flatten().map(|frame| frame.bytes.len()).max();
+    assert!(max_frame_bytes < Some(3 << 20), "max_frame_bytes={max_frame_bytes:?}");
+    Ok(())
+}

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use vatline_model::{Key, Row, Scan, TimelineId};
+use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
 
 use super::{Checkpoint, StateReader, StateStore};
 use crate::{LogSequence, StorageError};
@@ -44,14 +44,14 @@ impl StateReader for MemoryStore {
         Ok(self.lock_contents().rows.get(&timeline).and_then(|rows| rows.get(key)).cloned().unwrap_or_default())
     }
 
-    fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError> {
+    fn scan_page(&self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> Result<ScanPage, StorageError> {
         let contents = self.lock_contents();
         let Some(rows) = contents.rows.get(&timeline).filter(|_| !scan.range.is_empty()) else {
-            return Ok(Vec::new());
+            return Ok(ScanPage::default());
         };
-        let range = rows.range(&scan.range.start..&scan.range.end).map(|(key, row)| (key.clone(), row.clone()));
-        let limit = scan.limit as usize;
-        Ok(if scan.is_reverse { range.rev().take(limit).collect() } else { range.take(limit).collect() })
+        let mut range = rows.range(&scan.range.start..&scan.range.end).map(|(key, row)| (key.clone(), row.clone()));
+        let rows = std::iter::from_fn(|| if scan.is_reverse { range.next_back() } else { range.next() });
+        Ok(ScanPage::collect(rows, scan.limit, max_bytes))
     }
 
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {

@@ -5,7 +5,7 @@ mod lsm;
 mod memory;
 
 use bytes::Bytes;
-use vatline_model::{Key, Row, Scan, TimelineId};
+use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
 
 pub use checkpoint::Checkpoint;
 pub(crate) use lsm::LsmStore;
@@ -18,7 +18,12 @@ pub trait StateReader: Send + Sync {
     /// Returns the row, which is empty if it is absent.
     fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError>;
 
-    fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError>;
+    fn scan_page(&self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> Result<ScanPage, StorageError>;
+
+    /// Like [`Self::scan_page`], for rows whose size is bounded otherwise.
+    fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError> {
+        Ok(self.scan_page(timeline, scan, usize::MAX)?.rows)
+    }
 
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError>;
 

@@ -18,6 +18,9 @@ use crate::{
     router::Health,
 };
 
+/// Further numbers of one request are ignored, and their results expire.
+const MAX_ACKNOWLEDGED_COUNT: usize = 16_384;
+
 /// What a transaction invokes.
 pub(crate) struct Target {
     pub kind: InvocationKind,
@@ -64,13 +67,36 @@ impl Transactions {
                     Some(Failure::new(ErrorCode::Cancelled, "an outcome request for this id arrived before the call"));
             }
             ClientRequest::Acknowledge { timeline, session, numbers } => {
-                if self.require_leadership(host, requester, timeline).is_some() {
-                    self.acknowledge_results(host, timeline, session, &numbers);
-                    self.shared.respond(requester, ResponseBody::Done);
-                }
+                self.handle_acknowledgement(host, requester, timeline, session, &numbers);
             }
             ClientRequest::Admin(request) => self.handle_admin_request(host, requester, request),
         }
+    }
+
+    /// The request has no token, so it must neither start a probe of an invented timeline nor write for an invented
+    /// session.
+    fn handle_acknowledgement(
+        &mut self,
+        host: &mut Host,
+        requester: Requester,
+        timeline: TimelineId,
+        session: SessionId,
+        numbers: &[u64],
+    ) {
+        if !self.leaders.contains_key(&timeline) && host.placement.get_replicas(timeline).is_empty() {
+            host.placement.request_refresh();
+            return self.shared.respond(requester, ResponseBody::NotLeader { leader: None });
+        }
+        if self.require_leadership(host, requester, timeline).is_none() {
+            return;
+        }
+        if !numbers.is_empty() && self.leaders[&timeline].open_outcomes(host).has_session(session) {
+            if self.admit_request(host, requester, timeline).is_none() {
+                return;
+            }
+            self.acknowledge_results(host, timeline, session, numbers);
+        }
+        self.shared.respond(requester, ResponseBody::Done);
     }
 
     pub(crate) fn start_query(&mut self, host: &mut Host, requester: Requester, target: Target, timeout: Duration) {
@@ -126,6 +152,8 @@ impl Transactions {
             format!("requests have waited for {queue_delay:?}")
         } else if running_count >= settings.max_running_transactions {
             format!("{running_count} transactions are running")
+        } else if self.executor.argument_bytes > settings.max_argument_bytes {
+            format!("the running transactions have argument_bytes={}", self.executor.argument_bytes)
         } else if host.timelines.is_backlogged(timeline) {
             format!("replication of timeline {timeline} is behind")
         } else {
@@ -143,7 +171,7 @@ impl Transactions {
 
     fn acknowledge_results(&mut self, host: &mut Host, timeline: TimelineId, session: SessionId, numbers: &[u64]) {
         let Some(leader) = self.leaders.get_mut(&timeline).filter(|_| !numbers.is_empty()) else { return };
-        for &number in numbers {
+        for &number in numbers.iter().take(MAX_ACKNOWLEDGED_COUNT) {
             leader.open_outcomes(host).acknowledge_result(&OutcomeId::Numbered { session, number });
         }
         leader.request_commit(&mut self.shared, host, Urgency::Deferred);
@@ -151,6 +179,7 @@ impl Transactions {
 
     fn start_transaction(&mut self, host: &mut Host, epoch: Epoch, target: Target, origin: Origin) -> &mut Transaction {
         let Target { kind, reference, method, arguments } = target;
+        self.executor.argument_bytes += arguments.len();
         let mut seed = [0; 16];
         self.executor.seeds.fill(&mut seed);
         let wall_time_ms = host.now.wall.as_millis() as u64;

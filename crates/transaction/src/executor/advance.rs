@@ -257,6 +257,13 @@ impl Transactions {
                         .map(|(key, _)| RowAddress { timeline, key });
                     transaction.exact_rows.extend(addresses);
                 }
+                // It runs again on the new code, or on the old if the deploy is refused.
+                Refusal::ClassRetired => {
+                    host.placement.request_refresh();
+                    transaction.invalidate_cache();
+                    self.release_reservations(host, &mut transaction);
+                    return self.suspend(host, transaction, Phase::Sleeping);
+                }
                 Refusal::OutboxFull { destination } => {
                     let failure = self.describe_overload(&format!(
                         "the outbox of timeline {timeline} for timeline {destination} is full"
@@ -367,6 +374,7 @@ impl Transactions {
         if let Some(hot) = &transaction.window {
             self.executor.windows.record_finish(host, hot);
         }
+        self.executor.argument_bytes -= transaction.invocation.arguments.len();
         if !transaction.is_in_doubt {
             transaction.cache.vats.iter().for_each(|&(_, timeline)| host.placement.return_spare_vat(timeline));
         }

@@ -32,7 +32,7 @@ pub struct JobResult {
 }
 
 impl JobResult {
-    /// The result of a job whose thread the watchdog gave up on.
+    /// The result of a job whose thread the watchdog gave up on, or with `overloaded`, of one that got no thread.
     pub fn from_failure(job: JobId, failure: Failure) -> Self {
         Self {
             id: job,
@@ -122,7 +122,13 @@ impl Transactions {
         } else if is_stale {
             return self.resume(host, transaction);
         }
-        self.handle_execution(host, transaction, execution, workspace, Freshness::Unknown);
+        match execution {
+            // This node could not run the job, which says nothing about the turn.
+            Execution::Failed(failure) if failure.code == vatline_model::ErrorCode::Overloaded => {
+                self.refuse(host, transaction, failure)
+            }
+            execution => self.handle_execution(host, transaction, execution, workspace, Freshness::Unknown),
+        }
     }
 
     fn take_job_owner(&mut self, job: JobId) -> Option<Box<Transaction>> {

@@ -168,6 +168,8 @@ pub(crate) struct Executor {
     waiting: FxHashMap<TaskId, Box<Transaction>>,
     /// Those of `waiting` that can run again. They go before `admitted`, since they may hold locks.
     resumed: VecDeque<TaskId>,
+    /// The size of the arguments of `admitted` and `waiting`.
+    argument_bytes: usize,
     /// The first waiting call with each id.
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     attempts: BTreeMap<AttemptId, Attempt>,
@@ -186,6 +188,7 @@ impl Executor {
             admitted: VecDeque::new(),
             waiting: FxHashMap::default(),
             resumed: VecDeque::new(),
+            argument_bytes: 0,
             originals: BTreeMap::new(),
             attempts: BTreeMap::new(),
             hot_hints: HotHints::default(),

@@ -7,7 +7,7 @@ use vatline_model::{Key, Row, RowAddress, Scan, TimelineId, Timelines};
 
 use crate::{
     cells::{Fetched, RowSource},
-    leader::Leader,
+    leader::{Leader, MAX_SCAN_BYTES},
 };
 
 /// The latest rows of the timelines that this node serves, and copies of the others.
@@ -34,7 +34,9 @@ impl RowSource for LocalSource<'_> {
 
     fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
         if self.leaders.contains_key(&timeline) {
-            return Some(self.timelines.scan_rows(timeline, scan));
+            // A page that is too large is fetched, and the fetch fails the transaction.
+            let page = self.timelines.scan_page(timeline, scan, MAX_SCAN_BYTES);
+            return (page.byte_count <= MAX_SCAN_BYTES).then_some(page.rows);
         }
         self.fetched.get_scan(timeline, scan)
     }

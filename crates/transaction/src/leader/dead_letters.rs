@@ -35,8 +35,8 @@ fn parse_id(id: &str) -> Option<Key> {
 
 impl Leader {
     pub fn list_dead_letters(&self, host: &mut Host, limit: u32) -> Vec<DeadLetter> {
-        let rows =
-            host.timelines.scan_rows(self.timeline, &Scan::forward(KeyRange::from_space(KeySpace::DeadLetter), limit));
+        let scan = Scan::forward(KeyRange::from_space(KeySpace::DeadLetter), limit);
+        let rows = host.timelines.scan_page(self.timeline, &scan, super::MAX_SCAN_BYTES).rows;
         let describe = |(key, row): (Key, Row)| {
             let StoredDeadLetter { source, message, failure, wall_time_ms } = decode_row(&row)?;
             let (object, method) = (message.target.object, message.method);

@@ -25,7 +25,7 @@ use crate::{
 
 /// A reply takes no further row or scan beyond this size.
 const TARGET_REPLY_BYTES: usize = 2 << 20;
-const MAX_SCAN_BYTES: usize = 20 << 20;
+pub(crate) const MAX_SCAN_BYTES: usize = 20 << 20;
 /// For how long one fetch of a long query extends the retention of history.
 const LONG_QUERY_LEASE: Duration = Duration::from_secs(10);
 
@@ -227,10 +227,11 @@ impl Leader {
             let changed_keys: Vec<Key> =
                 undo.keys().filter(|key| scan.range.contains(key)).map(|&key| key.clone()).collect();
             let base_scan = Scan { limit: scan.limit.saturating_add(changed_keys.len() as u32), ..scan.clone() };
-            let scanned = overlay_scan(scan, &host.timelines.scan_rows(self.timeline, &base_scan), changed_keys, view);
+            let base = host.timelines.scan_page(self.timeline, &base_scan, MAX_SCAN_BYTES);
+            let scanned = overlay_scan(scan, &base.rows, changed_keys, view);
             let scan_bytes: usize = scanned.iter().map(|(key, row)| key.len() + row.as_bytes().len()).sum();
-            if scan_bytes > MAX_SCAN_BYTES {
-                return FetchResult::TooLarge { byte_count: scan_bytes as u64 };
+            if scan_bytes.max(base.byte_count) > MAX_SCAN_BYTES {
+                return FetchResult::TooLarge { byte_count: scan_bytes.max(base.byte_count) as u64 };
             }
             scans.push(scanned);
             byte_count += scan_bytes;

@@ -25,6 +25,7 @@ use std::{
 
 pub(crate) use contention::touches_columns;
 pub(crate) use dead_letters::StoredDeadLetter;
+pub(crate) use fetch::MAX_SCAN_BYTES;
 pub(crate) use validate::Freshness;
 use vatline_commit::Site;
 use vatline_model::{
@@ -76,8 +77,8 @@ pub(crate) struct Leader {
     inboxes: BTreeMap<TimelineId, Inbox>,
     /// The due time of the application timer for which a `FireTimers` is scheduled.
     pub next_timer_ms: Option<u64>,
-    /// While a purge is scheduled, the key from which it continues.
-    purge_cursor: Option<Key>,
+    /// While a purge is scheduled, its own row and the key from which it continues.
+    purge_cursor: Option<(Key, Key)>,
 }
 
 impl Leader {

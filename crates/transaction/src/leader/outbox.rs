@@ -182,14 +182,8 @@ impl Leader {
             return;
         }
         let limit = shared.settings.max_delivery_messages.min(channel.message_count.try_into().unwrap_or(u32::MAX));
-        let mut messages: Vec<(Position, Message)> = Vec::new();
-        let mut byte_count = 0;
-        for (_, row) in host.timelines.scan_rows(self.timeline, &Scan::forward(range, limit)) {
-            if byte_count < MAX_DELIVERY_BYTES {
-                byte_count += row.as_bytes().len();
-                messages.extend(decode_row::<(Position, Message)>(&row));
-            }
-        }
+        let page = host.timelines.scan_page(self.timeline, &Scan::forward(range, limit), MAX_DELIVERY_BYTES);
+        let messages: Vec<(Position, Message)> = page.rows.iter().filter_map(|(_, row)| decode_row(row)).collect();
         if messages.is_empty() {
             return;
         }
@@ -223,12 +217,17 @@ impl Leader {
     }
 
     pub(super) fn fire_timers(&mut self, shared: &mut Shared, host: &mut Host, scheduled_ms: u64) {
-        if self.next_timer_ms.take_if(|next_ms| *next_ms == scheduled_ms).is_none() {
+        if self.next_timer_ms != Some(scheduled_ms) {
             return;
         }
+        if host.timelines.is_backlogged(self.timeline) {
+            return self.schedule(shared, host, shared.settings.probe_delay, LeaderTimer::FireTimers(scheduled_ms));
+        }
+        self.next_timer_ms = None;
         let end = Key::new(KeySpace::Timer).with_suffix(&(host.now.wall.as_millis() as u64 + 1).to_be_bytes());
         let scan = Scan::forward(KeyRange { start: Key::new(KeySpace::Timer), end }, MAX_FIRED_TIMERS);
-        let rows = host.timelines.scan_rows(self.timeline, &scan);
+        // The messages become one log entry, which must fit in a frame.
+        let rows = host.timelines.scan_page(self.timeline, &scan, MAX_DELIVERY_BYTES).rows;
         if !rows.is_empty() {
             rows.iter().for_each(|(key, _)| host.timelines.write_row(self.timeline, key.clone(), Row::default()));
             let messages = rows.iter().filter_map(|(_, row)| decode_row::<(u64, Message)>(row));

@@ -9,30 +9,32 @@ use super::{Leader, history::Change};
 use crate::{Host, codec::decode_row, outcomes::StoredResult, shared::Shared, timers::LeaderTimer};
 
 const STEP_ROWS: u32 = 512;
+const STEP_BYTES: usize = 1 << 20;
 const STEP_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Leader {
     pub(super) fn schedule_purge(&mut self, shared: &mut Shared, host: &Host) {
         if self.purge_cursor.is_none() {
-            self.purge_cursor = Some(Key::default());
+            self.purge_cursor = Some(Default::default());
             self.schedule(shared, host, STEP_INTERVAL, LeaderTimer::Purge);
         }
     }
 
     pub(super) fn purge_rows(&mut self, shared: &mut Shared, host: &mut Host) {
-        let cursor = self.purge_cursor.take().unwrap_or_default();
+        let (continued_key, cursor) = self.purge_cursor.take().unwrap_or_default();
         let scan = Scan::forward(KeyRange::from_space(KeySpace::Purge), STEP_ROWS);
-        let mut remaining_count = STEP_ROWS;
-        let mut next_cursor = Key::default();
+        let (mut remaining_count, mut remaining_bytes) = (STEP_ROWS, STEP_BYTES);
         for (purge_key, _) in host.timelines.scan_rows(self.timeline, &scan) {
             let mut range = KeyRange::from_prefix(&Key::from(&purge_key[1..]));
-            if range.contains(&cursor) {
+            if purge_key == continued_key {
                 range.start = cursor.clone();
             }
             let timestamp = shared.clock.tick(host.now);
-            for (key, before) in host.timelines.scan_rows(self.timeline, &Scan::forward(range, remaining_count)) {
-                remaining_count -= 1;
-                next_cursor = key.get_successor();
+            let page = host.timelines.scan_page(self.timeline, &Scan::forward(range, remaining_count), remaining_bytes);
+            let next_cursor = page.get_continuation().map(Key::get_successor);
+            remaining_count = remaining_count.saturating_sub(page.rows.len() as u32 + 1);
+            remaining_bytes = remaining_bytes.saturating_sub(page.byte_count);
+            for (key, before) in page.rows {
                 host.timelines.write_row(self.timeline, key.clone(), Row::default());
                 let (after, added_columns) = (Row::default(), Box::default());
                 self.record_change(
@@ -41,13 +43,12 @@ impl Leader {
                     Change { key, before, after, added_columns, logged_at: timestamp, committed_at: timestamp },
                 );
             }
-            if remaining_count > 0 {
-                remaining_count -= 1;
-                host.timelines.write_row(self.timeline, purge_key, Row::default());
+            if next_cursor.is_none() {
+                host.timelines.write_row(self.timeline, purge_key.clone(), Row::default());
             }
             self.request_commit(shared, host, Urgency::Deferred);
-            if remaining_count == 0 {
-                self.purge_cursor = Some(next_cursor);
+            if next_cursor.is_some() || remaining_count == 0 {
+                self.purge_cursor = Some(next_cursor.map(|cursor| (purge_key, cursor)).unwrap_or_default());
                 return self.schedule(shared, host, STEP_INTERVAL, LeaderTimer::Purge);
             }
         }
@@ -64,10 +65,10 @@ impl Leader {
     ) -> (bool, Option<Key>) {
         let space = KeyRange::from_space(KeySpace::Result);
         let scan = Scan::forward(KeyRange { start: start.max(space.start), end: space.end }, STEP_ROWS);
-        let rows = host.timelines.scan_rows(self.timeline, &scan);
-        let next_start = rows.get(STEP_ROWS as usize - 1).map(|(key, _)| key.get_successor());
+        let page = host.timelines.scan_page(self.timeline, &scan, STEP_BYTES);
+        let next_start = page.get_continuation().map(Key::get_successor);
         let mut has_expired = false;
-        for (key, row) in rows {
+        for (key, row) in page.rows {
             if decode_row::<StoredResult>(&row).is_some_and(|result| result.wall_time_ms < cutoff_ms) {
                 self.open_outcomes(host).expire_result(key);
                 has_expired = true;

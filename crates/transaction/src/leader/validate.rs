@@ -32,6 +32,14 @@ impl Leader {
         if let Some(destination) = destinations.find(|&destination| self.is_outbox_full(shared, destination)) {
             return Err(Refusal::OutboxFull { destination });
         }
+        // The class counts have the highest key.
+        if let Some((_, counts)) = work.rows.last().filter(|(key, _)| key.is_in(vatline_model::KeySpace::ClassCount))
+            && counts
+                .iter_additions()
+                .any(|(class, addition)| addition.delta > 0 && host.placement.is_class_retired(class))
+        {
+            return Err(Refusal::ClassRetired);
+        }
         if freshness == Freshness::Current && self.locks.is_empty() {
             return Ok(());
         }
@@ -55,7 +63,8 @@ impl Leader {
             }
             is_range_refused |= work.scans.iter().any(|read| {
                 let scan = Scan::forward(read.range.clone(), read.row_count + 1);
-                Digest::from_rows(&host.timelines.scan_rows(self.timeline, &scan)) != read.version
+                Digest::from_rows(&host.timelines.scan_page(self.timeline, &scan, super::MAX_SCAN_BYTES).rows)
+                    != read.version
             });
         }
         if refused_rows.is_empty() && !is_range_refused {

@@ -137,6 +137,11 @@ impl Outcomes<'_> {
         find_in_runs(&self.find_archive_row(&key, number)?, number)
     }
 
+    pub fn has_session(&mut self, session: SessionId) -> bool {
+        let key = OutcomeId::Numbered { session, number: 0 }.get_outcome_key();
+        !self.timelines.read_row(self.timeline, &key).is_empty()
+    }
+
     pub fn find_result(&mut self, id: &OutcomeId) -> Option<StoredResult> {
         decode_row(&self.timelines.read_row(self.timeline, &id.get_result_key()))
     }

@@ -24,6 +24,12 @@ pub(super) fn encode_row_key(timeline: TimelineId, row_key: &[u8]) -> Key {
     Key::from(&[ROW_TAG][..]).with_suffix(&timeline.0.to_be_bytes()).with_suffix(row_key)
 }
 
+/// Encodes an end of a range. The tree panics at a key above 64 KiB, and the truncated bound has the same position
+/// among the stored keys, which are shorter.
+pub(super) fn encode_bound(timeline: TimelineId, bound: &[u8]) -> Key {
+    encode_row_key(timeline, &bound[..bound.len().min(vatline_model::MAX_KEY_BYTES + 1)])
+}
+
 /// Splits a replica key or a row key into the timeline and the remaining bytes.
 pub(super) fn decode_key(key: &[u8]) -> (TimelineId, &[u8]) {
     let (timeline, row_key) = key[1..].split_first_chunk().expect("a timeline follows the tag");

@@ -31,7 +31,7 @@ use lsm_tree::{
     compaction::Leveled,
     config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy},
 };
-use vatline_model::{Key, Row, Scan, TimelineId};
+use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
 
 use self::{
     damage::convert_error,
@@ -196,8 +196,8 @@ impl StateReader for LsmStore {
         self.lock_view().get_row(timeline, key)
     }
 
-    fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError> {
-        self.lock_view().scan_rows(timeline, scan)
+    fn scan_page(&self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> Result<ScanPage, StorageError> {
+        self.lock_view().scan_page(timeline, scan, max_bytes)
     }
 
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {

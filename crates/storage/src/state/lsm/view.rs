@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
 use lsm_tree::{AnyTree, Slice};
-use vatline_model::{Key, Row, Scan, TimelineId};
+use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
 
 use super::{
     damage::{convert_error, record_damage},
@@ -44,19 +44,21 @@ impl StateReader for View {
         value.map_or(Ok(Row::default()), |value| self.decode_row(&value))
     }
 
-    fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError> {
-        if scan.range.is_empty() {
-            return Ok(Vec::new());
+    fn scan_page(&self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> Result<ScanPage, StorageError> {
+        let range = keys::encode_bound(timeline, &scan.range.start)..keys::encode_bound(timeline, &scan.range.end);
+        if range.is_empty() {
+            return Ok(ScanPage::default());
         }
-        let range = keys::encode_row_key(timeline, &scan.range.start)..keys::encode_row_key(timeline, &scan.range.end);
         let mut entries = self.tables.scan_range(range);
-        std::iter::from_fn(|| if scan.is_reverse { entries.next_back() } else { entries.next() })
-            .take(scan.limit as usize)
-            .map(|entry| {
-                let (key, value) = entry.map_err(convert_error("scan", &self.directory))?;
-                Ok((Key::from(keys::decode_key(&key).1), self.decode_row(&value)?))
-            })
-            .collect()
+        let decode_entry = |entry: lsm_tree::Result<(Slice, Slice)>| {
+            let (key, value) = entry.map_err(convert_error("scan", &self.directory))?;
+            Ok((Key::from(keys::decode_key(&key).1), self.decode_row(&value)?))
+        };
+        let mut first_error = None;
+        let rows = std::iter::from_fn(|| if scan.is_reverse { entries.next_back() } else { entries.next() })
+            .map_while(|entry| decode_entry(entry).map_err(|error| first_error = Some(error)).ok());
+        let page = ScanPage::collect(rows, scan.limit, max_bytes);
+        first_error.map_or(Ok(page), Err)
     }
 
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {
