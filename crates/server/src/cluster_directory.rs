@@ -116,7 +116,9 @@ impl ClusterDirectory {
         for name in [MANIFEST_FILE, "nodes", "cluster.key", "ca.key"] {
             ensure!(!path.join(name).exists(), "{} already has {name}: choose an empty directory", path.display());
         }
+        let missing_count = directory.path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+        sync_directories(directory.path.ancestors().skip(1).take(missing_count))?;
 
         let CertificateAuthority(authority) = CertificateAuthority::generate()?;
         let members = nodes.iter().map(|node| node.member.clone()).collect();
@@ -301,7 +303,8 @@ pub(crate) fn replace_json_file(path: &Path, document: &impl Serialize) -> anyho
     let temporary_path = path.with_extension("json.new");
     write_file(&temporary_path, &(serde_json::to_string_pretty(document)? + "\n"), PUBLIC_MODE)?;
     fs::rename(&temporary_path, path).with_context(|| format!("cannot replace {}", path.display()))?;
-    sync_directories(path.parent())
+    // The parent of a bare file name is the empty path, which cannot be opened.
+    sync_directories(std::path::absolute(path)?.parent())
 }
 
 fn sync_directories<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::Result<()> {

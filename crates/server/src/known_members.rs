@@ -25,7 +25,12 @@ pub struct KnownMembers {
 
 impl KnownMembers {
     pub fn load(config: &Config) -> anyhow::Result<Self> {
-        let path = config.known_members_file.clone();
+        let path = std::path::absolute(&config.known_members_file)?;
+        // The first write follows a `node add`, when it would be too late to stop every node.
+        let probe_path = path.with_extension("json.new");
+        std::fs::write(&probe_path, "").and_then(|()| std::fs::remove_file(&probe_path)).with_context(|| {
+            format!("cannot write {}: set known_members_file to a writable path outside data_directory", path.display())
+        })?;
         let recorded = if path.exists() {
             serde_json::from_str(&read_text_file(&path)?).with_context(|| format!("invalid {}", path.display()))?
         } else {
@@ -38,14 +43,20 @@ impl KnownMembers {
         &self.recorded
     }
 
+    /// Returns false for a cluster so small that each timeline has one replica.
+    pub fn is_replicated(&self) -> bool {
+        let members = if self.recorded.is_empty() { &self.founders } else { &self.recorded };
+        members.len() >= vatline_directory::DEFAULT_REPLICA_COUNT.into()
+    }
+
     /// Rewrites the file if the members have changed. While all are founders, there is no file.
     pub fn update(&mut self, members: Vec<Member>) {
         let has_only_founders = self.recorded.is_empty() && members.iter().all(|member| self.founders.contains(member));
         if !has_only_founders && members != self.recorded {
-            if let Err(error) = write_known_members(&self.path, &members) {
-                tracing::warn!("{error:#}; set known_members_file to a writable path outside data_directory");
+            match write_known_members(&self.path, &members) {
+                Ok(()) => self.recorded = members,
+                Err(error) => tracing::error!("{error:#}; the next change of the cluster or restart tries again"),
             }
-            self.recorded = members;
         }
     }
 }

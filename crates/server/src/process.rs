@@ -5,6 +5,9 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
+/// Holds the default numbers of clients and HTTP connections and 1,000 peers. It takes 256 KiB in the kernel.
+const DESCRIPTOR_TABLE_SIZE: u64 = 32_768;
+
 /// A node has a connection to every peer, and the usual soft limit is 1,024.
 pub fn raise_file_descriptor_limit() {
     let mut limit = getrlimit(Resource::Nofile);
@@ -12,6 +15,12 @@ pub fn raise_file_descriptor_limit() {
     limit.current = limit.maximum.or(limit.current.max(Some(10_240)));
     if let Err(error) = setrlimit(Resource::Nofile, limit) {
         tracing::warn!(%error, ?limit, "cannot raise the file descriptor limit");
+    }
+    // Linux doubles the table on demand, and with several threads each doubling waits for an RCU grace period. That
+    // would be in `accept` or `connect` on the protocol thread. The table never shrinks.
+    let table_size = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(DESCRIPTOR_TABLE_SIZE);
+    if let Err(error) = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), table_size as i32 - 1) {
+        tracing::debug!(%error, table_size, "cannot grow the file descriptor table");
     }
 }
 
@@ -38,4 +47,18 @@ fn read_clock_seconds(clock: ClockId) -> f64 {
 pub fn get_resident_memory_bytes() -> Option<u64> {
     let page_count: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * rustix::param::page_size() as u64)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_descriptor_table_is_grown_in_advance() {
+        raise_file_descriptor_limit();
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let table_size: u64 =
+            status.lines().find_map(|line| line.strip_prefix("FDSize:")?.trim().parse().ok()).unwrap();
+        assert!(table_size >= DESCRIPTOR_TABLE_SIZE.min(get_connection_quota() as u64 * 4), "table_size={table_size}");
+    }
 }

@@ -16,7 +16,7 @@ use vatline_client::{Client, ClientConfig, Seed};
 use vatline_model::{Engine, Lane, admin::server::ServerReport};
 use vatline_node::{Node, Storage};
 use vatline_script::{ConsoleSink, Limits, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
-use vatline_storage::{DataDirectory, DataDirectoryOptions};
+use vatline_storage::{DataDirectory, DataDirectoryOptions, StorageError};
 use vatline_value::ClusterKey;
 
 use crate::{
@@ -216,14 +216,26 @@ impl Startup {
         let mut clock = Clock::new();
         let mut directory_options = DataDirectoryOptions::new(&config.cluster_id, config.node_id);
         directory_options.cache_bytes = config.storage.block_cache_bytes;
-        let DataDirectory { condition, log, store } = DataDirectory::open(&config.data_directory, &directory_options)?;
+        let known_members = KnownMembers::load(&config)?;
+        directory_options.is_replicated = known_members.is_replicated();
+        let DataDirectory { condition, log, store } = match DataDirectory::open(
+            &config.data_directory,
+            &directory_options,
+        ) {
+            Err(error @ StorageError::Damaged { .. }) => {
+                anyhow::bail!(
+                    "{error}; no other node has this data, so restore a backup, or delete the data directory to start empty"
+                )
+            }
+            result => result?,
+        };
 
         let engine_console = console.clone();
         let create_engine: CreateEngine = Arc::new(move |lane| {
             let console = engine_console.clone();
             (options.create_engine)(lane, Box::new(move |line| console.append_line(line)))
         });
-        let known_members = KnownMembers::load(&config)?;
+
         let node_config = vatline_node::Config {
             node_id: config.node_id,
             initial_members: config.members.iter().map(Into::into).collect(),

@@ -51,11 +51,13 @@ pub struct DataDirectoryOptions {
     pub node: NodeId,
     /// The capacity of the state store's block cache.
     pub cache_bytes: u64,
+    /// Whether other nodes have the data too. If not, damaged files are the only copy, and are not moved aside.
+    pub is_replicated: bool,
 }
 
 impl DataDirectoryOptions {
     pub fn new(cluster_id: impl Into<String>, node: NodeId) -> Self {
-        Self { cluster_id: cluster_id.into(), node, cache_bytes: 32 << 20 }
+        Self { cluster_id: cluster_id.into(), node, cache_bytes: 32 << 20, is_replicated: true }
     }
 }
 
@@ -67,13 +69,13 @@ pub struct DataDirectory {
 }
 
 impl DataDirectory {
-    /// Creates or opens the directory at `path`, and verifies the log. It never returns [`StorageError::Damaged`] for
-    /// existing files: they are moved aside, and the result is empty, with [`DiskCondition::Damaged`].
+    /// Creates or opens the directory at `path`, and verifies the log. If the data is replicated, damaged files are
+    /// moved aside, and the result is empty, with [`DiskCondition::Damaged`].
     pub fn open(path: &Path, options: &DataDirectoryOptions) -> Result<Self, StorageError> {
         let path = &std::path::absolute(path).map_err(StorageError::wrap_io("resolve", path))?;
         let lock = lock_directory(path)?;
         match Self::open_active(path, options, &lock) {
-            Err(error @ StorageError::Damaged { .. }) => {
+            Err(error @ StorageError::Damaged { .. }) if options.is_replicated => {
                 let mut candidates = (1..).map(|number| path.join(format!("damaged-{number}")));
                 let damaged_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
                 tracing::error!(%error, ?damaged_path, "moving damaged data aside to rejoin with an empty disk");

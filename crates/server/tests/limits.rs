@@ -1,0 +1,89 @@
+//! Large entries, dropped classes and unusable files, on an embedded node with the real engine and state store.
+
+use std::{net::TcpListener, time::Duration};
+
+use tempfile::TempDir;
+use vatline_client::{Client, ClientConfig, Error};
+use vatline_model::{ErrorCode, NodeId, Token, admin::directory::Class};
+use vatline_server::{
+    ClusterDirectory, NodePlan, Server, ServerOptions,
+    config::{Address, Config, MemberConfig},
+};
+
+const SOURCE: &str = r#"
+import { Persistent, PersistentMap, create } from "vatline";
+export class Item extends Persistent {}
+export default class Root extends Persistent {
+  map = new PersistentMap<number, Uint8Array>();
+  fill(first: number) { for (let key = first; key < first + 15; key++) this.map.set(key, new Uint8Array(1 << 20)); }
+  async count(limit: number) { return (await this.map.scan({ limit })).length; }
+  async createItem() { await create(Item, []); return true; }
+}"#;
+
+fn create_cluster() -> (TempDir, Config) {
+    let path = tempfile::tempdir().unwrap();
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [address, http_address] =
+        listeners.map(|listener| Address::new("127.0.0.1", listener.local_addr().unwrap().port()).unwrap());
+    let member = MemberConfig { id: NodeId(1), address, failure_domain: String::new() };
+    let directory = ClusterDirectory::create(path.path(), &[NodePlan { member, http_address }], None).unwrap();
+    let mut config = Config::load(&directory.get_config_path(NodeId(1))).unwrap();
+    config.replication.disk_stall_timeout = Duration::from_secs(60);
+    (path, config)
+}
+
+async fn deploy_classes(client: &Client, class_names: &[&str]) -> Token {
+    let bundle = vatline_compiler::compile_sources(&[("app.ts", SOURCE)]).unwrap();
+    let mut application = bundle.to_application();
+    application.classes.retain(|Class { name, .. }| class_names.contains(&name.as_str()));
+    client.deploy(application).await.unwrap().root
+}
+
+async fn start_application() -> (Server, Client, Token, TempDir) {
+    let (path, config) = create_cluster();
+    let server = Server::start(config, ServerOptions::default()).unwrap();
+    let client = Client::new(ClientConfig::load(path.path()).unwrap()).unwrap().with_timeout(Duration::from_secs(120));
+    let root = deploy_classes(&client, &["Root", "Item"]).await;
+    (server, client, root, path)
+}
+
+#[tokio::test]
+async fn a_scan_of_large_entries_is_bounded() {
+    let (_server, client, root, _path) = start_application().await;
+    for first_key in [0, 15] {
+        client.call(root, "fill", &[first_key.into()]).await.unwrap();
+    }
+    assert_eq!(client.call(root, "count", &[10.into()]).await.unwrap().as_i64(), Some(10));
+    let Err(Error::Aborted(failure)) = client.call(root, "count", &[30.into()]).await else { panic!("no abort") };
+    // The page ends with the 20th entry, instead of loading all 30.
+    assert!(failure.code == ErrorCode::LimitExceeded && failure.message.contains("returned 2097"), "{failure}");
+}
+
+#[tokio::test]
+async fn no_object_of_a_retired_class_is_created() {
+    let (_server, client, root, _path) = start_application().await;
+    // The code keeps the class, as that of an execution from before the deploy does.
+    deploy_classes(&client, &["Root"]).await;
+    let result = client.with_timeout(Duration::from_secs(1)).call(root, "createItem", &[]).await;
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+    deploy_classes(&client, &["Root", "Item"]).await;
+    assert_eq!(client.call(root, "createItem", &[]).await.unwrap().as_bool(), Some(true));
+}
+
+#[test]
+fn a_sole_node_does_not_replace_its_damaged_data() {
+    let (_path, config) = create_cluster();
+    drop(Server::start(config.clone(), ServerOptions::default()).unwrap());
+    std::fs::remove_file(config.data_directory.join("active/state/current")).unwrap();
+    let error = Server::start(config.clone(), ServerOptions::default()).err().unwrap();
+    assert!(error.to_string().contains("no other node has this data"), "{error:#}");
+    assert!(!config.data_directory.join("damaged-1").exists());
+}
+
+#[test]
+fn a_node_does_not_start_if_it_cannot_record_the_members() {
+    let (path, mut config) = create_cluster();
+    config.known_members_file = path.path().join("absent/known-members.json");
+    let error = Server::start(config, ServerOptions::default()).err().unwrap();
+    assert!(error.to_string().contains("set known_members_file"), "{error:#}");
+}
