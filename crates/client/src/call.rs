@@ -44,6 +44,8 @@ pub struct PreparedCall {
     session_number: Option<u64>,
     may_be_proposed: bool,
     is_answered: bool,
+    /// The cluster drops an acknowledged result, and would answer a repeat as if it had been `undefined`.
+    acknowledged_response: Option<ResponseBody>,
     is_id_revealed: AtomicBool,
 }
 
@@ -89,6 +91,7 @@ impl Client {
             session_number,
             may_be_proposed: false,
             is_answered: false,
+            acknowledged_response: None,
             is_id_revealed: AtomicBool::new(false),
         })
     }
@@ -105,6 +108,17 @@ impl PreparedCall {
     /// `Ok` means committed. It holds `None` if the call had committed earlier and its result has expired. After an
     /// error that [`Error::is_retryable`], call this again. Dropping the future is like a timeout.
     pub async fn send(&mut self) -> Result<Option<Value>, Error> {
+        let response = match &self.acknowledged_response {
+            Some(response) => response.clone(),
+            None => self.fetch_response().await?,
+        };
+        match response {
+            ResponseBody::Committed { result, .. } => result.map(|result| decode_result(&result)).transpose(),
+            response => Err(Error::from_response(response)),
+        }
+    }
+
+    async fn fetch_response(&mut self) -> Result<ResponseBody, Error> {
         let root = self.call().target.reference.timeline;
         let router = &self.client.shared.router;
         let answer = Delivery::new(router, root, &self.request, &mut self.may_be_proposed).run(self.timeout).await;
@@ -113,19 +127,16 @@ impl PreparedCall {
             error => error,
         })?;
         self.may_be_proposed = true;
-        let is_first_answer = !std::mem::replace(&mut self.is_answered, true);
+        self.is_answered = true;
         if let ResponseBody::Committed { is_retained: true, .. } | ResponseBody::Aborted { is_retained: true, .. } =
             response
             && let Some(number) = self.session_number
             && self.call().kind != CallKind::Retained
-            && is_first_answer
         {
             self.client.acknowledge_result(root, number);
+            self.acknowledged_response = Some(response.clone());
         }
-        match response {
-            ResponseBody::Committed { result, .. } => result.map(|result| decode_result(&result)).transpose(),
-            response => Err(Error::from_response(response)),
-        }
+        Ok(response)
     }
 
     fn call(&self) -> &Call {

@@ -3,7 +3,7 @@
 use std::{net::TcpListener, time::Duration};
 
 use tempfile::TempDir;
-use vatline_client::{Client, ClientConfig, Error};
+use vatline_client::{CallOptions, Client, ClientConfig, Error};
 use vatline_model::{ErrorCode, NodeId, Token, admin::directory::Class};
 use vatline_server::{
     ClusterDirectory, NodePlan, Server, ServerOptions,
@@ -68,6 +68,15 @@ async fn no_object_of_a_retired_class_is_created() {
     assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
     deploy_classes(&client, &["Root", "Item"]).await;
     assert_eq!(client.call(root, "createItem", &[]).await.unwrap().as_bool(), Some(true));
+}
+
+#[tokio::test]
+async fn a_call_that_is_sent_again_after_its_acknowledgement_keeps_its_result() {
+    let (_server, client, root, _path) = start_application().await;
+    let mut call = client.prepare_call(root, "createItem", &[], CallOptions::default()).unwrap();
+    assert_eq!(call.send().await, Ok(Some(true.into())));
+    client.close().await;
+    assert_eq!(call.send().await, Ok(Some(true.into())));
 }
 
 #[test]
