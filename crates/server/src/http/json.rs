@@ -1,8 +1,8 @@
 //! Parses JSON from outside into a tree of bounded size.
 //!
 //! `serde_json::Value`'s own deserializer does not fit. With the feature `raw_value`, which `axum` enables, it takes
-//! the string under one reserved key for a document and parses that with a fresh recursion limit, so a body could
-//! overflow the stack. It also spends about 100 bytes on a value of 2.
+//! the string under one reserved key for a document, and silently puts that in place of the object. It also has no limit
+//! on the number of values, each of which takes many times its text.
 
 use std::{cell::Cell, fmt};
 

@@ -1,0 +1,70 @@
+# Review against the dependencies
+
+The simulator replaces the state store, the engine, the sockets and the sizes of real data, so it cannot find a wrong
+assumption about any of them. This review read those parts, and the path from a client's bytes to them. `lsm-tree` and
+`serde_json` were compared with their source, and QuickJS with its source and about 55 programs run in both lanes. For
+`raft`, rustls, mio, postcard and Linux, only our side was read, against their known contracts.
+
+No fault was found that loses an acknowledged commit of a replicated timeline or reveals a token to another client. No disk
+format changed.
+
+## Faults
+
+"Seen" means that the fault was reproduced, or that its test failed with the fix taken out. The others were found by
+reading.
+
+| Assumption | Fact | Fix | Seen |
+|---|---|---|---|
+| A row count bounds a scan | A row has up to 16 MiB. Up to 1,024 due timers became one entry, and up to 256 rows one snapshot chunk. Above 256 MiB a frame is dropped, so the timeline would never commit or move again. Shipments, purges, expiry and `scan` could load gigabytes on the protocol thread. | `scan_page` takes a byte limit | 30 timers of 200 kB made a frame of 6 MB |
+| QuickJS polls and checks the stack at every call | `JS_IteratorNext2` calls a built-in `next` directly. 100,000 chained `take(1)` overflowed the stack and aborted the process. `Math.sumPrecise` and three `Set` methods over a sparse array had not returned after 20 s, on the protocol thread. | Wrappers in `builtins.js` | Yes |
+| A lane's limits never change a result | Native recursion ends in a catchable error at the lane's stack limit. `JSON.parse` of 5,000 levels inside `try` gave -1 inline and 1 in the background. | One native limit for both lanes | Yes |
+| Encoding runs no application code | A getter on an array element ran, and could make an argument cyclic before its guard recursed over it. | Refused with `invalid_value` | |
+| The heap limit bounds the read set | Keys were not counted, so a prepare could exceed a frame. | 64 MiB of keys per call | |
+| `lsm-tree` accepts any range | It panics at a bound above 65,535 bytes, which `inspect --start` could pass. | Bounds are truncated | Yes |
+| `serde_json::Value` parses plain JSON | With `raw_value`, which `axum` enables, `{"$serde_json::private::RawValue": "[1]"}` became `[1]`. A body of 24 MiB could also hold 12 million values. | Our own visitor, with a limit | The first |
+| An acknowledgement is harmless | It has no token, and wrote one deletion per number for any session, without admission, and started a probe for any timeline id. | Needs an existing session, at most 16,384 numbers, and admission | The writes |
+| The count of running transactions bounds memory | Each can have 16 MiB of arguments. | 256 MiB in all | Yes |
+| A second `send` of a `PreparedCall` repeats the answer | After the acknowledgement it returned `undefined`. | The Rust client keeps the response | Yes |
+| A job without a thread is the turn's failure | It aborted calls for good, and made dead letters of messages. | `overloaded`; a message waits | |
+| `raft` keeps `next_idx` above `matched` | Release 0.7 does not after a late rejection, and our probes would then never resume the follower. | Clamped. **It has no test**: it needs a failed snapshot, a stale rejection and a lost append. | |
+| A purge's cursor belongs to the next purge | After `destroy`, the object's wider prefix started at the cursor of one collection, and leaked the rows before it. | The cursor names its purge. No test of its own. | |
+| Operator and client input is small and sane | A backup cut of 2^64 - 1 overflowed the clock. A token passed as a method name was stored in the turn. | Both refused | |
+| Every directory entry is synced | A new cluster directory was not synced into its parent, and neither was a file with a bare relative name. | Synced. Not testable without a power loss. | |
+
+## Warnings that stood in for a default
+
+| Was | Is |
+|---|---|
+| A class that a deploy dropped could get its first object during the deploy, with a warning. | Leaders refuse to create it, wait for their earlier prepares, and count again. |
+| A damaged node of a one- or two-node cluster moved its only copy aside and started empty. Outcomes of committed calls would then read `aborted`. | It refuses to start. |
+| An unwritable `known_members_file` was a warning at the first `node add`. | The node does not start. |
+| The descriptor table grew inside `accept` on the protocol thread. | It grows at the start. The gain was not measured on a node. |
+| Metrics had no `HELP`. | All have, and a test keeps it so. |
+
+For the dropped class, an automatic rollback was rejected: the new code may have migrated objects or created objects of
+its own new classes by then. Retiring at the first search was rejected too, because every refused deploy would then delay
+creations. So the search runs twice.
+
+## What held
+
+- `lsm-tree` syncs each table and its directory, then the manifest and its directory, and then replaces `current`
+  atomically. An ingestion is one version, and its sequence number survives a restart. A compaction that sees the stop
+  signal commits a partial result, but only dropping the tree sends that signal, and our thread owns the tree.
+- `serde_json` has `float_roundtrip`. The two mimalloc options have the indexes that `allocator.rs` assumes.
+
+## Wrong guess
+
+The reserved key of `serde_json` looked like a stack overflow without a credential, since each level is parsed with a fresh
+recursion limit, and the commit that added the visitor says so. A body of 300 levels was refused instead: the locked
+release rejects nested raw values. The substituted value was the real fault.
+
+## Left as it is
+
+- Eleven or more transactions of 24 MiB each that one timeline decides in the same flush would form an entry above the
+  frame limit. A bound on a timeline's prepared bytes would close that.
+- A node that restarts during a deploy forgets the retired classes. The warning remains for that case.
+- A numbered id that another client repeats without `Retained`, after its owner has acknowledged the result, reads
+  `undefined`. The root cannot tell that from a result that it never stored.
+- A built-in function that neither polls nor allocates stalls the protocol thread, which has no watchdog. The list in
+  `builtins.js` must be checked at each upgrade of QuickJS.
+- A cluster of one or two nodes that is started on an empty disk founds itself again.
