@@ -104,9 +104,14 @@ impl Client {
         check_request_size(method.len() + arguments.len())?;
         let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
         let request = RequestBody::Query { target, method: method.to_owned(), arguments, timeout_ms };
-        match self.send_to_leader(target.reference.timeline, &request).await? {
-            ResponseBody::QueryResult(result) => decode_result(&result),
-            response => Err(Error::from_response(response)),
+        match self.send_to_leader(target.reference.timeline, &request).await {
+            Ok(ResponseBody::QueryResult(result)) => decode_result(&result),
+            Ok(response) => Err(Error::from_response(response)),
+            // The node has the same timeout, and can notice it first.
+            Err(Error::Refused(Failure { code: ErrorCode::Timeout, .. })) => {
+                Err(Error::Timeout { id: None, timeout: self.timeout })
+            }
+            Err(error) => Err(error),
         }
     }
 

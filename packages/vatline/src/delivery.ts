@@ -167,6 +167,9 @@ class Delivery {
       this.#joinSearch();
     } else if (isTransient(response.failure.code) && !this.#canRefuse()) {
       isResendDelayed = true;
+    } else if (response.failure.code === "timeout") {
+      // The node has the same timeout for a query, and can notice it first.
+      return this.#finish(new TimeoutError(response.failure.message, this.request.call?.id));
     } else {
       this.router.forgetUnknownRoute(this.#route);
       return this.#finish(new RefusedError(response.failure));

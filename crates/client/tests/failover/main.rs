@@ -150,6 +150,13 @@ async fn timeout_before_a_connection_does_not_blame_the_timeline() {
 }
 
 #[tokio::test]
+async fn query_that_times_out_on_the_node_is_a_timeout() {
+    let cluster = MockCluster::start([Refusing(ErrorCode::Timeout); 3]).await;
+    let error = cluster.create_client().query(create_token(5), "echo", &[]).await;
+    assert_eq!(error, Err(Error::Timeout { id: None, timeout: DEFAULT_TIMEOUT }));
+}
+
+#[tokio::test]
 async fn refusal_by_a_minority_is_not_reported() {
     let cluster = MockCluster::start([Refusing(ErrorCode::TimelineUnavailable), Leader, Follower(Some(2))]).await;
     let client = cluster.create_client();
