@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use proptest::{prelude::*, test_runner::RngSeed};
-use vatline_model::{BatchNumber, LeaderStatus, NodeId, Timestamp, TurnRecord, Urgency};
+use vatline_model::{BatchNumber, LeaderStatus, NodeId, ScanPage, Timestamp, TurnRecord, Urgency};
 
 use super::*;
 
@@ -18,11 +18,11 @@ impl Timelines for MemoryTimeline {
         self.rows.get(key).cloned().unwrap_or_default()
     }
 
-    fn scan_rows(&mut self, _: TimelineId, scan: &Scan) -> Vec<(Key, Row)> {
+    fn scan_page(&mut self, _: TimelineId, scan: &Scan, max_bytes: usize) -> ScanPage {
         let range = self.rows.range(scan.range.start.clone()..scan.range.end.clone());
-        let rows: Vec<_> = range.take(scan.limit as usize).map(|(key, row)| (key.clone(), row.clone())).collect();
-        self.scanned_row_count += rows.len();
-        rows
+        let page = ScanPage::collect(range.map(|(key, row)| (key.clone(), row.clone())), scan.limit, max_bytes);
+        self.scanned_row_count += page.rows.len();
+        page
     }
 
     fn write_row(&mut self, _: TimelineId, key: Key, row: Row) {
