@@ -9,7 +9,6 @@
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
-    ffi::c_int,
     ptr,
 };
 
@@ -21,20 +20,6 @@ const CLASS_BYTES: usize = 16;
 const CLASS_COUNT: usize = 264;
 /// The most that one thread keeps in one class.
 const MAX_CLASS_BYTES: usize = 64 << 10;
-
-/// Indexes in `mi_option_e` of mimalloc 3, for which its bindings have no constants.
-const PURGE_DELAY_OPTION: c_int = 15;
-const MINIMAL_PURGE_SIZE_OPTION: c_int = 44;
-
-/// Makes mimalloc return memory to the kernel only in whole huge pages, and only after it has been free for longer than
-/// a checkpoint interval. A smaller purge splits a huge page for good, which doubles the cost of a cache miss in it.
-pub fn configure_purging() {
-    // SAFETY: the options exist in the pinned release, and no other thread is running.
-    unsafe {
-        libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, 15_000);
-        libmimalloc_sys::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, 2048);
-    }
-}
 
 pub struct CachingAllocator;
 

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod commands;
+mod heap;
 mod local_cluster;
 mod options;
 mod output;
@@ -99,7 +100,6 @@ fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Resul
 }
 
 fn main() -> ExitCode {
-    allocator::configure_purging();
     vatline_server::raise_file_descriptor_limit();
     match run_command(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,

@@ -47,5 +47,5 @@ pub use console_log::ConsoleLog;
 pub use credential::{CredentialDigest, read_cluster_key};
 pub use http::{ApiError, convert_result, describe_commit};
 pub use known_members::{KNOWN_MEMBERS_FILE, write_known_members};
-pub use process::raise_file_descriptor_limit;
+pub use process::{get_process_cpu_seconds, get_resident_memory_bytes, raise_file_descriptor_limit};
 pub use server::{EngineFactory, Server, ServerHandle, ServerOptions, check_listen_address};

@@ -41,6 +41,7 @@ pub fn run(Arguments { command, config_path, data_directory, is_check }: Argumen
         return Ok(());
     }
     install_log_subscriber(config.logging);
+    crate::heap::start_heap_manager()?;
 
     // Registered first, so that a signal during recovery is not lost.
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
