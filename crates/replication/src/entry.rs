@@ -179,6 +179,10 @@ impl Batch {
         self.turns.first().inspect(|byte| prefetch_value(*byte));
     }
 
+    pub fn get_turn_count(&self) -> usize {
+        self.turn_count
+    }
+
     pub fn get_write_count(&self) -> usize {
         self.writes.len()
     }

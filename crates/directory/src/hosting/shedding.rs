@@ -31,6 +31,9 @@ const MIN_IMBALANCED_WINDOW_COUNT: u32 = 5;
 const MIN_DOMINANCE_WINDOW_COUNT: u32 = 3;
 /// A peer receives leaderships only if this node's load is this many times its own.
 const IMBALANCE_RATIO: f64 = 1.3;
+/// From this load on a core is nearly saturated, so that a smaller imbalance is worth a transfer.
+const SATURATING_LOAD: f64 = 40_000.0;
+const SATURATED_IMBALANCE_RATIO: f64 = 1.12;
 /// A dominant timeline has cooled when its load has fallen by this factor.
 const ISOLATION_END_LOAD_DIVISOR: u64 = 4;
 
@@ -173,10 +176,11 @@ fn choose_leaders(
     let is_dominant = hottest.load as f64 > (IMBALANCE_RATIO * mean_peer_load).max(own_load / 2.0);
     // A peer receives only this part of the difference in load, because its other peers shed to it too.
     let shed_fraction = 1.0 / (peer_loads.len() + 1) as f64;
+    let min_ratio = if own_load >= SATURATING_LOAD { SATURATED_IMBALANCE_RATIO } else { IMBALANCE_RATIO };
     // For each peer that can receive leaderships: its load, and the load and the number that it has received.
     let mut receivers: BTreeMap<NodeId, (u64, u64, usize)> = peer_loads
         .into_iter()
-        .filter(|&(_, load)| load as f64 * IMBALANCE_RATIO < own_load)
+        .filter(|&(_, load)| load as f64 * min_ratio < own_load)
         .map(|(node, load)| (node, (load, 0, 0)))
         .collect();
     let mut leaders = Vec::new();

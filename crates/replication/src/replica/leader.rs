@@ -21,6 +21,9 @@ use crate::{
     row_cache::RowCache,
 };
 
+/// Turns on one row share a write, so the load of a timeline counts each turn too, as this many writes.
+const WRITES_PER_TURN: usize = 2;
+
 pub(crate) struct Leader {
     pub rows: RowCache,
     pub batch: Option<Batch>,
@@ -155,8 +158,9 @@ impl Replica {
         let Some(leader) = self.leader.as_deref_mut() else { return };
         leader.queued_urgency = None;
         let Some(mut batch) = leader.batch.take_if(|_| !leader.change.is_holding_proposals()) else { return };
-        if batch.get_write_count() > 0 {
-            *context.write_counts.entry(self.timeline).or_default() += batch.get_write_count() as u64;
+        let write_count = batch.get_write_count() + WRITES_PER_TURN * batch.get_turn_count();
+        if write_count > 0 {
+            *context.write_counts.entry(self.timeline).or_default() += write_count as u64;
         }
         context.encode_buffer.clear();
         batch.encode_and_clear(&mut context.encode_buffer);

@@ -372,7 +372,7 @@ impl Replicator {
         self.context.peers.iter().filter(|(_, peer)| peer.is_suspected).map(|(node, _)| node)
     }
 
-    /// Returns the led timelines that had writes since the last call, each with its number of writes.
+    /// Returns the led timelines that had writes since the last call, each with its load in writes.
     pub fn take_write_counts(&mut self) -> Vec<(TimelineId, u64)> {
         self.context.write_counts.drain().collect()
     }

@@ -35,7 +35,7 @@ const SHARING_TIME: Duration = Duration::from_secs(1);
 /// A member whose batches aborted this often goes back to its root.
 const MAX_ABORTS: u32 = 4;
 /// A member costs the hot leader about as much CPU time as this many row writes, and a whole batch writes the row once.
-const WRITES_PER_MEMBER: u64 = 12;
+const WRITES_PER_MEMBER: u64 = 18;
 
 pub(super) struct Executed {
     pub queued: Queued,
