@@ -109,6 +109,14 @@ impl Replica {
         }
     }
 
+    /// Ends a leadership that is older than another replica's `term`. A member reports its term when it rejects a probe,
+    /// but a replica that a later leader has added is never probed, and may be the only one that knows that term.
+    pub(super) fn step_down_below_term(&mut self, context: &mut Context, term: u64) {
+        if self.leader.is_some() && self.raft.term < term {
+            self.step_down(context);
+        }
+    }
+
     pub fn handle_timer(&mut self, context: &mut Context) {
         if self.leader.is_some() {
             return self.request_change_step(context);
@@ -186,6 +194,7 @@ impl Replica {
             // The rejection tells the sender the current term.
             return true;
         }
+        self.step_down_below_term(context, term - 1);
         if self.leader.is_some() {
             self.probe_follower(context, sender);
             return false;

@@ -236,6 +236,7 @@ impl Replica {
                 false
             }
             &ReplicaMessage::Inquiry { term, is_leaderless } => {
+                self.step_down_below_term(context, term);
                 if self.leader.is_none() && !is_leaderless {
                     self.send_message(context, sender, ReplicaMessage::Resigned { term });
                 } else if self.leader.is_some() && is_leaderless {
