@@ -91,8 +91,8 @@ move. One target was still missed: one-timeline writes took up to 4.0 s with one
 
 ### A query's timeout is reported as a refusal
 
-When a node gives up on a query, the Rust client returns `Error::Refused` with the code `timeout`. Its documentation
-allows only `Error::Timeout` for that. It is harmless and still open; `outcomes` fails on it.
+When a node gives up on a query, the Rust client returned `Error::Refused` with the code `timeout`. Its documentation
+allows only `Error::Timeout` for that, so `outcomes` failed. Both clients report a timeout since d66d8c9.
 
 ### `timeline_unavailable` from a timeline that has a majority
 
