@@ -234,12 +234,14 @@ impl Directory {
     }
 
     /// Handles timeouts and queued work. Call it before replication's flush; it returns at once if nothing is due.
-    /// `get_transaction_report` is called only when a status request needs it.
+    /// `get_transaction_report` is called only when a status request needs it. `is_busy` returns true for a timeline
+    /// whose transactions a leadership transfer would interrupt.
     pub fn flush(
         &mut self,
         now: Now,
         replicator: &mut Replicator,
         get_transaction_report: impl FnOnce() -> TransactionReport,
+        is_busy: impl Fn(TimelineId) -> bool,
     ) {
         self.context.now = now.monotonic;
         if self.context.now < self.context.next_tick {
@@ -252,7 +254,7 @@ impl Directory {
         self.answerer.tick(context, replicator, self.hosting.get_load(), get_transaction_report);
         self.operations.tick(context, exchanges, replicator);
         self.pools.iter_mut().for_each(|pool| pool.tick(context, exchanges));
-        self.hosting.tick(context, exchanges, replicator);
+        self.hosting.tick(context, exchanges, replicator, is_busy);
         self.gossip.tick(context, self.hosting.is_map_verified(), |node| replicator.is_suspected(node));
         exchanges.send_requests(context, replicator);
     }

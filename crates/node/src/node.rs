@@ -177,7 +177,8 @@ impl Node {
     pub fn flush(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) {
         self.replicator.handle_queued_messages(now);
         self.deliver_timeline_events(now);
-        self.directory.flush(now, &mut self.replicator, || self.transactions.get_report(now));
+        let is_busy = |timeline| self.transactions.is_timeline_busy(timeline);
+        self.directory.flush(now, &mut self.replicator, || self.transactions.get_report(now), is_busy);
         self.drain_directory(now, &mut perform);
         self.call_transactions(now, Transactions::run);
         self.replicator.flush(now);

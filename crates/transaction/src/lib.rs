@@ -117,6 +117,11 @@ impl Transactions {
         self.shared.clock.tick(now)
     }
 
+    /// Returns true if this node leads `timeline`, and an attempt or an answer depends on that leader's memory.
+    pub fn is_timeline_busy(&self, timeline: TimelineId) -> bool {
+        self.leaders.get(&timeline).is_some_and(|leader| leader.is_busy())
+    }
+
     pub fn handle_peer_disconnect(&mut self, _host: &mut Host, node: NodeId) {
         self.shared.router.set_silent(node, true);
     }

@@ -12,6 +12,8 @@ use crate::context::{BUSY_TICK, Context};
 /// again and again from interrupting its timelines each time.
 const STABLE_TIME: Duration = Duration::from_secs(2);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(16);
+/// How long a transfer waits for a moment without attempts. One that it interrupts can be a batch of 1,000 transactions.
+const MAX_BUSY_DELAY: Duration = Duration::from_secs(4);
 /// Per [`BUSY_TICK`], which makes 800 per second.
 const MAX_TRANSFERS_PER_ROUND: usize = 16;
 
@@ -38,13 +40,23 @@ impl LeadershipReturn {
         }
     }
 
-    pub fn tick(&mut self, context: &mut Context, replicator: &mut Replicator, suspects: &SuspectReporter) {
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        replicator: &mut Replicator,
+        suspects: &SuspectReporter,
+        is_busy: impl Fn(TimelineId) -> bool,
+    ) {
         if !context.poll_timer(&mut self.next_round, BUSY_TICK) {
             return;
         }
-        let mut transfer_count = 0;
+        let (mut transfer_count, mut has_postponed) = (0, false);
         for (&timeline, attempts) in self.timelines.iter_mut().filter(|(_, attempts)| attempts.next_time <= context.now)
         {
+            if context.now < attempts.next_time + MAX_BUSY_DELAY && is_busy(timeline) {
+                has_postponed = true;
+                continue;
+            }
             let assignment = context.map.get_assignment(timeline).expect("the timeline has a preferred leader");
             let preferred = assignment.replicas()[0];
             if assignment.goal().contains(&preferred)
@@ -60,7 +72,7 @@ impl LeadershipReturn {
                 }
             }
         }
-        if transfer_count > 0 {
+        if transfer_count > 0 || has_postponed {
             context.wake_at(self.next_round);
         }
     }

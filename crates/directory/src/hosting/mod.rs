@@ -71,12 +71,18 @@ impl Hosting {
         self.shedder.get_load()
     }
 
-    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &mut Replicator) {
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        exchanges: &mut Exchanges,
+        replicator: &mut Replicator,
+        is_busy: impl Fn(TimelineId) -> bool,
+    ) {
         self.suspect_reporter.tick(context, exchanges, replicator);
         if !self.is_stopping {
             self.mover.tick(context, exchanges, replicator);
             self.shedder.tick(context, exchanges, replicator);
-            self.leadership_return.tick(context, replicator, &self.suspect_reporter);
+            self.leadership_return.tick(context, replicator, &self.suspect_reporter, is_busy);
         }
     }
 }

@@ -365,7 +365,7 @@ impl Process {
             }
             self.deliver_events(now, responses);
         }
-        self.directory.flush(now, &mut self.replicator, || self.report.clone());
+        self.directory.flush(now, &mut self.replicator, || self.report.clone(), |_| false);
         self.deliver_events(now, responses);
         self.replicator.flush(now);
         let batches: Vec<_> = std::iter::from_fn(|| self.replicator.poll_log_batch()).collect();

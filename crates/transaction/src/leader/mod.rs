@@ -134,6 +134,12 @@ impl Leader {
         }
     }
 
+    pub fn is_busy(&self) -> bool {
+        // A deferred message only lets an acceptor forget, and the acceptor inquires if it is lost.
+        let is_awaited = |(_, gated): &(_, Gated)| !matches!(gated, Gated::Send { is_deferrable: true, .. });
+        !self.locks.is_empty() || self.gated.iter().any(is_awaited)
+    }
+
     pub fn handle_commit(&mut self, shared: &mut Shared, host: &mut Host, batch: BatchNumber) {
         self.committed_batch = Some(batch);
         while let Some((_, gated)) = self.gated.pop_front_if(|(required, _)| *required <= batch) {
