@@ -120,8 +120,15 @@ impl Transactions {
         if let Conclusion::Committed(timestamp) = conclusion {
             self.shared.clock.observe(host.now, timestamp);
         }
+        // One recovery decides for all. Hundreds would interrupt each other, and each winner would tell every participant.
+        let queue = self.executor.queues.get(&owner);
+        let recovering_timeline = queue.map(|queue| queue.address.timeline).filter(|timeline| {
+            conclusion == Conclusion::Unknown && self.leaders.get(timeline).is_some_and(|leader| leader.has_voted(id))
+        });
         for (timeline, message) in learner.announce(conclusion) {
-            self.shared.send_request(host, timeline, Request::Commit(message), false);
+            if recovering_timeline.is_none_or(|recovering| recovering == timeline) {
+                self.shared.send_request(host, timeline, Request::Commit(message), false);
+            }
         }
         match self.executor.waiting.remove(&owner) {
             Some(transaction) => self.conclude_transaction(host, transaction, conclusion, refusals),

@@ -116,6 +116,11 @@ impl Leader {
         })
     }
 
+    /// Returns true if `attempt` is prepared here.
+    pub fn has_voted(&self, attempt: AttemptId) -> bool {
+        self.site.get_vote(attempt).is_some()
+    }
+
     pub fn get_acceptor_record_count(&self) -> usize {
         self.site.get_acceptor_record_count()
     }
