@@ -197,8 +197,12 @@ impl Transactions {
                 Conclusion::Unknown => queue.copies.clear(),
                 Conclusion::Committed(_) => {
                     queue.refusal_score = queue.refusal_score.saturating_sub(1);
-                    let rows = batch.predicted_rows.into_iter().flatten();
-                    queue.store_copies(host, rows.filter(|(address, _)| !this.leaders.contains_key(&address.timeline)));
+                    let mut rows = batch.predicted_rows.unwrap_or_default();
+                    // A local row has a copy only if it is reserved.
+                    rows.retain(|address, _| {
+                        !this.leaders.contains_key(&address.timeline) || queue.copies.contains_key(address)
+                    });
+                    queue.store_copies(host, rows);
                 }
             }
             let hot_row = this.describe_hot_row(host, &queue.address);

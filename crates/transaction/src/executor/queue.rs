@@ -7,8 +7,8 @@
 //! that decision, and is validated like any attempt, so no attempt depends on the outcome of another.
 //!
 //! Members bring copies of their other rows. Copies of other hot rows would be stale, so the queue reserves and fetches
-//! those itself before each batch. It also tells their leaders, who then direct their transactions here: rows that are
-//! contended together end up in one queue.
+//! those itself before each batch, and keeps the early executions if the rows are as it predicted. It also tells their
+//! leaders, who then direct their transactions here: rows that are contended together end up in one queue.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -39,7 +39,7 @@ pub(super) struct Queued {
     pub abort_count: u32,
 }
 
-/// The queue's reservation on the shared rows of its first `member_count` members.
+/// The queue's reservation on the shared rows of the forming batch and of the next `member_count` members.
 struct Reservation {
     priority: Priority,
     timelines: Vec<TimelineId>,
@@ -62,8 +62,8 @@ pub(super) struct Queue {
     /// Rises with each refused batch and falls with each committed one.
     pub refusal_score: u32,
     round: u32,
-    /// The latest batch needed a reservation, so executing the next one early is likely to be wasted.
-    was_reserved: bool,
+    /// The latest reservation found a row that differed from its copy, so executing early is likely to be wasted.
+    was_stale: bool,
     is_scheduled: bool,
 }
 
@@ -75,6 +75,9 @@ impl Queue {
 
     /// Discards the executions of the forming batch.
     pub fn dissolve_forming(&mut self) {
+        if let Some(reservation) = &mut self.reservation {
+            reservation.member_count += self.forming.members.len();
+        }
         std::mem::take(&mut self.forming)
             .members
             .into_iter()
@@ -166,10 +169,7 @@ impl Transactions {
             return false;
         }
         if queue.committing.is_some() {
-            let is_predictable = |queue: &Queue| {
-                !queue.was_reserved && queue.members.front().is_some_and(|next| !queue.needs_reservation(next))
-            };
-            return self.execute_members(host, queue, is_predictable);
+            return self.execute_members(host, queue, |queue| !queue.was_stale);
         }
         let mut priority = queue.choose_priority(self.shared.create_attempt_id(host.now));
         match &queue.reservation {
@@ -187,13 +187,12 @@ impl Transactions {
             None => {
                 let executed = queue.forming.members.iter().map(|executed| &executed.queued);
                 if executed.chain(&queue.members).any(|queued| queue.needs_reservation(queued)) {
-                    queue.dissolve_forming();
                     return self.reserve_shared_rows(host, queue, priority);
                 }
+                queue.was_stale = false;
                 self.execute_members(host, queue, |_| true);
             }
         }
-        queue.was_reserved = queue.reservation.is_some();
         self.commit_batch(host, queue, priority);
         self.release_shared_rows(host, queue);
         !queue.members.is_empty()
@@ -212,7 +211,7 @@ impl Transactions {
             copies: BTreeMap::new(),
             refusal_score: 0,
             round: 0,
-            was_reserved: false,
+            was_stale: false,
             is_scheduled: false,
         };
         self.executor.queues.insert(id, Box::new(queue));
@@ -233,11 +232,12 @@ impl Transactions {
 
     /// Returns true if there is nothing to wait for.
     fn reserve_shared_rows(&mut self, host: &mut Host, queue: &mut Queue, priority: Priority) -> bool {
-        let member_count = queue.members.len().min(self.shared.settings.max_batch_members);
+        let executed_count = queue.forming.members.len();
+        let member_count = queue.members.len().min(self.shared.settings.max_batch_members - executed_count);
+        let executed = queue.forming.members.iter().map(|executed| &executed.queued);
+        let members = executed.chain(queue.members.iter().take(member_count));
         let mut rows: BTreeMap<&RowAddress, RowWork> = BTreeMap::new();
-        for (address, row) in
-            queue.members.iter().take(member_count).flat_map(|queued| queue.iter_shared_rows(&queued.member))
-        {
+        for (address, row) in members.flat_map(|queued| queue.iter_shared_rows(&queued.member)) {
             rows.entry(address).or_default().merge_footprint(row);
         }
         let mut footprints: BTreeMap<TimelineId, Work> = BTreeMap::new();
@@ -247,10 +247,11 @@ impl Transactions {
         // Nothing else writes the queue's own row for long, so one wait is enough.
         queue.refused_rows.remove(&queue.address);
         queue.round += 1;
+        queue.was_stale = false;
         let (mut round, timelines) = (Round::new(host), footprints.keys().copied().collect());
         for (timeline, footprint) in footprints {
             let footprint = Arc::new(footprint);
-            let attracting_queue = (member_count > 1).then(|| queue.address.clone());
+            let attracting_queue = (executed_count + member_count > 1).then(|| queue.address.clone());
             let mode = FetchMode::Reserve {
                 priority,
                 footprint: footprint.clone(),
@@ -294,8 +295,14 @@ impl Transactions {
             if let FetchResult::Rows { rows, scans, .. } = result {
                 let mut fetched = Fetched::default();
                 pending.store_reply(timeline, rows, scans, &mut fetched);
+                let is_copied = |(address, row)| queue.copies.get(address).is_some_and(|(copy, _)| copy == row);
+                if !fetched.rows.iter().all(is_copied) {
+                    queue.was_stale = true;
+                    queue.dissolve_forming();
+                }
                 return queue.store_copies(host, fetched.rows);
             }
+            queue.dissolve_forming();
             // The rows are in doubt. Their users find that out alone.
             let is_affected =
                 |address: &RowAddress| address.timeline == timeline && pending.fetch.keys.contains(&address.key);
@@ -311,8 +318,12 @@ impl Transactions {
         self.update_queue(id, |this, queue| {
             queue.copies.retain(|_, (_, expiry)| host.now.monotonic < *expiry);
             queue.refused_rows.retain(|_, (_, until)| host.now.monotonic < *until);
-            if let Some(reservation) = &mut queue.reservation {
+            if let Some(reservation) = queue.reservation.as_mut().filter(|held| !held.round.is_complete()) {
                 reservation.round.poll(&mut this.shared, host);
+                if host.now.monotonic >= reservation.round.started_at + this.shared.settings.probe_delay {
+                    // A timeline may have failed, and execution is what ejects its users.
+                    queue.dissolve_forming();
+                }
             }
         });
         let Some(queue) = self.executor.queues.get(&id) else { return };
