@@ -80,6 +80,10 @@ impl Transactions {
         if transaction.lane == Lane::Background {
             return self.start_job(host, transaction);
         }
+        if let Some(destination) = self.predict_queue(host, &transaction) {
+            let inputs = transaction.cache.clone();
+            return self.forward(host, transaction, destination, Works::new(), inputs);
+        }
         self.shared.counters.executions_total += 1;
         let Transaction { invocation, cache, .. } = &mut *transaction;
         let (execution, workspace) = if claim.is_some() {

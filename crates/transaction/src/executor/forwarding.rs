@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{Key, Lane, Now, Row, RowAddress, TimelineId};
+use vatline_model::{Invocation, Key, Lane, Now, Row, RowAddress, TimelineId};
 
 use super::{Phase, Transaction, advance::Durability};
 use crate::{
@@ -107,6 +107,26 @@ impl Transactions {
         destination
     }
 
+    /// Returns the queue of the transaction's target, if its first round of fetches is likely to have been its last. It
+    /// can then join without a complete execution, which would run on the one node that has no time to spare.
+    pub(super) fn predict_queue(&self, host: &Host, transaction: &Transaction) -> Option<Destination> {
+        let (hot, Invocation { target, method, .. }) = (transaction.window.as_ref()?, &transaction.invocation);
+        let is_first_round = transaction.incomplete_count == 1 && transaction.round == 1;
+        let is_target = hot.timeline == target.timeline && hot.key == Key::from_object(target.object);
+        if !(is_first_round && is_target && self.executor.windows.is_predictable(hot, method)) {
+            return None;
+        }
+        let advice = self.leaders.get(&hot.timeline)?.contention.get_advice(host.now, &hot.key)?;
+        let has_hot_input =
+            transaction.cache.rows.keys().any(|address| self.executor.hot_hints.get(host.now, address).is_some());
+        (!advice.is_reserving && advice.queue.is_none() && !has_hot_input).then(|| Destination {
+            queue: hot.clone(),
+            hot_rows: Vec::new(),
+            is_reserving: false,
+        })
+    }
+
+    /// `works` is empty if the destination is only predicted.
     pub(super) fn forward(
         &mut self,
         host: &mut Host,
@@ -122,6 +142,9 @@ impl Transactions {
         inputs.rows.retain(|address, _| address.timeline != hot.timeline);
         inputs.scans.retain(|(timeline, _), _| *timeline != hot.timeline);
         hot_rows.retain(|(address, _)| *address != hot);
+        if !works.is_empty() && transaction.ejection_score == 0 {
+            self.executor.windows.set_predictable(&hot, transaction.incomplete_count <= 1 && hot_rows.is_empty());
+        }
         inputs.vats.clone_from(&transaction.cache.vats);
         if inputs.get_byte_count() + transaction.invocation.arguments.len() > MAX_MEMBER_BYTES {
             transaction.ejection_score = MAX_EJECTION_SCORE;
@@ -194,6 +217,10 @@ impl Transactions {
                 transaction.ejection_score += 1;
                 transaction.exact_rows.extend(refused_rows);
                 self.reserve(host, transaction, &works);
+            }
+            MemberResult::Incomplete if works.is_empty() => {
+                self.executor.windows.set_predictable(&hot, false);
+                self.restart_in_doubt(host, transaction);
             }
             MemberResult::Incomplete => {
                 transaction.ejection_score += MAX_EJECTION_SCORE / 2;

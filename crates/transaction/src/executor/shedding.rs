@@ -25,6 +25,14 @@ struct Window {
     /// The highest recent `finished_count`. It decays slowly, so that a failover does not close the window.
     capacity: u32,
     closed_until: Duration,
+    /// The last call of `method` that was executed completely needed one round of fetches and no other hot row.
+    is_predictable: bool,
+}
+
+impl Window {
+    fn is_full(&self, now: Duration) -> bool {
+        now < self.closed_until || self.outstanding_count >= MIN_WINDOW.max(self.capacity)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -45,9 +53,20 @@ impl Windows {
                 counted_since: now,
                 capacity: 0,
                 closed_until: Duration::ZERO,
+                is_predictable: false,
             };
             self.0.insert(hot.clone(), window);
         }
+    }
+
+    pub fn set_predictable(&mut self, hot: &RowAddress, is_predictable: bool) {
+        if let Some(window) = self.0.get_mut(hot) {
+            window.is_predictable = is_predictable;
+        }
+    }
+
+    pub fn is_predictable(&self, hot: &RowAddress, method: &str) -> bool {
+        self.0.get(hot).is_some_and(|window| window.is_predictable && window.method == method)
     }
 
     pub fn record_finish(&mut self, host: &Host, hot: &RowAddress) {
@@ -89,7 +108,7 @@ impl Transactions {
         else {
             return Ok(());
         };
-        if host.now.monotonic < window.closed_until || window.outstanding_count >= MIN_WINDOW.max(window.capacity) {
+        if window.is_full(host.now.monotonic) {
             let reason = format!("the queue of a contended object in timeline {} is full", hot.timeline);
             return Err(self.describe_overload(&reason));
         }

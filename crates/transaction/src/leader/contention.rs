@@ -10,7 +10,7 @@ use crate::{
     wire::{Advice, HotRow},
 };
 
-/// Conflicts count towards state if each follows the last within this time.
+/// Conflicts count towards `hot_conflict_count` if each follows the last within this time.
 const CONFLICT_WINDOW: Duration = Duration::from_millis(100);
 /// A row stops being hot after this time without a conflict.
 const HOT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -114,6 +114,11 @@ impl Contention {
     pub fn find_hot(&self, now: Now, key: &Key, row: &RowWork) -> Option<Advice> {
         let state = self.get_hot_state(now, key).filter(|state| touches_columns(row, &state.columns))?;
         Some(state.get_advice(now))
+    }
+
+    /// Returns `None` unless `key` is hot.
+    pub fn get_advice(&self, now: Now, key: &Key) -> Option<Advice> {
+        self.get_hot_state(now, key).map(|state| state.get_advice(now))
     }
 
     pub fn describe_hot_row(&self, now: Now, key: &Key, row: &Row) -> Option<HotRow> {
