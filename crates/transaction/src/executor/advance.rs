@@ -80,6 +80,9 @@ impl Transactions {
         if transaction.lane == Lane::Background {
             return self.start_job(host, transaction);
         }
+        if let Err(failure) = self.check_saturation(host, &transaction) {
+            return self.refuse(host, transaction, failure);
+        }
         if let Some(destination) = self.predict_queue(host, &transaction) {
             let inputs = transaction.cache.clone();
             return self.forward(host, transaction, destination, Works::new(), inputs);

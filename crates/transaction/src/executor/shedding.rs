@@ -6,12 +6,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{Failure, RowAddress};
+use vatline_model::{Failure, RowAddress, TimelineId};
 
 use super::{Origin, Phase, Transaction};
 use crate::{Host, Transactions, wire::TaskId};
 
 const TARGET_DELAY: Duration = Duration::from_millis(200);
+/// A node on which calls wait this long to execute has no time to find out which of them need a full queue.
+const MAX_TRIAL_DELAY: Duration = Duration::from_millis(5);
 const MIN_WINDOW: u32 = 128;
 const MAX_WINDOW_COUNT: usize = 16;
 
@@ -81,6 +83,12 @@ impl Windows {
     }
 }
 
+impl Transaction {
+    fn can_be_shed(&self) -> bool {
+        self.window.is_none() && !self.is_in_doubt && matches!(self.origin, Origin::Call { .. })
+    }
+}
+
 impl Transactions {
     pub(crate) fn handle_queue_full(&mut self, host: &Host, task: TaskId, duration_ms: u32) {
         if let Some(Phase::Forwarded { hot, .. }) =
@@ -91,6 +99,24 @@ impl Transactions {
         }
     }
 
+    /// Returns the reason to refuse a call before its first execution: the node is saturated, and calls of the same
+    /// method have filled a window. Executing each call of a burst only to refuse it would delay all other turns.
+    pub(super) fn check_saturation(&mut self, host: &Host, transaction: &Transaction) -> Result<(), Failure> {
+        let now = host.now.monotonic;
+        if now <= transaction.started_at + MAX_TRIAL_DELAY || transaction.round > 0 || !transaction.can_be_shed() {
+            return Ok(());
+        }
+        let mut windows = self.executor.windows.0.iter();
+        match windows.find(|(_, window)| window.is_full(now) && window.method == transaction.invocation.method) {
+            Some((hot, _)) => Err(self.describe_full_queue(hot.timeline)),
+            None => Ok(()),
+        }
+    }
+
+    fn describe_full_queue(&mut self, timeline: TimelineId) -> Failure {
+        self.describe_overload(&format!("the queue of a contended object in timeline {timeline} is full"))
+    }
+
     /// Counts a new call against the window of the hot row that it is heading for, or returns the reason to refuse it.
     pub(super) fn enter_window(
         &mut self,
@@ -98,8 +124,7 @@ impl Transactions {
         transaction: &mut Transaction,
         uses_row: impl Fn(&RowAddress) -> bool,
     ) -> Result<(), Failure> {
-        if transaction.window.is_some() || transaction.is_in_doubt || !matches!(transaction.origin, Origin::Call { .. })
-        {
+        if !transaction.can_be_shed() {
             return Ok(());
         }
         let mut windows = self.executor.windows.0.iter_mut();
@@ -109,8 +134,8 @@ impl Transactions {
             return Ok(());
         };
         if window.is_full(host.now.monotonic) {
-            let reason = format!("the queue of a contended object in timeline {} is full", hot.timeline);
-            return Err(self.describe_overload(&reason));
+            let timeline = hot.timeline;
+            return Err(self.describe_full_queue(timeline));
         }
         window.outstanding_count += 1;
         transaction.window = Some(hot.clone());
