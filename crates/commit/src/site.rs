@@ -129,6 +129,11 @@ impl Site {
         self.acceptors.contains_key(&attempt)
     }
 
+    /// Iterates over the attempts of which some ballot-0 votes are here, in memory only.
+    pub fn iter_tallied_attempts(&self) -> impl Iterator<Item = AttemptId> {
+        self.tallies.keys().copied()
+    }
+
     pub fn get_acceptor_record_count(&self) -> usize {
         self.acceptors.len()
     }

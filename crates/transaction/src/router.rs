@@ -210,8 +210,13 @@ impl Shared {
         is_serving: bool,
     ) {
         let now = host.now.monotonic;
+        let mut is_first_answer = false;
         if let Some(probe) = self.router.probes.get_mut(&timeline) {
-            probe.silent_leader.take_if(|node| *node == reporter);
+            is_first_answer = probe.silent_leader.take_if(|node| *node == reporter).is_some()
+                && probe.next_round_at == probe.started_at;
+            if is_first_answer {
+                probe.next_round_at = now + self.settings.probe_delay;
+            }
             match status {
                 LeaderStatus::NoQuorum => probe.no_quorum_since = probe.no_quorum_since.or(Some(now)),
                 LeaderStatus::Known(_) | LeaderStatus::Electing => probe.no_quorum_since = None,
@@ -229,6 +234,10 @@ impl Shared {
             LeaderStatus::Known(leader) => self.router.suggest_leader(timeline, leader),
             LeaderStatus::NotHosted => host.placement.request_refresh(),
             LeaderStatus::Electing | LeaderStatus::NoQuorum => {}
+        }
+        if is_first_answer {
+            // The presumed leader does not serve. After a transfer its successor does within milliseconds.
+            self.probe_replicas(host, timeline, Some(reporter));
         }
     }
 
@@ -257,10 +266,12 @@ impl Shared {
             probe.next_round_at = now + settings.probe_delay * 5 / 2;
         }
         self.schedule(host.now, interval, Timer::Probe { timeline, started_at });
-        if !is_round_due {
-            return;
+        if is_round_due {
+            self.probe_replicas(host, timeline, asked_node);
         }
+    }
 
+    fn probe_replicas(&mut self, host: &mut Host, timeline: TimelineId, asked_node: Option<NodeId>) {
         let mut nodes = host.placement.get_replicas(timeline).to_vec();
         if nodes.is_empty() || self.router.get_health(timeline) != Health::Healthy {
             host.placement.request_refresh();

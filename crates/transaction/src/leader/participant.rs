@@ -1,9 +1,9 @@
 //! Connects the Paxos Commit [`vatline_commit::Site`] of a timeline to its rows, locks and timers.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use vatline_commit::{Admission, AttemptId, CommitMessage, Decision, Effect, Gate, PreparedVote};
+use vatline_commit::{Admission, AttemptId, CommitMessage, Decision, Effect, Gate, PreparedVote, Report};
 use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, admin::transaction::PreparedAttempt};
 
 use super::{Freshness, Gated, Leader, locks::Owner, release};
@@ -14,7 +14,7 @@ use crate::{
     router::Health,
     shared::Shared,
     timers::LeaderTimer,
-    wire::{Prepare, Reply, Request},
+    wire::{Body, Prepare, Reply, Request, Routed},
 };
 
 /// The value of a row in [`KeySpace::Prepared`].
@@ -114,6 +114,38 @@ impl Leader {
                 acceptors: descriptor.acceptors.to_vec(),
             })
         })
+    }
+
+    /// Spares executors their timeout for the votes that end with this leadership.
+    pub(super) fn notify_executors(&self, shared: &mut Shared) {
+        let mut unaccepted: Vec<AttemptId> = self.site.iter_tallied_attempts().collect();
+        let mut unsent = BTreeSet::new();
+        for (_, gated) in &self.gated {
+            match gated {
+                Gated::Send { request: Request::Commit(CommitMessage::Vote { attempt, .. }), .. } => {
+                    unsent.insert(*attempt);
+                }
+                Gated::Reply(_, Reply::Report { attempt, .. }) => unaccepted.push(*attempt),
+                _ => {}
+            }
+        }
+        for attempt in unaccepted {
+            shared.reply(attempt.executor, Reply::Report { attempt, report: Report::Closed });
+        }
+        // To the next leader this is a duplicate of the prepare, which the network could also have made.
+        for (attempt, holder) in self.locks.iter_prepared().filter(|(attempt, _)| unsent.contains(attempt)) {
+            let Some(PreparedVote { descriptor, participant_index, .. }) = self.site.get_vote(attempt).cloned() else {
+                continue;
+            };
+            let prepare = Prepare { descriptor, participant_index, priority: attempt, work: holder.work.clone() };
+            let routed = Routed {
+                timeline: self.timeline,
+                origin: attempt.executor,
+                forward_count: 0,
+                request: Request::Prepare(prepare),
+            };
+            shared.send(attempt.executor, Body::Bounce(routed), false);
+        }
     }
 
     /// Returns true if `attempt` is prepared here.
