@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use rand::Rng;
 use vatline_model::{Key, Now, Row, TimelineId};
 use vatline_storage::{Checkpoint, LogSequence};
 
@@ -70,8 +71,8 @@ pub(super) struct Checkpoints {
     pub node_values: BTreeMap<Key, Row>,
     /// A follower needs a snapshot at a later index.
     pub is_requested: bool,
-    /// The time of the first change that the latest job does not cover.
-    dirty_since: Option<Duration>,
+    /// When the changes that the latest job does not cover are due for the next.
+    due_at: Option<Duration>,
     /// A job that is not yet handed out, and the record that it waits for.
     waiting_job: Option<(LogSequence, CheckpointJob)>,
     /// The runs of the job that is waiting or running, if there is one.
@@ -127,14 +128,18 @@ impl Replicator {
 
     pub(super) fn flush_checkpoints(&mut self) {
         self.compact_history(MAX_COMPACTIONS_PER_FLUSH);
-        let context = &self.context;
+        let context = &mut self.context;
         let checkpoints = &mut self.checkpoints;
         if context.outbox.last_sequence() >= checkpoints.log_start || !context.queues.dirty_replicas.is_empty() {
-            checkpoints.dirty_since.get_or_insert(context.now);
+            // Replicas receive the same writes. Without jitter they would all checkpoint, and be slow, at the same time.
+            let interval = context.config.checkpoint_interval;
+            checkpoints
+                .due_at
+                .get_or_insert_with(|| context.now + interval * context.rng.random_range(768..=1024) / 1024);
         }
         let is_due = checkpoints.is_requested
             || context.outbox.bytes_since_checkpoint >= context.config.checkpoint_bytes
-            || checkpoints.dirty_since.is_some_and(|time| context.now >= time + context.config.checkpoint_interval);
+            || checkpoints.due_at.is_some_and(|time| context.now >= time);
         if checkpoints.is_busy() || !(is_due || self.snapshots.has_queued_chunks()) {
             return;
         }
@@ -183,8 +188,7 @@ impl Replicator {
         context.outbox.bytes_since_checkpoint = 0;
         context.counters.checkpoints_total += 1;
         let checkpoints = &mut self.checkpoints;
-        (checkpoints.log_start, checkpoints.dirty_since, checkpoints.is_requested) =
-            (job.checkpoint.log_start, None, false);
+        (checkpoints.log_start, checkpoints.due_at, checkpoints.is_requested) = (job.checkpoint.log_start, None, false);
     }
 
     fn capture_replica(&mut self, timeline: TimelineId, job: &mut CheckpointJob) {
