@@ -8,6 +8,7 @@ mod admission;
 mod backup;
 mod cells;
 mod commit;
+mod contention;
 mod deploys;
 mod disks;
 mod group_commit;
