@@ -94,11 +94,6 @@ impl Transactions {
         mut queued: Queued,
     ) -> Result<(), (Queued, MemberResult)> {
         let ejected = MemberResult::Ejected { refused_rows: Vec::new() };
-        if host.now.monotonic > queued.queued_at + self.shared.settings.recovery_timeout {
-            // Its root gives up on it at twice this age. Executing such members would keep the queue too long for every
-            // later one.
-            return Err((queued, ejected));
-        }
         let Queue { forming, committing, copies, .. } = queue;
         let Member { invocation, claim, inputs, .. } = &mut *queued.member;
         let source = &mut LocalSource {

@@ -168,6 +168,9 @@ impl Transactions {
             self.eject_members(host, queue, |_| true, &MemberResult::Ejected { refused_rows: Vec::new() });
             return false;
         }
+        if queue.reservation.is_none() {
+            self.eject_expired_members(host, queue);
+        }
         if queue.committing.is_some() {
             return self.execute_members(host, queue, |queue| !queue.was_stale);
         }
@@ -196,6 +199,16 @@ impl Transactions {
         self.commit_batch(host, queue, priority);
         self.release_shared_rows(host, queue);
         !queue.members.is_empty()
+    }
+
+    /// A root gives up on a member at twice the age at which it expires. Executing such members, or reserving rows for
+    /// them, would keep the queue too long for every later one.
+    fn eject_expired_members(&mut self, host: &mut Host, queue: &mut Queue) {
+        let (now, timeout) = (host.now.monotonic, self.shared.settings.recovery_timeout);
+        while let Some(queued) = queue.members.pop_front_if(|queued| now > queued.queued_at + timeout) {
+            let hot_row = self.describe_hot_row(host, &queue.address);
+            self.dequeue(&queued.member, MemberResult::Ejected { refused_rows: Vec::new() }, &hot_row);
+        }
     }
 
     fn create_queue(&mut self, host: &Host, address: &RowAddress) -> TaskId {
