@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vatline_commit::{AttemptId, CommitMessage, Descriptor, Report};
+use vatline_commit::{AttemptId, CommitMessage, Descriptor, QUORUM_SIZE, Report};
 use vatline_model::{Invocation, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 use crate::{
@@ -194,6 +194,9 @@ pub(crate) struct Prepare {
     pub participant_index: u32,
     pub priority: Priority,
     pub work: Arc<Work>,
+    /// The leaders of the ballot-0 acceptors that are participants, and which the executor has thus just reached. Nothing
+    /// waits for an answer to a vote, so a participant would not notice that its own route leads to a failed node.
+    pub acceptor_leaders: [Option<NodeId>; QUORUM_SIZE],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -50,6 +50,9 @@ impl Transactions {
         };
         let id = self.shared.create_attempt_id(host.now);
         let descriptor = Descriptor { id, participants: Participants::new(participants), acceptors };
+        let acceptor_leaders = std::array::from_fn(|index| {
+            works.contains_key(&acceptors[index]).then(|| self.shared.router.choose_node(host, acceptors[index]))?
+        });
         let mut routes = Vec::with_capacity(works.len());
         for (index, (&timeline, work)) in works.iter().enumerate() {
             let prepare = Prepare {
@@ -57,6 +60,7 @@ impl Transactions {
                 participant_index: index as u32,
                 priority,
                 work: work.clone(),
+                acceptor_leaders,
             };
             routes.push((timeline, self.shared.send_request(host, timeline, Request::Prepare(prepare), false)));
         }

@@ -31,7 +31,12 @@ pub(super) fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {
 
 impl Leader {
     pub fn handle_prepare(&mut self, shared: &mut Shared, host: &mut Host, prepare: Prepare) {
-        let Prepare { descriptor, participant_index, priority, work } = prepare;
+        let Prepare { descriptor, participant_index, priority, work, acceptor_leaders } = prepare;
+        for (acceptor, leader) in descriptor.acceptors.into_iter().zip(acceptor_leaders) {
+            if let Some(leader) = leader.filter(|_| acceptor != self.timeline) {
+                shared.router.suggest_leader(acceptor, leader);
+            }
+        }
         let attempt = descriptor.id;
         let mut effects = Vec::new();
         self.raise_horizon(shared, host);
@@ -137,7 +142,13 @@ impl Leader {
             let Some(PreparedVote { descriptor, participant_index, .. }) = self.site.get_vote(attempt).cloned() else {
                 continue;
             };
-            let prepare = Prepare { descriptor, participant_index, priority: attempt, work: holder.work.clone() };
+            let prepare = Prepare {
+                descriptor,
+                participant_index,
+                priority: attempt,
+                work: holder.work.clone(),
+                acceptor_leaders: Default::default(),
+            };
             let routed = Routed {
                 timeline: self.timeline,
                 origin: attempt.executor,
