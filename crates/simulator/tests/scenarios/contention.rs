@@ -79,7 +79,6 @@ fn expect_latencies<'a>(
         slowest = slowest.max(Some((wait_for_commit(simulation, call.task)?, call.offset)));
     }
     let (latency, offset) = slowest.expect("no call was selected");
-    eprintln!("SLOWEST {:?} {latency:?} at {offset:?}", std::thread::current().name());
     assert!(latency <= limit, "latency={latency:?} of the call at offset={offset:?} exceeds limit={limit:?}");
     Ok(())
 }
