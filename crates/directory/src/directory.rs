@@ -401,6 +401,9 @@ fn get_pool_index(replica_count: Option<u8>) -> usize {
 }
 
 impl Placement for Directory {
+    fn list_nodes(&self) -> Vec<NodeId> {
+        self.get_members().map(|member| member.id).collect()
+    }
     #[inline]
     fn get_replicas(&self, timeline: TimelineId) -> &[NodeId] {
         self.context.map.get_hosts(timeline)

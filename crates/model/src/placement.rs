@@ -10,6 +10,9 @@ pub trait Placement {
     /// with the cluster. A later one may be a spare that has never started, because one of its nodes was down.
     fn get_witness_count(&self) -> u32;
 
+    /// Returns the members of the cluster.
+    fn list_nodes(&self) -> Vec<NodeId>;
+
     /// Reports that the cache seems stale: a timeline is unknown or not hosted where expected, or code is missing.
     /// The directory limits the rate of the resulting requests.
     fn request_refresh(&mut self);

@@ -201,6 +201,8 @@ impl Transactions {
                 self.handle_dequeued(host, task, round, result, hot_row)
             }
             Body::Reply(Reply::QueueFull { task, duration_ms }) => self.handle_queue_full(host, task, duration_ms),
+            Body::Reply(Reply::HotRow { timeline, hot_row }) => self.handle_hot_row(host, timeline, hot_row),
+            Body::Aggregate(routed) => self.aggregate_request(host, routed),
             Body::Bounce(routed) => self.shared.park_request(host, routed),
             Body::Probe { timeline, origin } => {
                 self.shared.handle_probe(host, timeline, origin, self.leaders.contains_key(&timeline))
@@ -246,6 +248,7 @@ impl Transactions {
                     leader.handle_timer(&mut self.shared, host, timer);
                 }
             }
+            Timer::ForwardAggregate => self.forward_aggregate(host),
             Timer::ExpireResults => self.expire_results(host),
         }
     }

@@ -22,6 +22,7 @@ pub(crate) enum Timer {
         timer: LeaderTimer,
     },
     ExpireResults,
+    ForwardAggregate,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -45,6 +45,8 @@ pub(crate) enum Body {
     },
     /// Messages to pass on, so that one node need not write a frame to each of many.
     Relay(Vec<(NodeId, Relayed)>),
+    /// A request to pass on to its leader together with others.
+    Aggregate(Routed),
 }
 
 /// The kinds of [`Body`] that can be relayed. It is a separate type so that messages cannot nest.
@@ -111,6 +113,11 @@ pub(crate) enum Reply {
         reporter: NodeId,
         status: LeaderStatus,
         is_serving: bool,
+    },
+    /// Sent to every node, so that none has to fetch the row.
+    HotRow {
+        timeline: TimelineId,
+        hot_row: HotRow,
     },
     /// The member is queued, and its root should refuse similar transactions for a time.
     QueueFull {
@@ -184,6 +191,8 @@ pub(crate) struct HotRow {
 pub(crate) struct Advice {
     /// Batches are aborting, so members should reserve their other cells before they join.
     pub is_reserving: bool,
+    /// Members should go through an aggregator.
+    pub is_aggregated: bool,
     /// The queue of a lower row, whose batches keep using this one. `None` is the row's own queue.
     pub queue: Option<RowAddress>,
 }
@@ -221,6 +230,8 @@ pub(crate) struct Member {
     pub invocation: Invocation,
     pub claim: Claim,
     pub inputs: Fetched,
+    /// The columns of the queue's row on which it conflicts with its like.
+    pub columns: Vec<Key>,
     /// The leaders of its participants, as its root has just found them.
     pub leaders: Vec<(TimelineId, NodeId)>,
     /// Its other hot rows, with its locks on them.

@@ -68,6 +68,11 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(transaction.max_batch_members, [1, 2, 4]);
     vary!(transaction.max_queued_members, [2, 8]);
     vary!(transaction.min_relay_destinations, [1, 3]);
+    // Relays and aggregators both serve large clusters, so a small one gets them together.
+    if transaction.min_relay_destinations <= 3 {
+        transaction.min_aggregation_nodes = 1;
+        transaction.min_aggregation_arrivals = transaction.min_relay_destinations as u32;
+    }
     vary!(transaction.result_retention, to_durations([1000, 3_600_000]));
     vary!(transaction.max_inline_rounds, [1, 2]);
     vary!(transaction.max_outbox_messages, [4, 16]);

@@ -11,7 +11,7 @@ use crate::{
     cells::{Fetched, RowWork, Works},
     leader::touches_columns,
     router::Health,
-    wire::{Advice, HotRow, Member, MemberResult, Request, TaskId},
+    wire::{Advice, Body, HotRow, Member, MemberResult, Request, Routed, TaskId},
 };
 
 /// On a large cluster a node sees few transactions of a hot row, and should still remember it for the next.
@@ -91,7 +91,7 @@ impl Transactions {
                         hint.filter(|hot| touches_columns(row, &hot.columns)).map(|hot| hot.advice.clone())
                     }
                 };
-                let Some(Advice { is_reserving, queue }) = advice else { continue };
+                let Some(Advice { is_reserving, queue, .. }) = advice else { continue };
                 let is_healthy = |queue: &RowAddress| self.shared.router.get_health(queue.timeline) == Health::Healthy;
                 let queue = queue.filter(is_healthy).unwrap_or_else(|| address.clone());
                 let chosen = destination.get_or_insert_with(|| Destination {
@@ -141,7 +141,8 @@ impl Transactions {
         }
         inputs.rows.retain(|address, _| address.timeline != hot.timeline);
         inputs.scans.retain(|(timeline, _), _| *timeline != hot.timeline);
-        hot_rows.retain(|(address, _)| *address != hot);
+        let own_cells = hot_rows.extract_if(.., |(address, _)| *address == hot).flat_map(|(_, row)| row.cells);
+        let columns = own_cells.filter(|cell| cell.is_self_conflicting()).map(|cell| cell.column).collect();
         if !works.is_empty() && transaction.ejection_score == 0 {
             self.executor.windows.set_predictable(&hot, transaction.incomplete_count <= 1 && hot_rows.is_empty());
         }
@@ -170,13 +171,23 @@ impl Transactions {
             invocation: transaction.invocation.clone(),
             claim: transaction.get_claim().expect("a query does not commit"),
             inputs,
+            columns,
             hot_rows,
             leaders: works
                 .keys()
                 .filter_map(|&timeline| Some((timeline, self.shared.router.choose_node(host, timeline)?)))
                 .collect(),
         };
-        let node = self.shared.send_request(host, hot.timeline, Request::Enqueue(Box::new(member)), false);
+        let request = Request::Enqueue(Box::new(member));
+        let is_aggregated = self.executor.hot_hints.get(host.now, &hot).is_some_and(|hint| hint.advice.is_aggregated);
+        let node = match self.choose_aggregator(host, hot.timeline, transaction.round).filter(|_| is_aggregated) {
+            Some(aggregator) => {
+                let routed = Routed { timeline: hot.timeline, origin: self.shared.node, forward_count: 0, request };
+                self.shared.send(aggregator, Body::Aggregate(routed), false);
+                self.shared.router.choose_node(host, hot.timeline)
+            }
+            None => self.shared.send_request(host, hot.timeline, request, false),
+        };
         self.suspend(host, transaction, Phase::Forwarded { hot, works, node, sent_at: host.now.monotonic });
     }
 

@@ -7,6 +7,7 @@
 mod acceptors;
 mod admission;
 mod advance;
+mod aggregation;
 mod attempts;
 mod background;
 mod batch;
@@ -174,6 +175,7 @@ pub(crate) struct Executor {
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     attempts: BTreeMap<AttemptId, Attempt>,
     hot_hints: HotHints,
+    aggregator: aggregation::Aggregator,
     windows: Windows,
     queues: BTreeMap<TaskId, Box<Queue>>,
     queue_ids: BTreeMap<RowAddress, TaskId>,
@@ -192,6 +194,7 @@ impl Executor {
             originals: BTreeMap::new(),
             attempts: BTreeMap::new(),
             hot_hints: HotHints::default(),
+            aggregator: Default::default(),
             windows: Windows::default(),
             queues: BTreeMap::new(),
             queue_ids: BTreeMap::new(),

@@ -19,6 +19,7 @@ use std::{
 use vatline_model::{Row, RowAddress, TimelineId, Timestamp};
 
 use super::{
+    aggregation::Arrivals,
     batch::{Committing, Forming},
     round::{Round, fetch_footprint},
 };
@@ -61,6 +62,7 @@ pub(super) struct Queue {
     pub copies: BTreeMap<RowAddress, (Row, Duration)>,
     /// Rises with each refused batch and falls with each committed one.
     pub refusal_score: u32,
+    pub arrivals: Arrivals,
     round: u32,
     /// The latest reservation found a row that differed from its copy, so executing early is likely to be wasted.
     was_stale: bool,
@@ -122,14 +124,25 @@ impl Queue {
 }
 
 impl Transactions {
-    pub(crate) fn enqueue_member(&mut self, host: &mut Host, timeline: TimelineId, member: Box<Member>) {
+    pub(crate) fn enqueue_member(&mut self, host: &mut Host, timeline: TimelineId, mut member: Box<Member>) {
         let address = RowAddress { timeline, key: member.key.clone() };
         member.leaders.iter().for_each(|&(timeline, leader)| self.shared.router.suggest_leader(timeline, leader));
         let id = self.executor.queue_ids.get(&address).copied().unwrap_or_else(|| self.create_queue(host, &address));
         self.update_queue(id, |this, queue| {
             if let Some(leader) = this.leaders.get_mut(&timeline).filter(|_| !queue.is_idle()) {
-                leader.contention.record_queueing(host.now, &address.key, None);
+                // This also makes the row hot for a new leader, whose roots still know it as hot.
+                if member.columns.is_empty() {
+                    leader.contention.record_queueing(host.now, &address.key, None);
+                } else {
+                    leader.contention.record_conflict(
+                        &this.shared.settings,
+                        host.now,
+                        &address.key,
+                        std::mem::take(&mut member.columns),
+                    );
+                }
             }
+            this.record_arrival(host, queue);
             // The queue's reservation may wait for one that waits for this member's, so it must be the oldest.
             if queue
                 .reservation
@@ -223,6 +236,7 @@ impl Transactions {
             refused_rows: BTreeMap::new(),
             copies: BTreeMap::new(),
             refusal_score: 0,
+            arrivals: Arrivals::default(),
             round: 0,
             was_stale: false,
             is_scheduled: false,

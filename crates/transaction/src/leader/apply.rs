@@ -1,6 +1,6 @@
 //! Turns committed work into row writes.
 
-use vatline_model::{KeySpace, Row, Timestamp, TurnRecord, Urgency};
+use vatline_model::{KeySpace, Row, Timestamp, TurnRecord};
 
 use super::{Leader, history::Change};
 use crate::{
@@ -14,7 +14,7 @@ impl Leader {
     pub fn commit_directly(&mut self, shared: &mut Shared, host: &mut Host, work: &Work) {
         let timestamp = shared.clock.tick(host.now);
         self.apply_work(shared, host, work, timestamp, timestamp);
-        self.request_commit(shared, host, Urgency::Immediate);
+        self.request_paced_commit(shared, host);
         self.ship_released_messages(shared, host, work);
     }
 

@@ -13,6 +13,7 @@ mod history;
 mod inbox;
 mod locks;
 mod outbox;
+mod pacing;
 mod participant;
 mod prefetch;
 mod purge;
@@ -56,7 +57,6 @@ pub(crate) enum Gated {
 struct CommitRequest {
     batch: BatchNumber,
     clock: Timestamp,
-    urgency: Urgency,
 }
 
 pub(crate) struct Leader {
@@ -71,6 +71,7 @@ pub(crate) struct Leader {
     gated: VecDeque<(BatchNumber, Gated)>,
     latest_request: Option<CommitRequest>,
     committed_batch: Option<BatchNumber>,
+    pacing: pacing::Pacing,
     /// By destination, those with undelivered messages.
     channels: BTreeMap<TimelineId, Channel>,
     /// By source, those with messages to handle.
@@ -101,6 +102,7 @@ impl Leader {
             gated: VecDeque::new(),
             latest_request: None,
             committed_batch: None,
+            pacing: Default::default(),
             channels: BTreeMap::new(),
             inboxes: BTreeMap::new(),
             next_timer_ms: None,
@@ -143,6 +145,7 @@ impl Leader {
 
     pub fn handle_commit(&mut self, shared: &mut Shared, host: &mut Host, batch: BatchNumber) {
         self.committed_batch = Some(batch);
+        self.release_held_batch(shared, host);
         while let Some((_, gated)) = self.gated.pop_front_if(|(required, _)| *required <= batch) {
             release(shared, host, gated);
         }
@@ -167,16 +170,21 @@ impl Leader {
     pub fn request_commit(&mut self, shared: &mut Shared, host: &mut Host, urgency: Urgency) -> BatchNumber {
         let clock = shared.clock.tick(host.now);
         let batch = host.timelines.request_commit(self.timeline, clock, urgency);
-        let was_immediate =
-            self.latest_request.is_some_and(|last| last.batch == batch && last.urgency == Urgency::Immediate);
-        self.latest_request =
-            Some(CommitRequest { batch, clock, urgency: if was_immediate { Urgency::Immediate } else { urgency } });
+        self.latest_request = Some(CommitRequest { batch, clock });
+        if urgency == Urgency::Immediate {
+            self.pacing.immediate_batch = Some(batch);
+        }
         batch
     }
 
     /// Releases `gated` when everything written so far, and an entry proposed after this call, is committed.
     pub fn after_commit(&mut self, shared: &mut Shared, host: &mut Host, urgency: Urgency, gated: Gated) {
         let batch = self.request_commit(shared, host, urgency);
+        self.gated.push_back((batch, gated));
+    }
+
+    fn after_paced_commit(&mut self, shared: &mut Shared, host: &mut Host, gated: Gated) {
+        let batch = self.request_paced_commit(shared, host);
         self.gated.push_back((batch, gated));
     }
 
@@ -187,15 +195,17 @@ impl Leader {
         requester: Requester,
         body: ResponseBody,
     ) {
-        self.after_commit(shared, host, Urgency::Immediate, Gated::Respond(requester, body));
+        self.after_paced_commit(shared, host, Gated::Respond(requester, body));
     }
 
     /// Like [`Self::after_commit`], but any entry whose clock is above `clock` will do, also a committed one.
     fn after_clock_commit(&mut self, shared: &mut Shared, host: &mut Host, clock: Timestamp, gated: Gated) {
         match self.latest_request.filter(|request| request.clock > clock) {
             Some(request) if Some(request.batch) <= self.committed_batch => release(shared, host, gated),
-            Some(request) if request.urgency == Urgency::Immediate => self.gated.push_back((request.batch, gated)),
-            _ => self.after_commit(shared, host, Urgency::Immediate, gated),
+            Some(request) if Some(request.batch) == self.pacing.immediate_batch => {
+                self.gated.push_back((request.batch, gated))
+            }
+            _ => self.after_paced_commit(shared, host, gated),
         }
     }
 

@@ -1,0 +1,50 @@
+//! Limits a busy timeline to one entry in flight for its own turns.
+//!
+//! Proposing at once gives the lowest latency, and costs four frames for each turn. When turns keep arriving before the
+//! last entry has committed, the next entry instead waits for that commit and takes all of them. Votes never wait.
+
+use vatline_model::{BatchNumber, Urgency};
+
+use super::Leader;
+use crate::{Host, shared::Shared};
+
+const PACING_SCORE: u8 = 4;
+const MAX_SCORE: u8 = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Pacing {
+    /// The last batch that was to be proposed at once.
+    pub immediate_batch: Option<BatchNumber>,
+    /// Rises with each entry that is requested while another is in flight, and falls with each that is not.
+    overlap_score: u8,
+    /// The batch that is proposed when `immediate_batch` has committed.
+    held_batch: Option<BatchNumber>,
+}
+
+impl Leader {
+    /// Like a request with [`Urgency::Immediate`], which on a busy timeline waits for the entry in flight.
+    pub(super) fn request_paced_commit(&mut self, shared: &mut Shared, host: &mut Host) -> BatchNumber {
+        if self.pacing.immediate_batch <= self.committed_batch {
+            self.pacing.overlap_score = self.pacing.overlap_score.saturating_sub(1);
+            return self.request_commit(shared, host, Urgency::Immediate);
+        }
+        let batch = self.request_commit(shared, host, Urgency::Deferred);
+        let pacing = &mut self.pacing;
+        if pacing.immediate_batch != Some(batch) && pacing.held_batch != Some(batch) {
+            pacing.overlap_score = MAX_SCORE.min(pacing.overlap_score + 1);
+            if pacing.overlap_score < PACING_SCORE {
+                return self.request_commit(shared, host, Urgency::Immediate);
+            }
+            pacing.held_batch = Some(batch);
+        }
+        batch
+    }
+
+    pub(super) fn release_held_batch(&mut self, shared: &mut Shared, host: &mut Host) {
+        if self.pacing.immediate_batch <= self.committed_batch
+            && self.pacing.held_batch.take().is_some_and(|batch| Some(batch) > self.committed_batch)
+        {
+            self.request_commit(shared, host, Urgency::Immediate);
+        }
+    }
+}
