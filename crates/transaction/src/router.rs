@@ -162,7 +162,7 @@ impl Shared {
     /// Checks `timeline` unless its leader answered recently, and returns what is known so far.
     pub fn probe_timeline(&mut self, host: &mut Host, timeline: TimelineId) -> Health {
         let confirmed_at = self.router.hints.get(&timeline).and_then(|hint| hint.confirmed_at);
-        if confirmed_at.is_some_and(|time| host.now.monotonic < time + self.settings.probe_delay) {
+        if confirmed_at.is_some_and(|time| host.now.monotonic < time + self.scale_interval(self.settings.probe_delay)) {
             return self.router.get_health(timeline);
         }
         self.start_probe(host, timeline).health
@@ -242,6 +242,7 @@ impl Shared {
     }
 
     pub fn handle_probe_timer(&mut self, host: &mut Host, timeline: TimelineId, started_at: Duration) {
+        let round_interval = self.scale_interval(self.settings.probe_delay * 5 / 2);
         let (now, settings) = (host.now.monotonic, &self.settings);
         let Some(probe) = self.router.probes.get_mut(&timeline).filter(|probe| probe.started_at == started_at) else {
             return;
@@ -263,7 +264,7 @@ impl Shared {
         // The presumed leader was asked when the probe started.
         let asked_node = probe.silent_leader.filter(|_| probe.next_round_at == started_at);
         if is_round_due {
-            probe.next_round_at = now + settings.probe_delay * 5 / 2;
+            probe.next_round_at = now + round_interval;
         }
         self.schedule(host.now, interval, Timer::Probe { timeline, started_at });
         if is_round_due {

@@ -14,6 +14,9 @@ use crate::{
     wire::{Body, PeerMessage, Reply},
 };
 
+/// With the default `probe_delay`, all nodes together repeat themselves to one node 500 times a second.
+const NODES_PER_PROBE_DELAY: u32 = 50;
+
 pub(crate) struct Shared {
     pub node: NodeId,
     incarnation: u32,
@@ -32,6 +35,8 @@ pub(crate) struct Shared {
     /// Until when row history is kept for long queries.
     pub long_query_deadline: Duration,
     pub history_bytes: usize,
+    /// The size of the cluster, as of a few seconds ago.
+    pub node_count: u32,
 }
 
 impl Shared {
@@ -51,6 +56,7 @@ impl Shared {
             counters: TransactionReport::default(),
             long_query_deadline: Duration::ZERO,
             history_bytes: 0,
+            node_count: 0,
         }
     }
 
@@ -77,6 +83,11 @@ impl Shared {
 
     pub fn schedule(&mut self, now: Now, delay: Duration, timer: Timer) {
         self.timers.schedule(now.monotonic, delay, timer);
+    }
+
+    /// Returns `interval`, or on a large cluster a longer one, so that a node survives hearing from all others that often.
+    pub fn scale_interval(&self, interval: Duration) -> Duration {
+        interval.max(self.settings.probe_delay * self.node_count / NODES_PER_PROBE_DELAY)
     }
 
     /// Returns a duration between `base` and 1.5 times `base`.

@@ -15,7 +15,8 @@ use crate::{
 };
 
 /// On a large cluster a node sees few transactions of a hot row, and should still remember it for the next.
-const HINT_LIFETIME: Duration = Duration::from_secs(10);
+/// A hint that is out of date costs one forwarded transaction, whose reply removes it.
+const HINT_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_HINTS: usize = 1024;
 /// A transaction that batches have ejected this often, or that was incomplete twice, runs alone and locks the hot row
 /// like any other. That stalls the queue for a whole commit, so it must not follow from a few aborted batches.

@@ -18,11 +18,17 @@ pub(super) struct PendingFetch {
     /// False if the execution may not use any of it. Such a fetch is dropped when its timeline is not healthy.
     pub is_needed: bool,
     node: Option<NodeId>,
-    sent_at: Duration,
-    resend_count: u32,
+    resend_at: Duration,
+    send_count: u32,
 }
 
 impl PendingFetch {
+    fn send(&mut self, shared: &mut Shared, host: &mut Host, timeline: TimelineId) {
+        self.node = shared.send_request(host, timeline, Request::Fetch(self.fetch.clone()), false);
+        self.resend_at =
+            host.now.monotonic + shared.scale_interval(shared.settings.probe_delay * (3 + self.send_count.min(7)));
+        self.send_count += 1;
+    }
     /// Stores the rows of the reply.
     pub fn store_reply(
         &self,
@@ -58,11 +64,15 @@ impl Round {
     }
 
     pub fn send(&mut self, shared: &mut Shared, host: &mut Host, timeline: TimelineId, fetch: Fetch, is_needed: bool) {
-        if is_needed || shared.router.get_health(timeline) == Health::Healthy {
-            let fetch = Arc::new(fetch);
-            let node = shared.send_request(host, timeline, Request::Fetch(fetch.clone()), false);
-            let sent_at = host.now.monotonic;
-            self.pending.insert(timeline, PendingFetch { fetch, is_needed, node, sent_at, resend_count: 0 });
+        let mut pending =
+            PendingFetch { fetch: Arc::new(fetch), is_needed, node: None, resend_at: Duration::ZERO, send_count: 0 };
+        // A leader that is suspected may only be overloaded, so it gets nothing new until it has answered.
+        let is_healthy = shared.router.get_health(timeline) == Health::Healthy;
+        if is_healthy {
+            pending.send(shared, host, timeline);
+        }
+        if is_healthy || is_needed {
+            self.pending.insert(timeline, pending);
         }
     }
 
@@ -88,10 +98,8 @@ impl Round {
                 return pending.is_needed;
             }
             let has_moved = pending.node.is_some() && pending.node != shared.router.choose_node(host, timeline);
-            if has_moved || now >= pending.sent_at + probe_delay * (3 + pending.resend_count.min(7)) {
-                pending.node = shared.send_request(host, timeline, Request::Fetch(pending.fetch.clone()), false);
-                pending.sent_at = now;
-                pending.resend_count += 1;
+            if has_moved || now >= pending.resend_at {
+                pending.send(shared, host, timeline);
             }
             true
         });
