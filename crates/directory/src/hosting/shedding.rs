@@ -27,14 +27,14 @@ const WINDOW_WEIGHT: f64 = 0.1;
 const COOL_DOWN: Duration = Duration::from_secs(60);
 /// The number of consecutive windows in which an imbalance must show.
 const MIN_IMBALANCED_WINDOW_COUNT: u32 = 5;
-/// The same for a timeline that has become dominant, or has cooled.
+/// The same for a timeline that has become dominant, or has ceased to be.
 const MIN_DOMINANCE_WINDOW_COUNT: u32 = 3;
 /// A peer receives leaderships only if this node's load is this many times its own.
 const IMBALANCE_RATIO: f64 = 1.3;
 /// From this load on a core is nearly saturated, so that a smaller imbalance is worth a transfer.
 const SATURATING_LOAD: f64 = 40_000.0;
 const SATURATED_IMBALANCE_RATIO: f64 = 1.12;
-/// A dominant timeline has cooled when its load has fallen by this factor.
+/// The isolation of a dominant timeline ends when its load has fallen by this factor.
 const ISOLATION_END_LOAD_DIVISOR: u64 = 4;
 
 type Leaders = Vec<(TimelineId, NodeId)>;
