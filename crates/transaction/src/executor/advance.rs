@@ -42,6 +42,12 @@ impl Transactions {
     }
 
     fn advance(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
+        if transaction.round == 0
+            && transaction.can_be_shed()
+            && let Err(failure) = self.check_saturation(host, &transaction.invocation.method, transaction.started_at)
+        {
+            return self.refuse(host, transaction, failure);
+        }
         let root = transaction.get_root();
         let claim = transaction.get_claim();
         if let Some(claim) = &claim {
@@ -79,9 +85,6 @@ impl Transactions {
         }
         if transaction.lane == Lane::Background {
             return self.start_job(host, transaction);
-        }
-        if let Err(failure) = self.check_saturation(host, &transaction) {
-            return self.refuse(host, transaction, failure);
         }
         if let Some(destination) = self.predict_queue(host, &transaction) {
             let inputs = transaction.cache.clone();

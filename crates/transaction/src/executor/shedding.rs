@@ -84,7 +84,7 @@ impl Windows {
 }
 
 impl Transaction {
-    fn can_be_shed(&self) -> bool {
+    pub(super) fn can_be_shed(&self) -> bool {
         self.window.is_none() && !self.is_in_doubt && matches!(self.origin, Origin::Call { .. })
     }
 }
@@ -101,13 +101,19 @@ impl Transactions {
 
     /// Returns the reason to refuse a call before its first execution: the node is saturated, and calls of the same
     /// method have filled a window. Executing each call of a burst only to refuse it would delay all other turns.
-    pub(super) fn check_saturation(&mut self, host: &Host, transaction: &Transaction) -> Result<(), Failure> {
+    /// `waiting_since` is the arrival of the oldest call that has not executed.
+    pub(super) fn check_saturation(
+        &mut self,
+        host: &Host,
+        method: &str,
+        waiting_since: Duration,
+    ) -> Result<(), Failure> {
         let now = host.now.monotonic;
-        if now <= transaction.started_at + MAX_TRIAL_DELAY || transaction.round > 0 || !transaction.can_be_shed() {
+        if now <= waiting_since + MAX_TRIAL_DELAY {
             return Ok(());
         }
         let mut windows = self.executor.windows.0.iter();
-        match windows.find(|(_, window)| window.is_full(now) && window.method == transaction.invocation.method) {
+        match windows.find(|(_, window)| window.is_full(now) && window.method == method) {
             Some((hot, _)) => Err(self.describe_full_queue(hot.timeline)),
             None => Ok(()),
         }
