@@ -36,7 +36,7 @@ use vatline_model::{NodeId, Now, TimelineEvent, TimelineId, Timestamp, prefetch:
 pub use wire::PeerMessage;
 
 use crate::{
-    executor::Executor,
+    executor::{EARLY_SLICE_TIME, Executor},
     expiry::Expiry,
     leader::Leader,
     prefetch::Inputs,
@@ -136,7 +136,7 @@ impl Transactions {
         while let Some(mut timers) = self.shared.timers.pop_due(host.now.monotonic) {
             self.drain_in_groups(host, &mut timers, Self::prefetch_timers, Self::handle_timer);
         }
-        self.run_steps(host, MAX_RUN_TIME, Self::run_queue);
+        self.run_steps(host, EARLY_SLICE_TIME, Self::run_queue);
         // A hot row is locked while the messages of its batch wait here.
         let time_budget = if self.shared.is_relaying { MAX_RUN_TIME / 16 } else { MAX_RUN_TIME };
         let mut unprefetched_count = self.executor.iter_admitted().len();

@@ -29,6 +29,8 @@ use crate::{
 
 /// Members execute for this long at a time, so that the node's other work is not delayed.
 const SLICE_TIME: Duration = Duration::from_millis(2);
+/// The same while the previous batch commits. Nothing waits for these executions yet.
+pub(crate) const EARLY_SLICE_TIME: Duration = Duration::from_micros(500);
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// How long after a refusal the queue keeps reserving a row.
 const SHARING_TIME: Duration = Duration::from_secs(1);
@@ -68,7 +70,8 @@ impl Transactions {
         queue: &mut Queue,
         can_continue: impl Fn(&Queue) -> bool,
     ) -> bool {
-        let time_limit = host.engine.get_busy_time() + SLICE_TIME;
+        let slice_time = if queue.committing.is_some() { EARLY_SLICE_TIME } else { SLICE_TIME };
+        let time_limit = host.engine.get_busy_time() + slice_time;
         while queue.forming.members.len() < self.shared.settings.max_batch_members
             && queue.forming.byte_count < MAX_BATCH_BYTES
             && queue.committing.as_ref().is_none_or(|batch| batch.predicted_rows.is_some())

@@ -26,6 +26,7 @@ use std::{
 
 pub(crate) use admission::Target;
 pub use background::{BackgroundJob, JobId, JobResult};
+pub(crate) use batch::EARLY_SLICE_TIME;
 use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
 use vatline_model::{Epoch, Failure, Invocation, Lane, NodeId, Reference, RowAddress, TimelineId, Timestamp};
