@@ -38,9 +38,7 @@ impl Transactions {
         match request {
             ClientRequest::Call { kind, id, target, method, arguments, acknowledged } => {
                 let Some(epoch) = self.admit_request(host, requester, target.timeline) else { return };
-                if let Some(waiting_since) = self.executor.admitted.front().map(|oldest| oldest.started_at)
-                    && let Err(failure) = self.check_saturation(host, &method, waiting_since)
-                {
+                if let Err(failure) = self.check_arrival(host, &target, &method) {
                     return self.shared.respond(requester, ResponseBody::Refused(failure));
                 }
                 let retention = match id {

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{Failure, RowAddress, TimelineId};
+use vatline_model::{Failure, Key, Reference, RowAddress, TimelineId};
 
 use super::{Origin, Phase, Transaction};
 use crate::{Host, Transactions, wire::TaskId};
@@ -14,6 +14,8 @@ use crate::{Host, Transactions, wire::TaskId};
 const TARGET_DELAY: Duration = Duration::from_millis(200);
 /// A node on which calls wait this long to execute has no time to find out which of them need a full queue.
 const MAX_TRIAL_DELAY: Duration = Duration::from_millis(5);
+/// The delay from which the calls on a hot object are refused, so that the other turns of its leader are not.
+const MAX_TARGET_DELAY: Duration = Duration::from_millis(20);
 const MIN_WINDOW: u32 = 128;
 const MAX_WINDOW_COUNT: usize = 16;
 
@@ -117,6 +119,20 @@ impl Transactions {
             Some((hot, _)) => Err(self.describe_full_queue(hot.timeline)),
             None => Ok(()),
         }
+    }
+
+    /// Returns the reason to refuse a call that has just arrived. A root that is also the hot leader can be too slow to
+    /// fill its window, since calls enter it only when they execute.
+    pub(super) fn check_arrival(&mut self, host: &Host, target: &Reference, method: &str) -> Result<(), Failure> {
+        let Some(waiting_since) = self.executor.admitted.front().map(|oldest| oldest.started_at) else { return Ok(()) };
+        if host.now.monotonic > waiting_since + MAX_TARGET_DELAY {
+            let address = RowAddress { timeline: target.timeline, key: Key::from_object(target.object) };
+            let window = self.executor.windows.0.get(&address);
+            if window.is_some_and(|window| window.outstanding_count > 0 && window.method == method) {
+                return Err(self.describe_full_queue(target.timeline));
+            }
+        }
+        self.check_saturation(host, method, waiting_since)
     }
 
     fn describe_full_queue(&mut self, timeline: TimelineId) -> Failure {
