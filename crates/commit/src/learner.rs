@@ -1,10 +1,8 @@
 //! The executor's side of an attempt. It learns only from ballot 0.
 
-use std::collections::BTreeMap;
-
 use vatline_model::{TimelineId, Timestamp};
 
-use crate::{CommitMessage, Decision, Descriptor, Report};
+use crate::{CommitMessage, Decision, Descriptor, QUORUM_SIZE, Report};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Conclusion {
@@ -17,12 +15,12 @@ pub enum Conclusion {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Learner {
     descriptor: Descriptor,
-    votes: BTreeMap<TimelineId, Timestamp>,
+    has_accepted: [bool; QUORUM_SIZE],
 }
 
 impl Learner {
     pub fn new(descriptor: Descriptor) -> Self {
-        Self { descriptor, votes: BTreeMap::new() }
+        Self { descriptor, has_accepted: [false; QUORUM_SIZE] }
     }
 
     pub fn descriptor(&self) -> &Descriptor {
@@ -32,9 +30,9 @@ impl Learner {
     pub fn handle_report(&mut self, report: Report) -> Option<Conclusion> {
         match report {
             Report::Accepted { acceptor, timestamp } => {
-                self.votes.insert(acceptor, timestamp);
-                let is_complete = self.votes.len() == self.descriptor.participants.get_count();
-                self.votes.values().max().filter(|_| is_complete).copied().map(Conclusion::Committed)
+                let index = self.descriptor.acceptors[..QUORUM_SIZE].iter().position(|&other| other == acceptor)?;
+                self.has_accepted[index] = true;
+                self.has_accepted.iter().all(|&has_accepted| has_accepted).then_some(Conclusion::Committed(timestamp))
             }
             Report::Refused => Some(Conclusion::Aborted),
             Report::Closed => Some(Conclusion::Unknown),

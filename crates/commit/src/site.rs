@@ -162,7 +162,7 @@ impl Site {
     /// The first step of handling a request to prepare.
     pub fn admit_prepare(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) -> Admission {
         if let Some(prepared) = self.prepared.get(&attempt) {
-            send_vote(self.timeline, &prepared.vote, effects);
+            send_vote(&prepared.vote, effects);
         } else if self.is_closed(attempt) {
             // Not a vote: the site may have prepared and committed the attempt before.
             effects.push(Effect::Report { attempt, report: Report::Closed, gate: Gate::Open });
@@ -176,7 +176,7 @@ impl Site {
     pub fn vote_prepared(&mut self, vote: PreparedVote, effects: &mut Vec<Effect>) {
         let attempt = vote.descriptor.id;
         self.assert_has_not_voted(attempt);
-        send_vote(self.timeline, &vote, effects);
+        send_vote(&vote, effects);
         self.prepared.insert(attempt, Prepared { vote, highest_round: 0, recovery: None });
     }
 
@@ -377,9 +377,14 @@ fn release_if_empty<V>(map: &mut BTreeMap<AttemptId, V>) {
     }
 }
 
-fn send_vote(acceptor: TimelineId, vote: &PreparedVote, effects: &mut Vec<Effect>) {
-    let report = Report::Accepted { acceptor, timestamp: vote.timestamp };
-    effects.push(Effect::Report { attempt: vote.descriptor.id, report, gate: Gate::Commit });
+fn send_vote(vote: &PreparedVote, effects: &mut Vec<Effect>) {
+    let &PreparedVote { ref descriptor, participant_index, timestamp } = vote;
+    for &timeline in &descriptor.acceptors[..QUORUM_SIZE] {
+        let attempt = descriptor.id;
+        let descriptor = (participant_index == 0).then(|| descriptor.clone());
+        let message = CommitMessage::Vote { attempt, participant_index, timestamp, descriptor };
+        effects.push(Effect::Send { timeline, message, gate: Gate::Commit });
+    }
 }
 
 fn broadcast(timelines: impl IntoIterator<Item = TimelineId>, message: &CommitMessage, effects: &mut Vec<Effect>) {
