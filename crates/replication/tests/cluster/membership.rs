@@ -123,3 +123,29 @@ fn snapshots_are_throttled() {
     assert!(!cluster.is_settled(TIMELINE));
     cluster.wait_until_settled(ms(30_000));
 }
+
+#[test]
+fn deposed_leader_votes_for_a_replica_that_its_successor_added() {
+    let mut cluster = start_cluster(4, 1, use_small_limits);
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(500));
+    cluster.get_machine(NODE_1).is_paused = true;
+    cluster.cut_node(NODE_1);
+    let find_successor = |cluster: &mut Cluster| {
+        let is_leader = |node: &NodeId| cluster.get_replicator(*node).get_replica_status(TIMELINE).unwrap().is_leader;
+        [NODE_2, NODE_3].iter().copied().find(is_leader)
+    };
+    cluster.run_until(ms(3_000), |cluster| find_successor(cluster).is_some());
+    let successor = find_successor(&mut cluster).unwrap();
+    cluster.get_replicator(successor).reconfigure(TIMELINE, 1, &get_nodes(&[1, 3, 4]));
+    cluster.run_for(ms(1_000));
+    assert_eq!(cluster.describe_replica(NodeId(4), TIMELINE).voters, get_nodes(&[1, 3, 4]));
+
+    // Neither of the followers that node 1 knows has a replica, so neither rejects its term.
+    cluster.kill_node(NODE_3);
+    cluster.get_machine(NODE_3).disk = harness::Disk::new(9);
+    cluster.heal_faults();
+    cluster.step_probability = 0.05;
+    cluster.wait_for_commits(ms(5_000));
+    cluster.verify_replicas();
+}
