@@ -34,6 +34,8 @@ const BUSY_LEADER_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of copies that follow hints without a delay.
 const IMMEDIATE_COPY_COUNT: u32 = 3;
 const RESEND_DELAY: Duration = Duration::from_millis(40);
+/// A call that may have been proposed cannot report `overloaded`. It is resent after half its age, up to this delay.
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 /// The time that a request for any node waits for one handshake before it tries the next node.
 const HANDSHAKE_WAIT: Duration = Duration::from_millis(250);
 /// A request for a node, or for any node, is refused when no connection could be made for this long.
@@ -184,7 +186,7 @@ impl<'a> Delivery<'a> {
         connection: Arc<Connection>,
         response: Option<ResponseBody>,
     ) -> Option<Result<ResponseBody, Error>> {
-        let mut is_resend_delayed = self.copy_count >= IMMEDIATE_COPY_COUNT;
+        let is_resend_delayed = self.copy_count >= IMMEDIATE_COPY_COUNT;
         match response {
             None => *self.may_be_proposed = true,
             Some(ResponseBody::Interrupted { leader }) => {
@@ -204,7 +206,9 @@ impl<'a> Delivery<'a> {
                 self.search = Some(self.router.join_search(self.timeline));
             }
             Some(ResponseBody::Refused(failure)) if is_transient(&failure) && !self.can_refuse() => {
-                is_resend_delayed = true;
+                let now = Instant::now();
+                self.resend_time = now + ((now - self.start_time) / 2).clamp(RESEND_DELAY, MAX_OVERLOAD_DELAY);
+                return None;
             }
             Some(ResponseBody::Refused(failure)) => {
                 self.router.forget_unknown_route(self.timeline);

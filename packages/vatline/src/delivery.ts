@@ -19,6 +19,8 @@ const BUSY_LEADER_SEARCH_INTERVAL_MS = 1000;
 /** The number of copies that follow hints without a delay. */
 const IMMEDIATE_COPY_COUNT = 3;
 const RESEND_DELAY_MS = 40;
+/** A call that may have been proposed cannot report `overloaded`. It is resent after half its age, up to this delay. */
+const MAX_OVERLOAD_DELAY_MS = 1000;
 
 export interface Request {
   timeline: number;
@@ -166,7 +168,9 @@ class Delivery {
       this.#unconfirmedRefusal = { connection, failure: response.failure };
       this.#joinSearch();
     } else if (isTransient(response.failure.code) && !this.#canRefuse()) {
-      isResendDelayed = true;
+      const now = performance.now();
+      this.#resendTime = now + Math.min(Math.max((now - this.#startTime) / 2, RESEND_DELAY_MS), MAX_OVERLOAD_DELAY_MS);
+      isResendDelayed = false;
     } else if (response.failure.code === "timeout") {
       // The node has the same timeout for a query, and can notice it first.
       return this.#finish(new TimeoutError(response.failure.message, this.request.call?.id));
