@@ -95,6 +95,9 @@ pub struct Settings {
     pub result_retention: Duration,
     /// How long a new request may wait for its first execution before later ones are refused as `overloaded`.
     pub max_queue_delay: Duration,
+    /// How long the oldest calls of a timeline may wait because of conflicts before newer ones with a conflict are
+    /// refused as `overloaded`.
+    pub max_contention_delay: Duration,
     pub max_running_transactions: usize,
     /// The size of the arguments of all running transactions above which requests are refused as `overloaded`.
     pub max_argument_bytes: usize,
@@ -131,6 +134,7 @@ impl Default for Settings {
             history_retention: Duration::from_secs(2),
             result_retention: Duration::from_secs(24 * 3600),
             max_queue_delay: Duration::from_millis(150),
+            max_contention_delay: Duration::from_millis(750),
             max_running_transactions: 20_000,
             max_argument_bytes: 256 << 20,
             hot_conflict_count: 4,

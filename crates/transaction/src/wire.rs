@@ -232,6 +232,8 @@ pub(crate) struct Member {
     pub inputs: Fetched,
     /// The columns of the queue's row on which it conflicts with its like.
     pub columns: Vec<Key>,
+    /// It may execute as if a collection entry that `inputs` lacks were absent.
+    pub may_assume_absence: bool,
     /// The leaders of its participants, as its root has just found them.
     pub leaders: Vec<(TimelineId, NodeId)>,
     /// Its other hot rows, with its locks on them.

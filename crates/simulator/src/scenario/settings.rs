@@ -67,6 +67,7 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(transaction.hot_conflict_count, [1, 2, u32::MAX]);
     vary!(transaction.max_batch_members, [1, 2, 4]);
     vary!(transaction.max_queued_members, [2, 8]);
+    vary!(transaction.max_contention_delay, to_durations([5, 50]));
     vary!(transaction.min_relay_destinations, [1, 3]);
     // Relays and aggregators both serve large clusters, so a small one gets them together.
     if transaction.min_relay_destinations <= 3 {

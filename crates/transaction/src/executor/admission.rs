@@ -203,6 +203,7 @@ impl Transactions {
             reserved: Vec::new(),
             exact_rows: Vec::new(),
             started_at: host.now.monotonic,
+            first_conflict_at: None,
             is_in_doubt: false,
             is_restarting: false,
             is_prefetching: true,

@@ -102,6 +102,7 @@ impl Transactions {
                 predicted_rows: None,
                 fetched: cache,
                 choose_copy,
+                may_assume_absence: false,
             };
             execute_turn(host.engine, invocation, claim.as_ref(), &mut source)
         } else {
@@ -381,6 +382,7 @@ impl Transactions {
         self.release_reservations(host, &mut transaction);
         self.abandon_job(&mut transaction);
         self.executor.resume_repeats(&transaction);
+        self.executor.backlog.remove_call(&transaction);
         if let Some(hot) = &transaction.window {
             self.executor.windows.record_finish(host, hot);
         }

@@ -98,13 +98,14 @@ impl Transactions {
     ) -> Result<(), (Queued, MemberResult)> {
         let ejected = MemberResult::Ejected { refused_rows: Vec::new() };
         let Queue { forming, committing, copies, .. } = queue;
-        let Member { invocation, claim, inputs, .. } = &mut *queued.member;
+        let Member { invocation, claim, inputs, may_assume_absence, .. } = &mut *queued.member;
         let source = &mut LocalSource {
             leaders: &self.leaders,
             timelines: host.timelines,
             predicted_rows: committing.as_ref().and_then(|batch| batch.predicted_rows.as_ref()),
             fetched: inputs,
             choose_copy: &|address, fetched| copies.get(address).map(|(row, _)| row.clone()).or(fetched),
+            may_assume_absence: *may_assume_absence,
         };
         let source =
             &mut WorkspaceTurn { workspace: &mut forming.workspace, source, wall_time_ms: invocation.wall_time_ms };

@@ -80,6 +80,9 @@ impl Transactions {
 
     /// Fetches the rows of `works` again, and holds their locks until the next attempt.
     pub(super) fn reserve(&mut self, host: &mut Host, mut transaction: Box<Transaction>, works: &Works) {
+        if let Err(failure) = self.enter_backlog(host, &mut transaction) {
+            return self.refuse(host, transaction, failure);
+        }
         transaction.round += 1;
         transaction.invalidate_cache();
         transaction.exact_rows.sort();
@@ -161,6 +164,12 @@ impl Transactions {
     }
 
     pub(super) fn poll_fetches(&mut self, host: &mut Host, mut transaction: Box<Transaction>, mut round: Round) {
+        if !transaction.reserved.is_empty()
+            && transaction.job.is_none()
+            && let Err(failure) = self.enter_backlog(host, &mut transaction)
+        {
+            return self.refuse(host, transaction, failure);
+        }
         if let Some(timeline) = round.poll(&mut self.shared, host) {
             return self.wait_for_timeline(host, transaction, timeline);
         }

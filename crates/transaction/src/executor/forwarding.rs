@@ -21,6 +21,8 @@ const MAX_HINTS: usize = 1024;
 /// A transaction that batches have ejected this often, or that was incomplete twice, runs alone and locks the hot row
 /// like any other. That stalls the queue for a whole commit, so it must not follow from a few aborted batches.
 pub(super) const MAX_EJECTION_SCORE: u32 = 16;
+/// A member that wrongly assumes an entry to be absent aborts its batch, so only its first tries may.
+const MAX_ASSUMING_EJECTION_SCORE: u32 = 3;
 const MAX_MEMBER_BYTES: usize = 64 << 10;
 
 pub(super) struct Destination {
@@ -136,6 +138,12 @@ impl Transactions {
         works: Works,
         mut inputs: Fetched,
     ) {
+        // A call that has already waited is cheapest to finish in a batch.
+        if transaction.first_conflict_at.is_none()
+            && let Err(failure) = self.enter_backlog(host, &mut transaction)
+        {
+            return self.refuse(host, transaction, failure);
+        }
         self.executor.windows.open(host, &hot, &transaction.invocation.method);
         if let Err(failure) = self.enter_window(host, &mut transaction, |address| *address == hot) {
             return self.refuse(host, transaction, failure);
@@ -173,6 +181,7 @@ impl Transactions {
             claim: transaction.get_claim().expect("a query does not commit"),
             inputs,
             columns,
+            may_assume_absence: !works.is_empty() && transaction.ejection_score < MAX_ASSUMING_EJECTION_SCORE,
             hot_rows,
             leaders: works
                 .keys()

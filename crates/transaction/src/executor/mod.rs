@@ -10,6 +10,7 @@ mod advance;
 mod aggregation;
 mod attempts;
 mod background;
+mod backlog;
 mod batch;
 mod fetching;
 mod forwarding;
@@ -31,7 +32,7 @@ use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
 use vatline_model::{Epoch, Failure, Invocation, Lane, NodeId, Reference, RowAddress, TimelineId, Timestamp};
 
-use self::{attempts::Attempt, forwarding::HotHints, queue::Queue, round::Round, shedding::Windows};
+use self::{attempts::Attempt, backlog::Backlog, forwarding::HotHints, queue::Queue, round::Round, shedding::Windows};
 use crate::{
     Requester,
     cells::{Fetched, Works},
@@ -124,6 +125,8 @@ struct Transaction {
     /// Rows whose counters it reserves exclusively, because an addition was refused.
     exact_rows: Vec<RowAddress>,
     started_at: Duration,
+    /// Set if it is in the [`Backlog`].
+    first_conflict_at: Option<Duration>,
     /// An attempt that included it may still commit.
     is_in_doubt: bool,
     /// It is a query that needs a later timestamp.
@@ -178,6 +181,7 @@ pub(crate) struct Executor {
     hot_hints: HotHints,
     aggregator: aggregation::Aggregator,
     windows: Windows,
+    backlog: Backlog,
     queues: BTreeMap<TaskId, Box<Queue>>,
     queue_ids: BTreeMap<RowAddress, TaskId>,
     ready_queues: VecDeque<TaskId>,
@@ -197,6 +201,7 @@ impl Executor {
             hot_hints: HotHints::default(),
             aggregator: Default::default(),
             windows: Windows::default(),
+            backlog: Backlog::default(),
             queues: BTreeMap::new(),
             queue_ids: BTreeMap::new(),
             ready_queues: VecDeque::new(),

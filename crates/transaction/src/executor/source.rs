@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
-use vatline_model::{Key, Row, RowAddress, Scan, TimelineId, Timelines};
+use vatline_model::{Key, KeySpace, Row, RowAddress, Scan, TimelineId, Timelines};
 
 use crate::{
     cells::{Fetched, RowSource},
@@ -19,6 +19,20 @@ pub(super) struct LocalSource<'a> {
     pub fetched: &'a mut Fetched,
     /// Returns a copy that the node has, given the fetched one.
     pub choose_copy: &'a dyn Fn(&RowAddress, Option<Row>) -> Option<Row>,
+    /// See [`Member::may_assume_absence`](crate::wire::Member::may_assume_absence).
+    pub may_assume_absence: bool,
+}
+
+impl LocalSource<'_> {
+    /// Returns true if `address` is a collection entry, and the previous execution used another in its timeline.
+    ///
+    /// A key that is derived from a contended value, such as the next index of a log, changes with every execution, so
+    /// no fetch can bring its row in advance. Such a key is usually new. A wrong assumption fails validation like any
+    /// stale copy.
+    fn is_likely_absent(&self, address: &RowAddress) -> bool {
+        let is_entry = |other: &RowAddress| other.timeline == address.timeline && other.key.is_in(KeySpace::Entry);
+        is_entry(address) && self.fetched.rows.keys().any(is_entry)
+    }
 }
 
 impl RowSource for LocalSource<'_> {
@@ -30,6 +44,7 @@ impl RowSource for LocalSource<'_> {
             return Some(self.timelines.read_row(address.timeline, &address.key));
         }
         (self.choose_copy)(address, self.fetched.get_row(address))
+            .or_else(|| (self.may_assume_absence && self.is_likely_absent(address)).then(Row::default))
     }
 
     fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {

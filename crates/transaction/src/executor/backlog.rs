@@ -1,0 +1,47 @@
+//! Bounds the calls that wait because of conflicts.
+//!
+//! A waiting call holds reservations, so it makes other calls wait, and each retry costs as much as a new call. A
+//! backlog that a short fault has caused would therefore sustain itself. When several calls of one root have been in
+//! conflict for `max_contention_delay`, the root ends the newer ones. The oldest continue, so some call always commits,
+//! and a call without a conflict is never affected.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use vatline_model::{Failure, TimelineId};
+
+use super::{Origin, Transaction};
+use crate::{Host, Transactions, wire::TaskId};
+
+/// The number of calls of each root that may wait for any time.
+const RETAINED_CALL_COUNT: usize = 4;
+
+/// The running calls that have had a conflict, by root and by the time of the first.
+#[derive(Debug, Default)]
+pub(super) struct Backlog(BTreeSet<(TimelineId, Duration, TaskId)>);
+
+impl Backlog {
+    pub fn remove_call(&mut self, transaction: &Transaction) {
+        if let Some(time) = transaction.first_conflict_at {
+            self.0.remove(&(transaction.get_root(), time, transaction.id));
+        }
+    }
+}
+
+impl Transactions {
+    /// Records that `transaction` must wait because of a conflict, or returns the reason to end it without an outcome.
+    pub(super) fn enter_backlog(&mut self, host: &Host, transaction: &mut Transaction) -> Result<(), Failure> {
+        if !matches!(transaction.origin, Origin::Call { .. }) {
+            return Ok(());
+        }
+        let (root, now, calls) = (transaction.get_root(), host.now.monotonic, &mut self.executor.backlog.0);
+        let entry = (root, *transaction.first_conflict_at.get_or_insert(now), transaction.id);
+        calls.insert(entry);
+        let last_retained = calls.range((root, Duration::ZERO, TaskId(0))..entry).nth(RETAINED_CALL_COUNT - 1);
+        let delay = last_retained.map_or(Duration::ZERO, |&(_, time, _)| now - time);
+        if delay <= self.shared.settings.max_contention_delay {
+            return Ok(());
+        }
+        Err(self
+            .describe_overload(&format!("calls in timeline {root} have waited for contended objects for {delay:?}")))
+    }
+}
