@@ -63,6 +63,37 @@ fn member_whose_keys_depend_on_the_hot_value_does_not_starve() -> TestResult {
 }
 
 #[test]
+fn call_on_the_hot_object_executes_twice_unless_its_keys_depend_on_the_hot_value() -> TestResult {
+    let candidates: Vec<_> = (0..100).map(|object_index| get_field(A, object_index)).collect();
+    for has_dependent_keys in [false, true] {
+        let mut simulation = start_cluster()?;
+        let submit_call = |index: u8| {
+            let source = get_field(C, 0);
+            let is_dependent = has_dependent_keys && index.is_multiple_of(10);
+            let step = if is_dependent {
+                Step::TakeSerial { source, candidates: candidates.clone() }
+            } else {
+                Step::Append(source)
+            };
+            let program = simulation.generator.create_program(vec![step, append(B, index)]);
+            let time = simulation.time() + Duration::from_micros(500) * index.into();
+            simulation.clients.submit_call(&simulation.cluster, time, C, &program)
+        };
+        let tasks: Vec<_> = (0..CALL_COUNT).map(submit_call).collect();
+        assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; CALL_COUNT as usize]);
+        // The calls that find the row hot execute more often.
+        let execution_count = sum_reports(&simulation, None, |report| report.executions_total);
+        assert!(
+            has_dependent_keys || execution_count < u64::from(CALL_COUNT) * 5 / 2,
+            "execution_count={execution_count}"
+        );
+        assert_eq!(get_length(&mut simulation, C, 0)?, u32::from(CALL_COUNT));
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn members_of_an_interrupted_batch_execute_again() -> TestResult {
     for (victim, delay_ms) in [A, C].into_iter().flat_map(|victim| (40..50).map(move |delay_ms| (victim, delay_ms))) {
         let mut simulation = start_cluster()?;
