@@ -147,6 +147,7 @@ impl Transactions {
             }
             this.run_transaction(host)
         });
+        self.shared.detour_outputs(host);
         if std::mem::take(&mut self.shared.is_relaying) {
             self.shared.relay_outputs();
         }
@@ -159,6 +160,7 @@ impl Transactions {
     }
 
     pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, Output> {
+        self.shared.outputs.append(&mut self.shared.relayed_outputs);
         self.shared.outputs.drain(..)
     }
 
@@ -210,9 +212,7 @@ impl Transactions {
             Body::Reply(Reply::LeaderReport { timeline, reporter, status, is_serving }) => {
                 self.shared.handle_leader_report(host, timeline, reporter, status, is_serving);
             }
-            Body::Relay(messages) => {
-                messages.into_iter().for_each(|(node, message)| self.shared.send(node, message.into(), false))
-            }
+            Body::Relay(messages) => self.shared.pass_on_messages(messages),
         }
     }
 

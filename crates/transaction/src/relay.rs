@@ -1,4 +1,4 @@
-//! Two-level fan-out for the messages of a large batch.
+//! Messages through a third node: the fan-out of a large batch, and the route around a failed link.
 //!
 //! A batch of n transactions has about 2.5 n participants, and on a large cluster each is on another node. A frame
 //! costs a small machine about 100 µs, so the hot leader would spend most of its time writing sockets. Instead it
@@ -6,10 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use vatline_model::NodeId;
+use rand::seq::IteratorRandom;
+use vatline_model::{NodeId, TimelineId};
 
 use crate::{
-    Output,
+    Host, Output,
     shared::Shared,
     wire::{Body, PeerMessage, Relayed},
 };
@@ -19,6 +20,7 @@ impl From<Relayed> for Body {
         match relayed {
             Relayed::Request(routed) => Self::Request(routed),
             Relayed::Reply(reply) => Self::Reply(reply),
+            Relayed::Probe { timeline, origin } => Self::Probe { timeline, origin },
         }
     }
 }
@@ -54,5 +56,35 @@ impl Shared {
             }
             own_messages.into_iter().for_each(|message| self.send(relay, message.into(), false));
         }
+    }
+
+    /// Sends the pending messages for suspected nodes through a third node, because only the link may have failed.
+    pub fn detour_outputs(&mut self, host: &Host) {
+        let is_suspected = |node: NodeId| host.timelines.is_suspected(node);
+        for output in &mut self.outputs {
+            let Output::Send { node, message, is_deferrable: false } = output else { continue };
+            if !is_suspected(*node) {
+                continue;
+            }
+            let relayed = match &message.body {
+                Body::Request(routed) => Relayed::Request(routed.clone()),
+                Body::Reply(reply) => Relayed::Reply(reply.clone()),
+                &Body::Probe { timeline, origin } => Relayed::Probe { timeline, origin },
+                _ => continue,
+            };
+            let candidates = host.placement.get_replicas(TimelineId::DIRECTORY).iter().copied();
+            let is_usable =
+                |&relay: &NodeId| relay != self.node && !is_suspected(relay) && !self.router.is_silent(relay);
+            if let Some(relay) = candidates.filter(is_usable).choose(&mut self.random) {
+                message.body = Body::Relay(vec![(std::mem::replace(node, relay), relayed)]);
+            }
+        }
+    }
+
+    /// Passes on the messages of a [`Body::Relay`]. They are not relayed again, which could form a cycle.
+    pub fn pass_on_messages(&mut self, messages: Vec<(NodeId, Relayed)>) {
+        let own_count = self.outputs.len();
+        messages.into_iter().for_each(|(node, message)| self.send(node, message.into(), false));
+        self.relayed_outputs.extend(self.outputs.drain(own_count..));
     }
 }

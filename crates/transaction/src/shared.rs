@@ -27,6 +27,8 @@ pub(crate) struct Shared {
     /// For jitter and load spreading only.
     pub random: SmallRng,
     pub outputs: Vec<Output>,
+    /// The messages of other nodes that this node passes on.
+    pub relayed_outputs: Vec<Output>,
     /// Messages from this node to itself. Queueing them keeps every handler from being re-entered.
     pub loopback: VecDeque<Body>,
     /// The pending outputs include the messages of a batch.
@@ -51,6 +53,7 @@ impl Shared {
             timers: Timers::default(),
             random,
             outputs: Vec::new(),
+            relayed_outputs: Vec::new(),
             loopback: VecDeque::new(),
             is_relaying: false,
             counters: TransactionReport::default(),

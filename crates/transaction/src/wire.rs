@@ -54,6 +54,7 @@ pub(crate) enum Body {
 pub(crate) enum Relayed {
     Request(Routed),
     Reply(Reply),
+    Probe { timeline: TimelineId, origin: NodeId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -183,3 +183,18 @@ fn spare_vat_that_never_started_is_not_chosen_as_a_witness() -> TestResult {
     expect_commit(&mut simulation, task)?;
     simulation.verify()
 }
+
+#[test]
+fn transaction_commits_while_the_link_between_its_leaders_is_cut() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let leaders = [simulation.find_leader(A)?, simulation.find_leader(B)?];
+    assert_ne!(leaders[0], leaders[1]);
+    simulation.cluster.network.block_link(leaders[0], leaders[1]);
+    simulation.cluster.network.block_link(leaders[1], leaders[0]);
+    simulation.run_for(Duration::from_secs(2))?;
+    let (_, task) = simulation.submit_call(A, vec![append(A, 0), append(B, 0)]);
+    expect_commit_within(&mut simulation, task, Duration::from_secs(1))?;
+    assert_eq!([simulation.find_leader(A)?, simulation.find_leader(B)?], leaders);
+    simulation.cluster.network.heal();
+    simulation.verify()
+}
