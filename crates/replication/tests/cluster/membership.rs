@@ -1,4 +1,4 @@
-use vatline_model::{LeaderStatus, Timelines};
+use vatline_model::{LeaderStatus, Now, Timelines};
 
 use crate::*;
 
@@ -126,11 +126,13 @@ fn snapshots_are_throttled() {
 
 #[test]
 fn deposed_leader_votes_for_a_replica_that_its_successor_added() {
-    let mut cluster = start_cluster(4, 1, use_small_limits);
+    // Node 1 never suspects its followers, but they see their connections reset.
+    let mut cluster = start_cluster(4, 1, |config| config.suspicion_tick_count = 100);
     cluster.step_probability = 0.0;
     cluster.run_for(ms(500));
-    cluster.get_machine(NODE_1).is_paused = true;
     cluster.cut_node(NODE_1);
+    let now = Now { monotonic: cluster.now, wall: cluster.now };
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.get_replicator(node).handle_disconnect(now, NODE_1));
     let find_successor = |cluster: &mut Cluster| {
         let is_leader = |node: &NodeId| cluster.get_replicator(*node).get_replica_status(TIMELINE).unwrap().is_leader;
         [NODE_2, NODE_3].iter().copied().find(is_leader)
