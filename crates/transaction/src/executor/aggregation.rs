@@ -17,7 +17,7 @@ use crate::{
 
 const AGGREGATOR_COUNT: u32 = 3;
 /// The least time between two frames of an aggregator. It is a fraction of the time that a batch takes.
-const FORWARDING_INTERVAL: Duration = Duration::from_millis(5);
+const FORWARDING_INTERVAL: Duration = Duration::from_millis(12);
 const RATE_WINDOW: Duration = Duration::from_millis(100);
 /// Well within the lifetime of a hint.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(4);
