@@ -17,6 +17,7 @@ mod clock;
 mod codec;
 mod executor;
 mod expiry;
+mod gathering;
 mod leader;
 mod outcomes;
 mod prefetch;
@@ -205,6 +206,7 @@ impl Transactions {
             Body::Reply(Reply::QueueFull { task, duration_ms }) => self.handle_queue_full(host, task, duration_ms),
             Body::Reply(Reply::HotRow { timeline, hot_row }) => self.handle_hot_row(host, timeline, hot_row),
             Body::Aggregate(routed) => self.aggregate_request(host, routed),
+            Body::Gather(votes) => self.shared.gather_votes(host, *votes),
             Body::Bounce(routed) => self.shared.park_request(host, routed),
             Body::Probe { timeline, origin } => {
                 self.shared.handle_probe(host, timeline, origin, self.leaders.contains_key(&timeline))

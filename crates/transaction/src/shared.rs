@@ -9,6 +9,7 @@ use vatline_model::{NodeId, Now, admin::transaction::TransactionReport, client::
 use crate::{
     Output, Requester, Settings,
     clock::Clock,
+    gathering::GatheredVotes,
     router::Router,
     timers::{Timer, Timers},
     wire::{Body, PeerMessage, Reply},
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub history_bytes: usize,
     /// The size of the cluster, as of a few seconds ago.
     pub node_count: u32,
+    pub gathered_votes: GatheredVotes,
 }
 
 impl Shared {
@@ -60,6 +62,7 @@ impl Shared {
             long_query_deadline: Duration::ZERO,
             history_bytes: 0,
             node_count: 0,
+            gathered_votes: GatheredVotes::default(),
         }
     }
 

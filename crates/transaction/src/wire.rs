@@ -9,6 +9,7 @@ use vatline_model::{Invocation, Key, LeaderStatus, Message, NodeId, Row, RowAddr
 use crate::{
     cells::{Fetched, RowWork, Work},
     claim::Claim,
+    gathering::{VoteGroup, Votes},
     outcomes::Verdict,
 };
 
@@ -47,6 +48,7 @@ pub(crate) enum Body {
     Relay(Vec<(NodeId, Relayed)>),
     /// A request to pass on to its leader together with others.
     Aggregate(Routed),
+    Gather(Box<Votes>),
 }
 
 /// The kinds of [`Body`] that can be relayed. It is a separate type so that messages cannot nest.
@@ -200,6 +202,8 @@ pub(crate) struct Advice {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Prepare {
+    /// `None` sends the votes straight to the acceptors.
+    pub vote_group: Option<VoteGroup>,
     pub descriptor: Descriptor,
     pub participant_index: u32,
     pub priority: Priority,

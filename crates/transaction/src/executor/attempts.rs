@@ -49,6 +49,7 @@ impl Transactions {
             return Err(Vec::new());
         };
         let id = self.shared.create_attempt_id(host.now);
+        let vote_groups = self.shared.assign_vote_groups(host, &participants);
         let descriptor = Descriptor { id, participants: Participants::new(participants), acceptors };
         let acceptor_leaders = std::array::from_fn(|index| {
             works.contains_key(&acceptors[index]).then(|| self.shared.router.choose_node(host, acceptors[index]))?
@@ -61,6 +62,7 @@ impl Transactions {
                 priority,
                 work: work.clone(),
                 acceptor_leaders,
+                vote_group: vote_groups.get(index).copied().flatten(),
             };
             routes.push((timeline, self.shared.send_request(host, timeline, Request::Prepare(prepare), false)));
         }

@@ -38,10 +38,11 @@ use self::{contention::Contention, history::History, inbox::Inbox, locks::Locks,
 use crate::{
     Host, Requester,
     codec::decode_row,
+    gathering::Votes,
     outcomes::Outcomes,
     shared::Shared,
     timers::{LeaderTimer, Timer},
-    wire::{Reply, Request},
+    wire::{Body, Reply, Request},
 };
 
 /// An answer that leaves when a batch is committed.
@@ -49,6 +50,7 @@ use crate::{
 pub(crate) enum Gated {
     Respond(Requester, ResponseBody),
     Reply(NodeId, Reply),
+    Gather(Box<Votes>),
     Send { timeline: TimelineId, request: Request, is_deferrable: bool },
 }
 
@@ -221,6 +223,7 @@ impl Leader {
 fn release(shared: &mut Shared, host: &mut Host, gated: Gated) {
     match gated {
         Gated::Respond(requester, body) => shared.respond(requester, body),
+        Gated::Gather(votes) => shared.send(votes.group.gatherer, Body::Gather(votes), false),
         Gated::Reply(node, reply) => shared.reply(node, reply),
         Gated::Send { timeline, request, is_deferrable } => {
             shared.send_request(host, timeline, request, is_deferrable);

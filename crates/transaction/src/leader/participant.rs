@@ -11,6 +11,7 @@ use crate::{
     Host,
     cells::Work,
     codec::encode_row,
+    gathering::Votes,
     router::Health,
     shared::Shared,
     timers::LeaderTimer,
@@ -31,7 +32,7 @@ pub(super) fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {
 
 impl Leader {
     pub fn handle_prepare(&mut self, shared: &mut Shared, host: &mut Host, prepare: Prepare) {
-        let Prepare { descriptor, participant_index, priority, work, acceptor_leaders } = prepare;
+        let Prepare { descriptor, participant_index, priority, work, acceptor_leaders, vote_group } = prepare;
         for (acceptor, leader) in descriptor.acceptors.into_iter().zip(acceptor_leaders) {
             if let Some(leader) = leader.filter(|_| acceptor != self.timeline) {
                 shared.router.suggest_leader(acceptor, leader);
@@ -56,6 +57,20 @@ impl Leader {
                     shared.reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal });
                     self.site.vote_aborted(attempt, &mut effects);
                 }
+            }
+        }
+        if let Some(group) = vote_group {
+            let mut messages = Vec::new();
+            effects.retain(|effect| match effect {
+                Effect::Send { timeline, message: message @ CommitMessage::Vote { .. }, .. } => {
+                    messages.push((*timeline, message.clone()));
+                    false
+                }
+                _ => true,
+            });
+            if !messages.is_empty() {
+                let votes = Votes { attempt, group, participant: self.timeline, messages };
+                self.pass_gate(shared, host, Gate::Commit, Gated::Gather(Box::new(votes)));
             }
         }
         self.execute_effects(shared, host, effects);
@@ -143,6 +158,7 @@ impl Leader {
                 continue;
             };
             let prepare = Prepare {
+                vote_group: None,
                 descriptor,
                 participant_index,
                 priority: attempt,
