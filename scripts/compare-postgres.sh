@@ -6,7 +6,7 @@
 # initdb, postgres, pg_isready, taskset and jq must be on PATH.
 #
 # Environment, with defaults: SERVER_CORES=16-27, GENERATOR_CORES=28-31, ROUND_COUNT=3, SHARD_COUNTS="1 3",
-# DURATION_SECONDS=8, START_RATE=50000, CATALOG=plain, BASE_PORT, and TMPDIR for the file system under test.
+# DURATION_SECONDS=8, START_RATE=25000, CATALOG=plain, BASE_PORT, and TMPDIR for the file system under test.
 set -euo pipefail
 
 if (($# < 1 || $# > 2)) || [[ ! -f $1/run_postgres.sh ]]; then
@@ -62,7 +62,7 @@ measure_vatline() {
   local report=$output_directory/vatline-round-$1.json
   taskset -c "$SERVER_CORES" "$vatline" cluster start --nodes 9 ${BASE_PORT:+--base-port "$BASE_PORT"} >&2
   taskset -c "$GENERATOR_CORES" "$vatline" bench furlong --peer-mix --find-max --catalog "${CATALOG:-plain}" \
-    --rate "${START_RATE:-50000}" --duration "$duration_seconds" --seed "$1" --plot "${report%.json}.svg" --json >"$report"
+    --rate "${START_RATE:-25000}" --duration "$duration_seconds" --seed "$1" --plot "${report%.json}.svg" --json >"$report"
   stop_cluster
   jq '[0, (.trials[] | select(.is_sustained) | .committed_per_second)] | max | round' "$report"
 }
