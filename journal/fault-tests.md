@@ -38,6 +38,8 @@ to 120, so its times are upper bounds. **No run has shown lost data, a wrong res
 | Local, 4 faults, load average 50 | de17858 | the default, and 200/s on 216 accounts | 13,730 | Passed, no collapse |
 | Local, all 18 faults, load average 30 to 50 | de17858 | the default | 35,572 | Passed, no collapse |
 | Local, 8 rolled-back disks | de17858 | 80/s, 96 accounts | 5,682 | Passed |
+| Local, all 18 faults, ten cores, load average 12 to 16 | 190d543 | the default | 34,249 | Passed, no collapse, every target met |
+| Same, two cores for all processes, load average 12 to 25 | 190d543 | the default | 39,613 | Passed, no lasting collapse; one-timeline writes missed their target in 4 faults |
 
 CI was first written with 200/s on 15 accounts. It was set to the lighter load, before its first run, because the
 collapse below was already known. The command's default is still the load that fails.
@@ -88,6 +90,12 @@ of CPU, calls still took up to 53 s, and the runs recovered only in their second
 not collapse: commit gaps were 119 ms after a kill, 873 ms after a pause, at most 1,246 ms after a cut and 158 ms in a
 move. One target was still missed: one-timeline writes took up to 4.0 s with one link cut, and 6.0 s in the backlog of
 `mixed`. The test on separate machines was not repeated, so the collapse is not shown to be gone.
+
+**On 190d543**, after the [changes against it](contention-collapse.md), the checks were repeated unchanged, by the author
+of those changes. On ten cores, commit gaps were 121 ms after a kill, 986 ms after a pause, at most 1,401 ms after a cut and
+90 ms in a move. One-timeline writes took 1.1 s with one link cut, and 2.8 s in `mixed`. On two cores, 14% of the first
+answers were `overloaded`, and one-timeline writes took up to 5.6 s in faults with a target and 11.8 s in the others, but
+the latency came back after each backlog. The test on separate machines has still not been repeated.
 
 ### A query's timeout is reported as a refusal
 

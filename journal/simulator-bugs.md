@@ -11,6 +11,7 @@ A seed applies to the commit at which it was found. The first 5,200 seeds of the
 | 847 | The same | Only a learner knew that the removal of a voter was committed. The voters still needed three votes of four, and two nodes were gone | A replica without a leader tells the others its commit index |
 | 48934 | The same | A founder had crashed before it created its replica, the membership had changed since, and another voter lost its disk. Only a leader could give the founder a replica, and no leader could be elected without it | The founder gets an empty replica that can vote |
 | 13325 | The same | A leader committed its own removal. Its node was no longer watched, so it was never suspected | A removed leader does not count as live |
+| 578, at f97f2ec | The same | A leader was cut off, too briefly to notice, while its successor replaced one follower. The other follower then lost its disk. Neither could reject the old term, and the leader ignored the pre-votes of the new member, which needed its vote. The commit's change of probes, the first suspect, had only changed what the seed does | A leader steps down when any replica shows a later term |
 | 82258 | A move never finished | A learner had every entry but was still in Raft's probe state, in which it is not promoted, and an idle leader probes only followers that lack something | It probes in that state too |
 | 4599 | Promise 5: cells stayed locked | An acceptor answered each recovery ballot to the dead leader of a timeline that it did not host. Nothing waits for such an answer, so nothing probed. Acknowledgements of messages had the same fault. On a large cluster this is the usual case | A request names its sender as the leader |
 | 15459, 21099 | Promise 5: cells stayed in doubt after the loss of one timeline | The witness was a spare vat that had been placed on a dead node and had never started | Witnesses come from the founding vats |
@@ -31,6 +32,8 @@ all, because the code kept changing. They took 6,138 s of CPU and ran 12.9 milli
 for lack of progress or for spinning, with four causes: 4463, 12285, 48934 and 82258 above. Each of the seven passed with
 its fix. No single commit has had all 100,000.
 
+After the fix of seed 578, 17,000 new seeds passed on 5251a66 (from 300,000 and 310,000), and 5,000 on 190d543 (from 400,000).
+
 ## Options for two voters
 
 Not founding a vat on two nodes would have been one line. But a cluster of three with one node down could then create no
@@ -40,7 +43,7 @@ a review found that, not the simulator.
 
 ## Regression tests
 
-The scenarios for seeds 1890, 3115, 4599, 15459 and 2947 were each seen to fail with the fix removed. The scenario of a
+The scenarios for seeds 1890, 3115, 4599, 15459 and 2947, and the replication test for 578, were each seen to fail with the fix removed. The scenario of a
 long queue passes without its fix, because the livelock also needs stale copies from clients. That bug, and those of seeds
 2822, 847, 48934, 13325, 82258, 6164, 12285 and 4463, are guarded only by random seeds, which hit them between once in 1,300 and
 once in 100,000.
