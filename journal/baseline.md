@@ -55,7 +55,13 @@ that change by itself is unknown. Use a current `vatline bench` for both sides o
 | Memory | 3,850 MiB; at most 446 MiB on one node |
 | Generator CPU | 0.31 cores |
 
-## What is open
+## The same check on a machine of its own
+
+At f018ecd, 9 nodes and the generator on 8 cores: the counter catalog held 19,985/s for 60 s, with a single p99 of 26 ms, a
+purchase p99 of 58 ms, no unanswered request and no violation. [performance.md](../docs/performance.md) has the baseline's
+highest rate on a quiet machine.
+
+## What was open at the baseline
 
 - The plain catalog at 20,000/s never had a usable latency here: more than half of the hot purchases got no final answer.
   Whether that is only the shortage of cores is unknown.
