@@ -156,9 +156,11 @@ impl Spares {
             let Some(grant) = self.granted.get_mut(&timeline) else { continue };
             grant.absent_hosts.insert(sender);
             let founders = map.get_assignment(timeline).and_then(Assignment::founding_replicas).unwrap_or_default();
-            let (active, others): (Vec<NodeId>, Vec<_>) =
-                founders.iter().partition(|&&node| map.get_state(node) == Some(MemberState::Active));
-            if !others.is_empty() && !active.is_empty() && active.iter().all(|node| grant.absent_hosts.contains(node)) {
+            let is_active = |node: &NodeId| map.get_state(*node) == Some(MemberState::Active);
+            let has_lost_founder = founders.iter().any(is_active) && !founders.iter().all(is_active);
+            // The founders also lack a timeline that has moved away, so the destinations must lack it too.
+            let is_absent = |node: &NodeId| !is_active(node) || grant.absent_hosts.contains(node);
+            if has_lost_founder && map.get_hosts(timeline).iter().all(is_absent) {
                 set_abandoned(map, timeline, true);
             }
         }
