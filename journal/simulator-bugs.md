@@ -40,15 +40,15 @@ Seeds 200,000 to 299,999 ran on 345c6ce in 397 s. None gave a wrong answer, and 
 
 - **251598, fixed in 1c45f76.** A spare had moved away from its founders, one of which was drained. The others reported it
   absent, so the directory marked a live vat as abandoned and never finished its move. Now the destinations must lack it too.
-- **299358, not fixed.** A move from four voters to three committed its last removal, and the removed replica deleted
+- **299358, fixed.** A move from four voters to three committed its last removal, and the removed replica deleted
   itself. Then the leader lost its disk. One survivor holds the removal's entry and does not know that it is committed, so it
   still needs three of four votes. The other is far behind. The two are a majority of the real membership, and never elect
   a leader. Nothing is lost.
 
   The removed node's tombstone tells the survivor the committed membership, which equals that of its entry. That is no
   proof that the *entry* is committed: another leader may have committed the same membership at another index. Counting the
-  tombstone as a vote is safe from four voters to three, and unsafe from three to two. The sound fix is to store the term and
-  index of the membership's entry with it, so that a replica that holds this entry can commit it. That changes a disk format.
+  tombstone as a vote is safe from four voters to three, and unsafe from three to two. So a membership now carries the term of
+  the leader that proposed it. Equal content then means the same entry, and a replica that holds it commits it.
 
 ## Options for two voters
 

@@ -25,6 +25,7 @@ const ROUTE: Route = Route { timeline: TIMELINE, sender_serial: 1, recipient_ser
 fn build_membership() -> Arc<Membership> {
     Arc::new(Membership {
         version: 6,
+        term: 8,
         members: smallvec![MEMBER],
         target: smallvec![NodeId(2), NodeId(1)],
         generation: 7,

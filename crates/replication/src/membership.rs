@@ -43,6 +43,8 @@ pub struct Member {
 pub struct Membership {
     /// The number of changes since the timeline was created.
     pub version: u32,
+    /// The term of the leader that proposed it. With `version`, it identifies one log entry.
+    pub term: u64,
     pub members: SmallVec<[Member; 3]>,
     /// The nodes that every leader moves the timeline to, with the preferred leader first.
     pub target: SmallVec<[NodeId; 5]>,

@@ -45,7 +45,7 @@ impl RestoredReplicas {
         };
         let members = nodes.iter().copied().map(get_member).collect();
         // At version 0, a missing replica would be created empty.
-        let membership = Arc::new(Membership { version: 1, members, target: nodes.into(), generation: 0 });
+        let membership = Arc::new(Membership { version: 1, term: 0, members, target: nodes.into(), generation: 0 });
         let ChainPosition { entry_index, turn_count, digest } = position;
         let (index, term) = (entry_index + ENTRY_INDEX_GAP, 1);
         let image = ReplicaImage {

@@ -1,4 +1,4 @@
-//! The reader, on archives that are assembled from hand-encoded runs.
+//! The reader, on archives that are assembled from runs that the tests encode.
 
 use object_store::ObjectStoreExt;
 use tempfile::TempDir;
@@ -21,7 +21,7 @@ fn encode_run(start: ChainPosition, methods: &[&str]) -> Vec<u8> {
         data.extend(postcard::to_stdvec(&entry).unwrap());
         headers.push((1u64, data.len()));
     }
-    let (term, clock, empty_membership) = (1u64, 0u64, [0u8; 4]);
+    let (term, clock, empty_membership) = (1u64, 0u64, [0u8; 5]);
     let base = (start.entry_index, term, start.turn_count, start.digest, clock, empty_membership);
     postcard::to_stdvec(&(1u8, base, headers, data)).unwrap()
 }

@@ -13,6 +13,7 @@ use super::{Replica, step_raft};
 use crate::{
     Membership, ReplicaId,
     context::Context,
+    entry::Payload,
     message::{LogPosition, ReplicaMessage},
 };
 
@@ -164,6 +165,7 @@ impl Replica {
     /// Asks the members of a `membership` that has removed `sender` and not this replica. They may have been removed
     /// too, but each answer has a higher version, so the search ends at the current members.
     pub(super) fn follow_removal(&mut self, context: &mut Context, sender: ReplicaId, membership: &Membership) {
+        self.commit_membership(context, membership);
         self.forget_leader(context, sender);
         if self.get_live_leader(context).is_none() {
             let known = self.membership();
@@ -179,6 +181,19 @@ impl Replica {
                     );
                 }
             }
+        }
+    }
+
+    /// Commits the entry of `membership`, which another replica has applied, if the log holds it. Otherwise this replica
+    /// would keep asking for the vote of a member that has deleted itself.
+    fn commit_membership(&mut self, context: &mut Context, membership: &Membership) {
+        let indexes = self.log().applied.index + 1..=self.log().last_index();
+        let position = indexes.clone().zip(self.log().entries(indexes)).find_map(|(index, (term, data))| {
+            matches!(Payload::decode(data), Payload::Membership(logged) if logged == *membership)
+                .then_some(LogPosition { term, index })
+        });
+        if let Some(position) = position {
+            self.learn_commit(context, position);
         }
     }
 

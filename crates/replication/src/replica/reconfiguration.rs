@@ -202,7 +202,7 @@ impl Replica {
             self.propose_batch(context);
             self.get_change().step_index = self.log().last_index() + 1;
             self.get_change().is_forming_pair = next.voters().count() == 2 && membership.voters().count() != 2;
-            self.propose_entry(context, encode_membership(&next).into());
+            self.propose_entry(context, encode_membership(&Membership { term: self.raft.term, ..next }).into());
         } else if membership.is_at_target() {
             let change = self.get_change();
             change.is_unfinished = !change.unannounced_removals.is_empty();

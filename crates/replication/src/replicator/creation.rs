@@ -172,7 +172,7 @@ impl Replicator {
 
     fn complete_creation(&mut self, timeline: TimelineId) {
         let Some(Creation { nodes, members, .. }) = self.creations.pending.remove(&timeline) else { return };
-        let membership = Arc::new(Membership { version: 0, members, target: nodes, generation: 0 });
+        let membership = Arc::new(Membership { version: 0, term: 0, members, target: nodes, generation: 0 });
         for node in membership.voters().filter(|node| *node != self.context.config.node) {
             self.context
                 .outbox
