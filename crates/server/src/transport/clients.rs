@@ -7,7 +7,10 @@ use vatline_model::{
     client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, Request, Response, ResponseBody, Welcome},
 };
 
-use super::{CLIENT_TIME_BUDGET, Connection, Handler, MAX_HELLO_BYTES, Role, StreamError, Transport, get_index};
+use super::{
+    CLIENT_TIME_BUDGET, Connection, Handler, MAX_HELLO_BYTES, Role, StreamError, Transport, get_index,
+    stream::decode_message,
+};
 
 /// The `request_id` of the refusal that precedes closing a connection, when no id could be decoded.
 pub const CONNECTION_ERROR_REQUEST_ID: u64 = u64::MAX;
@@ -57,12 +60,13 @@ impl Transport {
     fn check_hello(&self, frame: &[u8]) -> Result<bool, Failure> {
         let build_failure = |error| Failure::new(ErrorCode::InvalidRequest, format!("malformed hello: {error}"));
         // The version comes first, because another version may lay out the rest differently.
-        let (protocol_version, _) = postcard::take_from_bytes::<u32>(frame).map_err(build_failure)?;
+        let (protocol_version, _) =
+            postcard::take_from_bytes::<u32>(frame).map_err(|error| build_failure(error.to_string()))?;
         if protocol_version != PROTOCOL_VERSION {
             let message = format!("protocol_version={protocol_version} is not the node's, {PROTOCOL_VERSION}");
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         }
-        let hello: Hello = postcard::from_bytes(frame).map_err(build_failure)?;
+        let hello: Hello = decode_message(frame).map_err(build_failure)?;
         let max_count = self.config.max_client_connections;
         match hello.operator_credential {
             Some(credential) if self.operator_digest.is_digest_of(&credential) => Ok(true),
@@ -85,7 +89,7 @@ impl Transport {
         for _ in 0..REQUEST_QUANTUM {
             let (request_id, code, error) = match stream.peek_frame(MAX_FRAME_BYTES) {
                 Ok(None) => break,
-                Ok(Some(frame)) => match postcard::from_bytes::<Request>(frame) {
+                Ok(Some(frame)) => match decode_message::<Request>(frame) {
                     Ok(request) => {
                         stream.consume_frame();
                         self.report.client_requests_total += 1;

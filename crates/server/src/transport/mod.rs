@@ -390,18 +390,19 @@ impl Transport {
         if self.find_connection(id).is_none() {
             return;
         }
-        let mut connection = self.connections.remove(get_index(id));
+        let connection = self.connections.remove(get_index(id));
         let remote_address = connection.remote_address;
         if !matches!(error, StreamError::Closed | StreamError::Io(_)) {
             self.report.connection_errors_total += 1;
             tracing::warn!(%remote_address, %error, "closing a connection");
-            // One attempt to send the TLS alert or the refusal that tells the other side why.
-            let _ = connection.stream.write_socket();
         }
         match connection.role {
             Role::Accepted => {}
             Role::Dialing(peer) | Role::Peer(peer) => self.handle_peer_close(peer, &connection, error),
             Role::Client { .. } => self.report.client_connection_count -= 1,
+        }
+        if !matches!(error, StreamError::Io(_)) {
+            connection.stream.close();
         }
     }
 

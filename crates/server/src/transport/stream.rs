@@ -4,7 +4,7 @@ use std::io::{self, BufRead, Write};
 
 use bytes::{Buf, BufMut, BytesMut};
 use mio::net::TcpStream;
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 const HEADER_BYTES: usize = 4;
 /// The most ciphertext that waits inside rustls, and thereby the size of one `writev`.
@@ -22,6 +22,14 @@ pub enum StreamError {
     OversizedFrame { frame_bytes: usize, max_frame_bytes: usize },
     #[error("{0}")]
     Protocol(String),
+}
+
+/// Decodes a frame that holds one message. `postcard::from_bytes` would ignore any bytes after it.
+pub fn decode_message<T: DeserializeOwned>(frame: &[u8]) -> Result<T, String> {
+    match postcard::take_from_bytes(frame).map_err(|error| error.to_string())? {
+        (message, []) => Ok(message),
+        (_, remaining) => Err(format!("trailing_bytes={} follow the message", remaining.len())),
+    }
 }
 
 /// Frames that wait to be encrypted.
@@ -66,6 +74,8 @@ pub struct FramedStream {
     is_readable: bool,
     /// A short read does not prove that the socket is drained if an end of file or an error follows the data.
     is_closing: bool,
+    /// The other side has sent a `close_notify` alert. It may keep its socket open until it receives ours.
+    has_close_notify: bool,
 }
 
 impl FramedStream {
@@ -78,6 +88,7 @@ impl FramedStream {
             input: BytesMut::new(),
             is_readable: false,
             is_closing: false,
+            has_close_notify: false,
         }
     }
 
@@ -88,7 +99,7 @@ impl FramedStream {
 
     /// Returns true if [`Self::read_socket`] or [`Self::peek_frame`] can make progress without a new event.
     pub fn has_input(&self) -> bool {
-        self.is_readable || self.has_frame()
+        self.is_readable || self.has_close_notify || self.has_frame()
     }
 
     pub fn has_frame(&self) -> bool {
@@ -111,7 +122,9 @@ impl FramedStream {
     ///
     /// The read goes through `scratch` because rustls would ask the socket for only 4 KiB at a time.
     pub fn read_socket(&mut self, scratch: &mut [u8]) -> Result<usize, StreamError> {
-        if !self.is_readable {
+        if self.has_close_notify {
+            return Err(StreamError::Closed);
+        } else if !self.is_readable {
             return Ok(0);
         }
         let byte_count = match io::Read::read(&mut self.socket, scratch) {
@@ -126,9 +139,11 @@ impl FramedStream {
         self.is_readable = byte_count == scratch.len() || self.is_closing;
 
         let mut ciphertext = &scratch[..byte_count];
-        // `read_tls` returns 0 after a `close_notify` alert. The end of file follows.
+        // `read_tls` returns 0 after a `close_notify` alert.
         while !ciphertext.is_empty() && self.tls.read_tls(&mut ciphertext)? > 0 {
-            let mut plaintext_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+            let state = self.tls.process_new_packets()?;
+            self.has_close_notify = state.peer_has_closed();
+            let mut plaintext_bytes = state.plaintext_bytes_to_read();
             let mut reader = self.tls.reader();
             while plaintext_bytes > 0 {
                 let chunk = reader.fill_buf()?;
@@ -181,6 +196,14 @@ impl FramedStream {
                 }
                 Err(error) => return Err(error.into()),
             }
+        }
+    }
+
+    /// Makes one attempt to send the remaining output and a final TLS alert, which tell the other side why it ends.
+    pub fn close(mut self) {
+        if self.write_socket().is_ok() {
+            self.tls.send_close_notify();
+            let _ = self.tls.write_tls(&mut self.socket);
         }
     }
 

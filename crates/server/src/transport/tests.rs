@@ -227,7 +227,7 @@ impl BlockingClient {
 
     fn read_refusal_code(&mut self) -> ErrorCode {
         let ResponseBody::Refused(failure) = self.read_message::<Response>().body else { panic!("expected a refusal") };
-        assert!(self.0.read(&mut [0]).is_err(), "the connection is closed after the refusal");
+        assert_eq!(self.0.read(&mut [0]).unwrap(), 0, "a `close_notify` alert follows the refusal");
         failure.code
     }
 }
@@ -248,7 +248,9 @@ fn run_clients(response: ResponseBody, script: impl FnOnce(&dyn Fn() -> Blocking
     let address = endpoints[0].address.clone();
     let connect = || {
         let tls = ClientConnection::new(config.clone(), get_server_name(NodeId(1))).unwrap();
-        BlockingClient(StreamOwned::new(tls, TcpStream::connect(&address).unwrap()))
+        let socket = TcpStream::connect(&address).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        BlockingClient(StreamOwned::new(tls, socket))
     };
     thread::scope(|scope| {
         let client_thread = scope.spawn(|| script(&connect));
@@ -316,4 +318,28 @@ fn a_client_that_reads_late_receives_every_response() {
             assert_eq!(client.read_message::<Response>().request_id, request_id);
         }
     });
+}
+
+#[test]
+fn refuses_a_request_with_trailing_bytes() {
+    let endpoint = run_clients(ResponseBody::Done, |connect| {
+        let mut client = connect();
+        client.exchange_hello(PROTOCOL_VERSION, None).unwrap();
+        client.write_message(&[1, 2].map(|request_id| Request { request_id, body: RequestBody::Ping }));
+        assert_eq!(client.read_refusal_code(), ErrorCode::InvalidRequest);
+    });
+    assert!(endpoint.recorder.requests.is_empty());
+}
+
+/// A client can wait for the answering alert before it closes its socket.
+#[test]
+fn answers_a_close_notify_alert_and_closes_the_connection() {
+    let endpoint = run_clients(ResponseBody::Done, |connect| {
+        let mut client = connect();
+        client.exchange_hello(PROTOCOL_VERSION, None).unwrap();
+        client.0.conn.send_close_notify();
+        client.0.flush().unwrap();
+        assert_eq!(client.0.read(&mut [0]).unwrap(), 0);
+    });
+    assert_eq!(endpoint.transport.report.client_connection_count, 0);
 }
