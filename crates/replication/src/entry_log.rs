@@ -333,16 +333,17 @@ impl raft::Storage for EntryLog {
         let mut remaining_bytes = max_size.into().unwrap_or(u64::MAX);
         let mut entries = Vec::new();
         for (index, (term, data)) in (low..).zip(self.entries(low..=high - 1)) {
+            let byte_count = (data.len() + size_of::<EntryHeader>()) as u64;
+            if byte_count > remaining_bytes && !entries.is_empty() {
+                break;
+            }
+            remaining_bytes = remaining_bytes.saturating_sub(byte_count);
             entries.push(raft::eraftpb::Entry {
                 index,
                 term,
                 data: Bytes::copy_from_slice(data),
                 ..Default::default()
             });
-            remaining_bytes = remaining_bytes.saturating_sub((data.len() + size_of::<EntryHeader>()) as u64);
-            if remaining_bytes == 0 {
-                break;
-            }
         }
         Ok(entries)
     }
@@ -362,5 +363,23 @@ impl raft::Storage for EntryLog {
     /// Snapshots are streamed outside `raft`.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<raft::eraftpb::Snapshot> {
         Err(raft::StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_exceed_max_size_only_if_there_is_one() {
+        let membership =
+            Membership { version: 0, term: 0, members: Default::default(), target: Default::default(), generation: 0 };
+        let mut log = EntryLog::new(EntryRun::new(AppliedState::new(Arc::new(membership))));
+        for (index, byte_count) in (1..).zip([100, 100, 5000, 100]) {
+            log.put_entry(index, 1, &vec![0; byte_count]);
+        }
+        let count_entries =
+            |low| raft::Storage::entries(&log, low, 5, 1000, raft::GetEntriesContext::empty(false)).unwrap().len();
+        assert_eq!([1, 2, 3].map(count_entries), [2, 1, 1]);
     }
 }
