@@ -3,7 +3,7 @@
 The simulator replaces the state store, the engine, the sockets and the sizes of real data, so it cannot find a wrong
 assumption about any of them. This review read those parts, and the path from a client's bytes to them. `lsm-tree` and
 `serde_json` were compared with their source, and QuickJS with its source and about 55 programs run in both lanes. For
-`raft`, rustls, mio, postcard and Linux, only our side was read, against their known contracts.
+Linux, only our side was read. `raft`, rustls, mio and postcard had [a second review](#raft-rustls-mio-and-postcard).
 
 No fault was found that loses an acknowledged commit of a replicated timeline or reveals a token to another client. No disk
 format changed.
@@ -60,11 +60,53 @@ release rejects nested raw values. The substituted value was the real fault.
 
 ## Left as it is
 
-- Eleven or more transactions of 24 MiB each that one timeline decides in the same flush would form an entry above the
-  frame limit. A bound on a timeline's prepared bytes would close that.
 - A node that restarts during a deploy forgets the retired classes. The warning remains for that case.
 - A numbered id that another client repeats without `Retained`, after its owner has acknowledged the result, reads
   `undefined`. The root cannot tell that from a result that it never stored.
 - A built-in function that neither polls nor allocates stalls the protocol thread, which has no watchdog. The list in
   `builtins.js` must be checked at each upgrade of QuickJS.
 - A cluster of one or two nodes that is started on an empty disk founds itself again.
+
+## raft, rustls, mio and postcard
+
+Every call was compared with the source and the documentation of `raft` 0.7.0, rustls 0.23.49, mio 1.2.6 and postcard 1.2.0.
+No mismatch could lose a commit. Each test below failed before its fix.
+
+| Assumption | Fact | Fix |
+|---|---|---|
+| The end of file follows a `close_notify` | The sender may wait for ours first, so its connection stayed open for good. We never sent one, which rustls reports to a client as a truncated stream. | The alert closes the connection, and every orderly close sends one |
+| `postcard::from_bytes` decodes a whole frame | It ignores trailing bytes. Of two requests in one frame, the second was never answered. | `invalid_request` |
+| `Storage::entries` may pass `max_size` by one entry | Only a single entry may, and `raft` does not trim a short result | It stops before the limit |
+| Any 0.7 release of `raft` will do | We set `persisted`, `applied` and `unstable.offset` ourselves, and call hidden methods | The version is pinned |
+
+What held:
+
+- **`raft`.** A follower's early `persisted` satisfies the assertion in `become_leader`, and cannot commit anything, because
+  `maybe_commit` needs an entry of the new term. Membership entries are ordinary entries to `raft`, so its guards against
+  two pending changes do not apply; ours are the commit index in each record and the step down in `adopt_membership`.
+  `raft` panics if it rejects a pre-vote at term 0, which needs a non-empty log at term 0; restored replicas start at term 1.
+  We skip `snapshot_failure`, so a failed snapshot costs one probe at its index.
+- **rustls.** At the limit of 2^24 records it updates the keys inside `write`, so a long connection needs nothing from us.
+  Plaintext is drained after every `read_tls`, which keeps its buffer from filling.
+- **mio.** It asks for reads until `WouldBlock`, and we stop at a short read. That is valid for a stream under `epoll`,
+  unless a close follows the data, which `is_closing` covers. A failed `connect` shows as an error of the first read or
+  write. Timeouts are rounded up to 1 ms, and no deadline of the node needs less.
+- **postcard.** It has no recursion limit, and no type that a client or a bundle supplies is recursive. The types with
+  `flatten` or `skip_serializing_if` travel only as JSON. A claimed length allocates nothing beyond the input, but 32 MiB of
+  one-byte integers do decode to 256 MiB before the limit on acknowledgements refuses them.
+
+## Entries above the frame limit
+
+Eleven transactions of 24 MiB that one timeline prepared or decided in one flush formed an entry above 256 MiB. The
+transport drops such a frame, so the timeline never committed again.
+
+| Option | Verdict |
+|---|---|
+| Fragment frames | The limit of a log record, 1 GiB, would be next |
+| Bound a timeline's prepared bytes | A new kind of refusal, and an attempt in doubt would then block unrelated cells, against promise 5 |
+| End a batch between two transactions once it has 4 MiB | Chosen. An entry is at most that plus one transaction |
+
+The first version ended the batch at every `commit_directly`. Timers delete their rows before that call, so a crash between
+the two entries would have lost them; 2,000 seeds did not notice. A batch now ends only if its last write has had its
+`request_commit`. Scaled down to eleven transactions of 200 kB, the largest frame fell from 2.2 MB to under 1.6 MB, of which
+1 MiB is the frame's own batching.

@@ -84,8 +84,8 @@ pub trait Timelines {
         self.scan_page(timeline, scan, usize::MAX).rows
     }
 
-    /// Adds a write to the open batch. An empty `row` deletes. All writes between two flushes commit atomically. The
-    /// caller must call [`Self::request_commit`] before it returns to the node.
+    /// Adds a write to the open batch. An empty `row` deletes. A batch commits atomically, and ends only at a flush or
+    /// in [`Self::close_full_batch`]. The caller must call [`Self::request_commit`] before it returns to the node.
     fn write_row(&mut self, timeline: TimelineId, key: Key, row: Row);
 
     /// Like [`Self::write_row`], for a key that the caller knows to be absent. If the row is deleted before the next
@@ -100,6 +100,10 @@ pub trait Timelines {
     /// Returns the number of the open batch, and opens an empty one if there is none. Because the batch is proposed
     /// after this call, its commit also proves that this node was still the leader at the time of the call.
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> BatchNumber;
+
+    /// Ends the open batch if it is full and no write has followed the last [`Self::request_commit`]. The earlier writes
+    /// can then commit without the later ones. A call before each transaction bounds the size of a log entry.
+    fn close_full_batch(&mut self, _timeline: TimelineId) {}
 
     /// Hints that these timelines are about to be used. They need not be led or hosted here.
     fn prefetch_timelines(&self, _timelines: &[TimelineId]) {}

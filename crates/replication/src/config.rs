@@ -34,7 +34,8 @@ pub struct Config {
     pub history_bytes: usize,
     /// Further entries kept for unavailable followers, which otherwise need snapshots. Default 256 MiB.
     pub catch_up_bytes: usize,
-    /// A timeline is backlogged above this many bytes of uncommitted entries. Default 32 MiB.
+    /// A timeline is backlogged above this many bytes of uncommitted entries, and a batch is full above an eighth of
+    /// them. Default 32 MiB.
     pub max_uncommitted_bytes: usize,
     /// All timelines are backlogged above this many bytes of unsynced log records. Default 64 MiB.
     pub max_unsynced_bytes: usize,

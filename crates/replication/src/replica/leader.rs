@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //! - The open batch becomes the entry at `Leader::next_index`, which is its [`BatchNumber`]. It is proposed in this
-//!   term or dropped.
+//!   term or dropped, as are the closed batches, which become the entries just before it.
 //! - A retransmission is an `Append` without entries. The follower's rejection then asks for exactly what it lacks, so
 //!   a follower that is merely slow is not sent anything twice.
 
@@ -23,10 +23,16 @@ use crate::{
 
 /// Turns on one row share a write, so the load of a timeline counts each turn too, as this many writes.
 const WRITES_PER_TURN: usize = 2;
+/// This many full batches make a timeline backlogged.
+const BACKLOG_BATCH_COUNT: usize = 8;
 
 pub(crate) struct Leader {
     pub rows: RowCache,
     pub batch: Option<Batch>,
+    /// Full batches that wait for the next flush.
+    closed_batches: Vec<Batch>,
+    /// A write has followed the last `request_commit`, so the open batch can hold part of an atomic change.
+    has_unrequested_write: bool,
     pub next_index: u64,
     /// Whether the first entry of the term is applied, and `LeadershipGained` was raised.
     pub is_serving: bool,
@@ -44,6 +50,7 @@ pub(crate) struct Leader {
 
 impl Leader {
     pub fn open_batch(&mut self, spare_batches: &mut Vec<Batch>) -> &mut Batch {
+        self.has_unrequested_write = true;
         self.batch.get_or_insert_with(|| spare_batches.pop().unwrap_or_default())
     }
 
@@ -56,6 +63,7 @@ impl Leader {
     ) -> BatchNumber {
         let batch = self.open_batch(&mut context.spare_batches);
         batch.clock = batch.clock.max(clock);
+        self.has_unrequested_write = false;
         match (self.queued_urgency, urgency) {
             (Some(Urgency::Immediate), _) | (Some(Urgency::Deferred), Urgency::Deferred) => {
                 return BatchNumber(self.next_index);
@@ -68,6 +76,15 @@ impl Leader {
         }
         self.queued_urgency = Some(urgency);
         BatchNumber(self.next_index)
+    }
+
+    pub fn close_full_batch(&mut self, context: &mut Context, timeline: TimelineId) {
+        let max_bytes = context.config.max_uncommitted_bytes / BACKLOG_BATCH_COUNT;
+        if !self.has_unrequested_write && self.batch.as_ref().is_some_and(|batch| batch.get_byte_count() > max_bytes) {
+            self.request_commit(context, timeline, Timestamp::default(), Urgency::Immediate);
+            self.closed_batches.extend(self.batch.take());
+            self.next_index += 1;
+        }
     }
 }
 
@@ -114,6 +131,8 @@ impl Replica {
         self.leader = Some(Box::new(Leader {
             rows: RowCache::new(self.timeline, self.log().checkpointed_index, context.hash_seed),
             batch: None,
+            closed_batches: Vec::new(),
+            has_unrequested_write: false,
             next_index: first_index + 1,
             is_serving: false,
             change: Change::default(),
@@ -147,17 +166,27 @@ impl Replica {
         self.drive_raft(context, |raft| raft.become_follower(term, raft::INVALID_ID));
     }
 
-    /// Includes the open batch, so that one flush cannot build an entry that is too large to send.
+    /// Includes the batches that are not yet proposed.
     pub fn get_uncommitted_bytes(&self) -> usize {
-        let batch = self.leader.as_ref().and_then(|leader| leader.batch.as_ref());
-        self.log().get_unapplied_bytes() + batch.map_or(0, Batch::get_byte_count)
+        let batches = self.leader.iter().flat_map(|leader| leader.closed_batches.iter().chain(&leader.batch));
+        self.log().get_unapplied_bytes() + batches.map(Batch::get_byte_count).sum::<usize>()
     }
 
-    /// Proposes the open batch, unless a leadership transfer holds it back.
+    /// Proposes the closed batches and the open one, unless a leadership transfer holds them back.
     pub fn propose_batch(&mut self, context: &mut Context) {
         let Some(leader) = self.leader.as_deref_mut() else { return };
         leader.queued_urgency = None;
-        let Some(mut batch) = leader.batch.take_if(|_| !leader.change.is_holding_proposals()) else { return };
+        if leader.change.is_holding_proposals() {
+            return;
+        }
+        let (closed_batches, open_batch) = (mem::take(&mut leader.closed_batches), leader.batch.take());
+        leader.next_index -= closed_batches.len() as u64;
+        for batch in closed_batches.into_iter().chain(open_batch) {
+            self.propose_writes(context, batch);
+        }
+    }
+
+    fn propose_writes(&mut self, context: &mut Context, mut batch: Batch) {
         let write_count = batch.get_write_count() + WRITES_PER_TURN * batch.get_turn_count();
         if write_count > 0 {
             *context.write_counts.entry(self.timeline).or_default() += write_count as u64;

@@ -80,6 +80,10 @@ impl Timelines for Replicator {
         self.with_leader(timeline, |leader, context| leader.request_commit(context, timeline, clock, urgency))
     }
 
+    fn close_full_batch(&mut self, timeline: TimelineId) {
+        self.with_leader(timeline, |leader, context| leader.close_full_batch(context, timeline));
+    }
+
     fn prefetch_timelines(&self, timelines: &[TimelineId]) {
         let replicas = || timelines.iter().filter_map(|timeline| self.replicas.get(timeline));
         replicas().for_each(|replica| prefetch_value(&**replica));

@@ -118,6 +118,23 @@ fn open_batch_causes_a_backlog() {
 }
 
 #[test]
+fn full_batch_is_closed_only_after_its_commit_was_requested() {
+    let mut cluster = start_cluster(3, 1, |config| config.max_uncommitted_bytes = 8_000);
+    let leader = cluster.get_replicator(NODE_1);
+    let request_commit =
+        |leader: &mut dyn Timelines| leader.request_commit(TIMELINE, Default::default(), Urgency::Deferred).0;
+    let index = request_commit(leader);
+    leader.write_row(TIMELINE, Key::from(&[0xfe][..]), Row::from_value(&[0; 1_001]));
+    for expected_index in [index, index + 1, index + 1] {
+        leader.close_full_batch(TIMELINE);
+        assert_eq!(request_commit(leader), expected_index);
+    }
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(20));
+    assert_eq!(cluster.describe_replica(NODE_2, TIMELINE).last_index, index + 1);
+}
+
+#[test]
 fn uncommitted_entries_cause_a_backlog() {
     let mut cluster = start_cluster(3, 1, |config| config.max_uncommitted_bytes = 1_000);
     cluster.cut_node(NODE_1);

@@ -198,3 +198,29 @@ fn transaction_commits_while_the_link_between_its_leaders_is_cut() -> TestResult
     simulation.cluster.network.heal();
     simulation.verify()
 }
+
+/// As one log entry, enough of them would exceed the limit of a peer frame, and the timeline would never commit again.
+#[test]
+fn large_transactions_that_arrive_together_are_logged_in_bounded_entries() -> TestResult {
+    let mut simulation = start_cluster_with(|settings| settings.replication.max_uncommitted_bytes = 800_000)?;
+    let leader = simulation.find_leader(B)?;
+    // The pause makes the leader handle all prepares in one flush. Their decisions share a deferred batch.
+    simulation.cluster.set_paused(leader, true);
+    let submit = |index| {
+        let handler = simulation.generator.create_program(vec![Step::Throw; 200_000]);
+        simulation.generator.throwing_handlers.push(handler.id);
+        let send = Step::Send { sender: get_field(B, index).object, destination: B, delay_ms: 3000, handler };
+        simulation.submit_call(A, vec![send]).1
+    };
+    let tasks: Vec<_> = (0..11).map(submit).collect();
+    simulation.run_for(Duration::from_millis(20))?;
+    simulation.cluster.captured_frames = Some(Vec::new());
+    simulation.cluster.set_paused(leader, false);
+    assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; 11]);
+    simulation.run_for(Duration::from_secs(1))?;
+    let frames = simulation.cluster.captured_frames.take().unwrap();
+    let max_frame_bytes = frames.iter().filter(|frame| frame.sender == leader).map(|frame| frame.bytes.len()).max();
+    // A frame takes no further message once it has 1 MiB.
+    assert!(max_frame_bytes < Some(3 << 19), "max_frame_bytes={max_frame_bytes:?}");
+    simulation.verify()
+}

@@ -12,6 +12,7 @@ use crate::{
 impl Leader {
     /// Commits work that has no other participant. The caller has just passed it to [`Self::check_work`].
     pub fn commit_directly(&mut self, shared: &mut Shared, host: &mut Host, work: &Work) {
+        host.timelines.close_full_batch(self.timeline);
         let timestamp = shared.clock.tick(host.now);
         self.apply_work(shared, host, work, timestamp, timestamp);
         self.request_paced_commit(shared, host);

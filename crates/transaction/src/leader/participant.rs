@@ -40,6 +40,7 @@ impl Leader {
         }
         let attempt = descriptor.id;
         let mut effects = Vec::new();
+        host.timelines.close_full_batch(self.timeline);
         self.raise_horizon(shared, host);
         if self.site.admit_prepare(attempt, &mut effects) == Admission::New {
             match self.check_work(shared, host, &work, priority, Freshness::Unknown) {
@@ -78,6 +79,7 @@ impl Leader {
 
     pub fn handle_commit_message(&mut self, shared: &mut Shared, host: &mut Host, message: CommitMessage) {
         let mut effects = Vec::new();
+        host.timelines.close_full_batch(self.timeline);
         self.raise_horizon(shared, host);
         self.site.handle_message(message, &mut effects);
         self.execute_effects(shared, host, effects);
