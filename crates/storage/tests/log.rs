@@ -201,11 +201,30 @@ fn steady_load_needs_no_new_space_and_an_idle_log_shrinks() {
     disk.set_full(false);
     run_checkpoints(100, 5);
 
-    let files = disk.share();
-    let lengths =
-        files.list_files().unwrap().into_iter().map(|name| files.open_file(&name).unwrap().get_length().unwrap());
-    let total_bytes: u64 = lengths.sum();
+    let total_bytes = measure_disk_bytes(&disk);
     assert!(total_bytes <= 4 * options.min_segment_bytes, "total_bytes={total_bytes}");
+}
+
+fn measure_disk_bytes(disk: &SimulatedDisk) -> u64 {
+    let files = disk.share();
+    files.list_files().unwrap().into_iter().map(|name| files.open_file(&name).unwrap().get_length().unwrap()).sum()
+}
+
+#[test]
+fn one_slow_checkpoint_does_not_raise_the_disk_use_for_good() {
+    let disk = SimulatedDisk::new(1);
+    let mut writer = open_log(disk.share(), LogOptions::for_simulation(LOG_ID), LogSequence::FIRST).unwrap();
+    let mut run_checkpoints = |frame_counts: &[_]| {
+        for &frame_count in frame_counts {
+            let sequence = commit_frames(&mut writer, frame_count);
+            writer.get_handle().truncate_below(sequence.next());
+        }
+        measure_disk_bytes(&disk)
+    };
+    let initial_bytes = run_checkpoints(&[500; 2]);
+    run_checkpoints(&[1000]);
+    let final_bytes = run_checkpoints(&[500; 20]);
+    assert!(final_bytes <= initial_bytes / 5 * 6, "initial_bytes={initial_bytes}, final_bytes={final_bytes}");
 }
 
 #[test]

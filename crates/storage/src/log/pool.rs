@@ -20,8 +20,9 @@ use super::{
 use crate::{Disk, StorageError};
 
 const MIN_SPARE_COUNT: usize = 2;
-/// Segments are sized so that a log of the recent size has about this many.
-const TARGET_SEGMENT_COUNT: u64 = 8;
+/// Segments are sized so that a log of the recent size has at least half this many. The partly filled segments at its
+/// ends and the minimum of spares add four, so larger segments would make disk use coarse.
+const TARGET_SEGMENT_COUNT: u64 = 32;
 
 /// A segment that holds records, or is about to.
 #[derive(Clone, Copy)]
@@ -169,6 +170,12 @@ impl PoolState {
         self.used.iter().map(|segment| segment.length).sum()
     }
 
+    /// Returns the size of the used segments that remain after the pending truncation.
+    fn get_retained_bytes(&self) -> u64 {
+        let older_count = self.used.partition_point(|segment| segment.first_sequence < self.truncation_point);
+        self.used.iter().skip(older_count.saturating_sub(1)).map(|segment| segment.length).sum()
+    }
+
     fn get_spare_bytes(&self) -> u64 {
         self.spares.iter().map(|segment| segment.length).sum()
     }
@@ -188,8 +195,10 @@ impl PoolState {
         if self.used.get(1).is_some_and(|second| second.first_sequence < self.truncation_point) {
             let UsedSegment { number, length, .. } = self.used.pop_front()?;
             let has_suitable_length = (target_length / 4..=target_length.max(self.recent_bytes / 2)).contains(&length);
-            // Half as much again, so that the minimum of spares is still left before the next truncation.
-            let is_needed = lacks_spares || spare_bytes + length <= self.recent_bytes / 2 * 3;
+            // The spares must last until the next truncation, with the minimum still left. Any more would let one slow
+            // checkpoint raise the disk use for good.
+            let max_bytes = self.recent_bytes / 8 * 9 + (MIN_SPARE_COUNT as u64 + 1) * target_length;
+            let is_needed = lacks_spares || self.get_retained_bytes() + spare_bytes + length <= max_bytes;
             return Some(if has_suitable_length && is_needed {
                 Task::Recycle { old_number: number, new_number: next_number }
             } else {
