@@ -2,6 +2,9 @@
 //!
 //! Every turn is a deposit to one of a fixed set of wallets, so the live state is equal at both ages. Unlike the other
 //! benchmarks, the load is closed loop, since only the number of turns matters.
+//!
+//! Each age has a cluster of its own, so that their restarts and moves can alternate. Other load on the machine then
+//! affects both alike.
 
 use std::{
     cell::Cell,
@@ -52,12 +55,13 @@ pub struct Options {
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     pub baseline_turns: u64,
     /// The number of restarts and of moves at each age.
-    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..=100))]
+    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u32).range(1..=100))]
     pub repetitions: u32,
 }
 
 /// The processes and the data directories of the cluster.
 pub trait NodeControl {
+    fn load_client_config(&self) -> Result<ClientConfig>;
     /// Ends every node without a checkpoint or a handover.
     fn stop_nodes(&self) -> impl Future<Output = Result<()>>;
     fn start_nodes(&self) -> impl Future<Output = Result<()>>;
@@ -100,42 +104,68 @@ struct Experiment<'a, Control> {
     early_calls: Vec<(TransactionId, Outcome)>,
     /// Deposit `n` goes to wallet `n % WALLET_COUNT`.
     deposit_count: u64,
-    violations: Violations,
+    measurement: Measurement,
 }
 
-pub fn run(config: &ClientConfig, control: &impl NodeControl, options: &Options) -> Result<Report> {
+pub fn run<Control: NodeControl>(baseline: &Control, long: &Control, options: &Options) -> Result<Report> {
     let Options { turns, baseline_turns, repetitions } = *options;
     ensure!(turns > baseline_turns, "--turns {turns} must exceed --baseline-turns {baseline_turns}");
     let runtime = create_runtime()?;
-    let cluster = runtime.block_on(Cluster::deploy(config, &SOURCES))?;
-    let nodes: Vec<_> = config.seeds.iter().map(|seed| seed.id).collect();
-    let nodes = *nodes.first_chunk().with_context(|| format!("node_count={} must be at least 4", nodes.len()))?;
-    let shards = runtime.block_on(Shards::create(&cluster, 1, WALLET_COUNT))?;
-    let create_generator = |_| {
-        let client = Client::new(config.clone())?;
-        anyhow::Ok((create_runtime()?, Cluster { client, root: cluster.root }))
-    };
-    let mut experiment = Experiment {
-        control,
-        generators: (0..THREAD_COUNT).map(create_generator).collect::<Result<_>>()?,
-        cluster,
-        timeline: shards.shards[0].reference.timeline,
-        shards,
-        nodes,
-        early_calls: Vec::new(),
-        deposit_count: 0,
-        violations: Violations::default(),
-    };
-    runtime.block_on(experiment.time_move())?;
-    experiment.make_early_calls()?;
-    let baseline = experiment.measure_at_age(&runtime, baseline_turns, repetitions)?;
-    let long = experiment.measure_at_age(&runtime, turns, repetitions)?;
-    let violations = experiment.violations;
-    let checked_outcome_count = experiment.early_calls.len();
-    Ok(Report { baseline, long, checked_outcome_count, violation_count: violations.count(), violations })
+    let (mut baseline, mut long) = (Experiment::create(&runtime, baseline)?, Experiment::create(&runtime, long)?);
+    long.commit_turns(&runtime, turns)?;
+    baseline.commit_turns(&runtime, baseline_turns)?;
+
+    let bar = start_phase("Restarts and moves", repetitions as usize);
+    for repetition in 0..repetitions {
+        let mut experiments = [&mut baseline, &mut long];
+        experiments.rotate_left(repetition as usize % 2);
+        runtime.block_on(try_join_all(experiments.iter().map(|experiment| experiment.wait_for_checkpoints())))?;
+        experiments.iter_mut().try_for_each(|experiment| experiment.measure_restart(&runtime))?;
+        runtime.block_on(try_join_all(experiments.iter().map(|experiment| experiment.wait_for_checkpoints())))?;
+        experiments.iter_mut().try_for_each(|experiment| experiment.measure_move(&runtime))?;
+        bar.inc(1);
+    }
+    finish_phase(&bar);
+
+    let mut violations = Violations::default();
+    runtime.block_on(baseline.check_state(&mut violations))?;
+    runtime.block_on(long.check_state(&mut violations))?;
+    Ok(Report {
+        checked_outcome_count: long.early_calls.len(),
+        baseline: baseline.measurement,
+        long: long.measurement,
+        violation_count: violations.count(),
+        violations,
+    })
 }
 
-impl<Control: NodeControl> Experiment<'_, Control> {
+impl<'a, Control: NodeControl> Experiment<'a, Control> {
+    fn create(runtime: &Runtime, control: &'a Control) -> Result<Self> {
+        let config = control.load_client_config()?;
+        let nodes: Vec<_> = config.seeds.iter().map(|seed| seed.id).collect();
+        let nodes = *nodes.first_chunk().with_context(|| format!("node_count={} must be at least 4", nodes.len()))?;
+        let cluster = runtime.block_on(Cluster::deploy(&config, &SOURCES))?;
+        let shards = runtime.block_on(Shards::create(&cluster, 1, WALLET_COUNT))?;
+        let create_generator = |_| {
+            let client = Client::new(config.clone())?;
+            anyhow::Ok((create_runtime()?, Cluster { client, root: cluster.root }))
+        };
+        let mut experiment = Self {
+            control,
+            generators: (0..THREAD_COUNT).map(create_generator).collect::<Result<_>>()?,
+            cluster,
+            timeline: shards.shards[0].reference.timeline,
+            shards,
+            nodes,
+            early_calls: Vec::new(),
+            deposit_count: 0,
+            measurement: Measurement::default(),
+        };
+        runtime.block_on(experiment.time_move())?;
+        experiment.make_early_calls()?;
+        Ok(experiment)
+    }
+
     /// Uses a session that goes on to send a part of all turns. An argument of the wrong type aborts a call.
     fn make_early_calls(&mut self) -> Result<()> {
         let (runtime, generator) = &self.generators[0];
@@ -153,38 +183,40 @@ impl<Control: NodeControl> Experiment<'_, Control> {
         Ok(())
     }
 
-    fn measure_at_age(&mut self, runtime: &Runtime, turn_count: u64, repetition_count: u32) -> Result<Measurement> {
-        let mut measurement = Measurement::default();
-        let (first_count, start_time) = (self.deposit_count, Instant::now());
-        let step_count = turn_count.saturating_sub(first_count).div_ceil(STEP_TURN_COUNT).max(1) as usize;
+    /// Ages the timeline to `turn_count` deposits, and samples memory and disk use during the last of them.
+    fn commit_turns(&mut self, runtime: &Runtime, turn_count: u64) -> Result<()> {
+        let start_time = Instant::now();
+        let step_count = turn_count.div_ceil(STEP_TURN_COUNT) as usize;
         let bar = start_phase(&format!("{turn_count} turns"), step_count);
         for step in 0..step_count {
-            self.make_deposits(STEP_TURN_COUNT.min(turn_count.saturating_sub(self.deposit_count)))?;
+            self.make_deposits(STEP_TURN_COUNT.min(turn_count - self.deposit_count))?;
             if step + SAMPLED_STEP_COUNT >= step_count {
-                runtime.block_on(self.sample_resources(&mut measurement))?;
+                runtime.block_on(self.sample_resources())?;
             }
             bar.inc(1);
-            if bar.is_hidden() && (step as u64 + 1).is_multiple_of(LOG_INTERVAL_TURN_COUNT / STEP_TURN_COUNT) {
+            if bar.is_hidden() && self.deposit_count.is_multiple_of(LOG_INTERVAL_TURN_COUNT) {
                 eprintln!("turn_count={} after {:.0?}", self.deposit_count, start_time.elapsed());
             }
         }
         finish_phase(&bar);
-        measurement.turns_per_second = (self.deposit_count - first_count) as f64 / start_time.elapsed().as_secs_f64();
+        self.measurement.turns_per_second = turn_count as f64 / start_time.elapsed().as_secs_f64();
         let request = AdminRequest::Replication(ReplicationRequest::DescribeReplica { timeline: self.timeline });
         let describe_replica = || self.cluster.client.send_admin_request(Destination::Node(self.nodes[0]), &request);
         let description: ReplicaDescription = runtime.block_on(retry_request(describe_replica))?;
-        measurement.turn_count = description.turn_count;
+        self.measurement.turn_count = description.turn_count;
+        Ok(())
+    }
 
-        for _ in 0..repetition_count {
-            runtime.block_on(self.wait_for_checkpoints())?;
-            self.make_deposits(LOG_TAIL_TURN_COUNT)?;
-            measurement.restart_ms.push(runtime.block_on(self.time_restart())?);
-            runtime.block_on(self.wait_for_checkpoints())?;
-            self.nodes.swap(2, 3);
-            measurement.move_ms.push(runtime.block_on(self.time_move())?);
-        }
-        runtime.block_on(self.check_state())?;
-        Ok(measurement)
+    fn measure_restart(&mut self, runtime: &Runtime) -> Result<()> {
+        self.make_deposits(LOG_TAIL_TURN_COUNT)?;
+        self.measurement.restart_ms.push(runtime.block_on(self.time_restart())?);
+        Ok(())
+    }
+
+    fn measure_move(&mut self, runtime: &Runtime) -> Result<()> {
+        self.nodes.swap(2, 3);
+        self.measurement.move_ms.push(runtime.block_on(self.time_move())?);
+        Ok(())
     }
 
     fn make_deposits(&mut self, count: u64) -> Result<()> {
@@ -209,9 +241,10 @@ impl<Control: NodeControl> Experiment<'_, Control> {
         report[layer][name].as_u64().with_context(|| format!("node={node} does not report {layer}.{name}"))
     }
 
-    async fn sample_resources(&self, measurement: &mut Measurement) -> Result<()> {
+    async fn sample_resources(&mut self) -> Result<()> {
         for &node in &self.nodes[..3] {
             let memory_bytes = self.read_gauge(node, "server", "resident_memory_bytes").await?;
+            let measurement = &mut self.measurement;
             measurement.memory_bytes = measurement.memory_bytes.max(memory_bytes);
             measurement.disk_bytes = measurement.disk_bytes.max(self.control.measure_disk_bytes(node)?);
         }
@@ -253,14 +286,14 @@ impl<Control: NodeControl> Experiment<'_, Control> {
         Ok(start_time.elapsed().as_secs_f64() * 1000.0)
     }
 
-    async fn check_state(&mut self) -> Result<()> {
+    async fn check_state(&self, violations: &mut Violations) -> Result<()> {
         for (index, (id, expected)) in self.early_calls.iter().enumerate() {
             let actual = retry_request(|| self.cluster.client.get_outcome(self.shards.wallets[0], id)).await?;
-            self.violations.check_equal("outcome", ("call", index), *expected, actual);
+            violations.check_equal("outcome", ("call", index), *expected, actual);
         }
         for (index, [balance, _]) in self.shards.read_wallets(&self.cluster).await?.into_iter().enumerate() {
             let expected = self.deposit_count.saturating_sub(index as u64).div_ceil(WALLET_COUNT as u64);
-            self.violations.check_equal("balance", ("wallet", index), expected as i64, balance);
+            violations.check_equal("balance", ("wallet", index), expected as i64, balance);
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::{fmt::Display, path::PathBuf};
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use vatline_bench::{LoadOptions, Report, furlong, hot_object, long_timeline, width};
+use vatline_client::ClientConfig;
 use vatline_model::NodeId;
 use vatline_server::ClusterDirectory;
 
@@ -23,9 +24,15 @@ pub enum Command {
     /// Time HTTP, queries, messages, large values, wide transactions, bulk creation and deploys. It can share a cluster
     /// with hot-object.
     Width(Arguments<width::Options>),
-    /// Compare restart time, move time, memory and disk use of one timeline at two ages. It restarts every node of a
-    /// local cluster, which needs at least 4. It can share a cluster with hot-object.
-    LongTimeline(Arguments<long_timeline::Options>),
+    /// Compare restart time, move time, memory and disk use of one timeline at two ages. It restarts every node of two
+    /// local clusters, which need at least 4 each. It can share them with hot-object.
+    LongTimeline {
+        #[command(flatten)]
+        arguments: Arguments<long_timeline::Options>,
+        /// The directory of a second cluster, for the short history.
+        #[arg(long, value_name = "DIRECTORY")]
+        baseline_cluster: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -46,9 +53,14 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             let report = hot_object::run(&cluster.load_client_config()?, &options)?;
             finish_load(&cluster, &options.load, "hot-object.svg", &report)
         }
-        Command::LongTimeline(Arguments { cluster, options }) => {
-            let control = LocalNodes(ClusterDirectory::open(&cluster.directory)?);
-            let report = long_timeline::run(&cluster.load_client_config()?, &control, &options)?;
+        Command::LongTimeline { arguments: Arguments { cluster, options }, baseline_cluster } => {
+            let baseline = LocalNodes::open(ClusterOptions { directory: baseline_cluster, ..cluster.clone() })?;
+            let long = LocalNodes::open(cluster.clone())?;
+            ensure!(
+                baseline.directory.path().canonicalize()? != long.directory.path().canonicalize()?,
+                "--baseline-cluster and --cluster must name different clusters"
+            );
+            let report = long_timeline::run(&baseline, &long, &options)?;
             print_report(&cluster, &report, report.violation_count)
         }
         Command::Width(Arguments { cluster, options }) => {
@@ -61,19 +73,32 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
-struct LocalNodes(ClusterDirectory);
+struct LocalNodes {
+    directory: ClusterDirectory,
+    options: ClusterOptions,
+}
+
+impl LocalNodes {
+    fn open(options: ClusterOptions) -> anyhow::Result<Self> {
+        Ok(Self { directory: ClusterDirectory::open(&options.directory)?, options })
+    }
+}
 
 impl long_timeline::NodeControl for LocalNodes {
+    fn load_client_config(&self) -> anyhow::Result<ClientConfig> {
+        self.options.load_client_config()
+    }
+
     async fn stop_nodes(&self) -> anyhow::Result<()> {
-        LocalCluster::new(self.0.clone()).stop_nodes(None).await.map(drop)
+        LocalCluster::new(self.directory.clone()).stop_nodes(None).await.map(drop)
     }
 
     async fn start_nodes(&self) -> anyhow::Result<()> {
-        LocalCluster::new(self.0.clone()).start_nodes(None).await
+        LocalCluster::new(self.directory.clone()).start_nodes(None).await
     }
 
     fn measure_disk_bytes(&self, node: NodeId) -> anyhow::Result<u64> {
-        let listed = self.0.read_manifest()?.nodes.into_iter().find(|listed| listed.id == node);
+        let listed = self.directory.read_manifest()?.nodes.into_iter().find(|listed| listed.id == node);
         let path = listed.with_context(|| format!("cluster.json has no node_id={node}"))?.data_directory;
         ensure!(path.is_dir(), "data_directory={} of node_id={node} is not on this machine", path.display());
         // The node deletes files during the walk.
