@@ -12,7 +12,7 @@ use vatline_replication::Replicator;
 use crate::{
     context::Context,
     map::Version,
-    message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Question, StatusAnswer},
+    message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Load, Question, StatusAnswer},
     retirement::Retirement,
 };
 
@@ -42,7 +42,7 @@ impl Answerer {
         &mut self,
         context: &mut Context,
         replicator: &mut Replicator,
-        load: u64,
+        load: Load,
         get_transaction_report: impl FnOnce() -> TransactionReport,
     ) {
         // An installation is confirmed only after the node has taken the event.

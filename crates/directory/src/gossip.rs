@@ -144,7 +144,7 @@ pub fn send_missing_records(context: &mut Context, recipient: NodeId, version: V
     }
 }
 
-/// Sends `delta` to `recipients` through a tree. Suspected nodes are not asked to forward it.
+/// Sends `delta` to `recipients` through a tree. Suspected and dedicated nodes are not asked to forward it.
 pub fn broadcast_delta(
     context: &mut Context,
     delta: &Delta,
@@ -153,7 +153,8 @@ pub fn broadcast_delta(
 ) {
     for branch in recipients.chunks(recipients.len().div_ceil(TREE_FANOUT).max(1)) {
         let mut subtree = branch.to_vec();
-        let child = subtree.remove(branch.iter().position(|&node| !is_suspected(node)).unwrap_or(0));
+        let can_forward = |&node: &NodeId| !is_suspected(node) && !context.map.dedications().contains_key(&node);
+        let child = subtree.remove(branch.iter().position(can_forward).unwrap_or(0));
         context.send(child, Body::Update { delta: delta.clone(), subtree });
     }
 }

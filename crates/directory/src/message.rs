@@ -112,6 +112,10 @@ pub enum Command {
     ReportSuspects(Vec<(NodeId, Duration)>),
     /// The sender is marked as joining or dead, and is running.
     Activate,
+    /// Moves all other replicas off the sender, if the cluster can spare it.
+    DedicateNode(TimelineId),
+    /// Ends the sender's dedication.
+    ReleaseNode,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,8 +151,17 @@ pub enum Answer {
         classes: Vec<String>,
     },
     Installation(Result<(), Failure>),
-    /// Writes per second in the timelines that the sender leads.
-    Load(u64),
+    /// That of the timelines that the sender leads.
+    Load(Load),
+}
+
+/// Row writes per second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    /// In the latest window of about 1 s.
+    pub latest: f64,
+    /// Over about 20 s.
+    pub average: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

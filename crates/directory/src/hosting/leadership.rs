@@ -6,7 +6,10 @@ use vatline_model::TimelineId;
 use vatline_replication::Replicator;
 
 use super::suspects::SuspectReporter;
-use crate::context::{BUSY_TICK, Context};
+use crate::{
+    context::{BUSY_TICK, Context},
+    planning::mix_bits,
+};
 
 /// How long the preferred node must have been unsuspected, and this node the leader. It keeps a node that fails
 /// again and again from interrupting its timelines each time.
@@ -14,6 +17,8 @@ const STABLE_TIME: Duration = Duration::from_secs(2);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(16);
 /// How long a transfer waits for a moment without attempts. One that it interrupts can be a batch of 1,000 transactions.
 const MAX_BUSY_DELAY: Duration = Duration::from_secs(4);
+/// The transfers that one version of the map asks for are spread over this time.
+const SPREAD_TIME: Duration = Duration::from_secs(1);
 /// Per [`BUSY_TICK`], which makes 800 per second.
 const MAX_TRANSFERS_PER_ROUND: usize = 16;
 
@@ -30,12 +35,23 @@ pub struct LeadershipReturn {
 }
 
 impl LeadershipReturn {
-    pub fn update_timeline(&mut self, context: &Context, timeline: TimelineId) {
+    pub fn handle_leadership(&mut self, context: &Context, timeline: TimelineId) {
+        self.update_timeline(context, timeline, STABLE_TIME);
+    }
+
+    pub fn handle_assignment(&mut self, context: &Context, timeline: TimelineId) {
+        if context.led_timelines.contains(&timeline) {
+            let delay = SPREAD_TIME * (mix_bits(timeline.0.into()) % 1024) as u32 / 1024;
+            self.update_timeline(context, timeline, delay);
+        }
+    }
+
+    fn update_timeline(&mut self, context: &Context, timeline: TimelineId, delay: Duration) {
         let is_preferred = context.map.get_hosts(timeline).first().is_none_or(|&node| node == context.node_id);
         if is_preferred || !context.led_timelines.contains(&timeline) {
             self.timelines.remove(&timeline);
         } else {
-            let attempts = Attempts { next_time: context.now + STABLE_TIME, interval: STABLE_TIME / 2 };
+            let attempts = Attempts { next_time: context.now + delay, interval: STABLE_TIME / 2 };
             self.timelines.entry(timeline).or_insert(attempts);
         }
     }
@@ -47,8 +63,11 @@ impl LeadershipReturn {
         suspects: &SuspectReporter,
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
-        if !context.poll_timer(&mut self.next_round, BUSY_TICK) {
+        if self.timelines.is_empty() {
             return;
+        }
+        if !context.poll_timer(&mut self.next_round, BUSY_TICK) {
+            return context.wake_at(self.next_round);
         }
         let (mut transfer_count, mut has_postponed) = (0, false);
         for (&timeline, attempts) in self.timelines.iter_mut().filter(|(_, attempts)| attempts.next_time <= context.now)
@@ -74,6 +93,10 @@ impl LeadershipReturn {
         }
         if transfer_count > 0 || has_postponed {
             context.wake_at(self.next_round);
+        }
+        let next_times = self.timelines.values().map(|attempts| attempts.next_time);
+        if let Some(next_time) = next_times.filter(|&time| time > context.now).min() {
+            context.wake_at(next_time.max(self.next_round));
         }
     }
 }

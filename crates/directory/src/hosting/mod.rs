@@ -1,6 +1,8 @@
 //! Makes this node's replicas follow the map, and tells the directory what only their hosts can know.
 
+mod isolation;
 mod leadership;
+mod load;
 mod moves;
 mod shedding;
 mod suspects;
@@ -12,7 +14,7 @@ use suspects::SuspectReporter;
 use vatline_model::TimelineId;
 use vatline_replication::Replicator;
 
-use crate::{context::Context, exchanges::Exchanges};
+use crate::{context::Context, exchanges::Exchanges, message::Load};
 
 #[derive(Default)]
 pub struct Hosting {
@@ -38,7 +40,7 @@ impl Hosting {
     }
 
     pub fn record_load(&mut self, timeline: TimelineId, write_count: u64) {
-        self.shedder.record_load(timeline, write_count);
+        self.shedder.meter.record_writes(timeline, write_count);
     }
 
     pub fn is_map_verified(&self) -> bool {
@@ -47,7 +49,7 @@ impl Hosting {
 
     /// Called when the assignment of `timeline` has changed.
     pub fn handle_assignment(&mut self, context: &Context, replicator: &mut Replicator, timeline: TimelineId) {
-        self.handle_leadership(context, timeline);
+        self.leadership_return.handle_assignment(context, timeline);
         let Some(assignment) = context.map.get_assignment(timeline).filter(|_| self.is_map_verified) else { return };
         if let Some(nodes) = assignment.founding_replicas().filter(|nodes| nodes.contains(&context.node_id)) {
             replicator.create_replica(timeline, nodes);
@@ -59,16 +61,15 @@ impl Hosting {
 
     /// Called when this node has gained or lost the leadership of `timeline`.
     pub fn handle_leadership(&mut self, context: &Context, timeline: TimelineId) {
-        self.leadership_return.update_timeline(context, timeline);
+        self.leadership_return.handle_leadership(context, timeline);
     }
 
     pub fn begin_shutdown(&mut self) {
         self.is_stopping = true;
     }
 
-    /// Returns the writes per second in the timelines that this node leads.
-    pub fn get_load(&self) -> u64 {
-        self.shedder.get_load()
+    pub fn get_load(&self) -> Load {
+        self.shedder.meter.get_node_load()
     }
 
     pub fn tick(

@@ -5,24 +5,27 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{TimelineId, Timelines};
+use vatline_model::{TimelineId, Timelines, admin::directory::MemberState};
 use vatline_replication::Replicator;
 
 use crate::{
     context::{BUSY_TICK, Context},
     exchanges::{CALL_TIMEOUT, Exchanges},
-    map::Generation,
+    map::{Assignment, ClusterMap, Generation},
     message::{Command, ExchangeId},
 };
 
 /// After this long, a move no longer counts toward `max_concurrent_moves`, so that stuck moves cannot block the rest.
 const SLOW_MOVE_TIME: Duration = Duration::from_secs(20);
+/// The interval between the moves off a dedicated node. Each costs that node frames, of which it has none to spare.
+const EVACUATION_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Mover {
     /// When each unfinished move was started.
     started_moves: BTreeMap<(TimelineId, Generation), Duration>,
     next_round: Duration,
+    next_evacuation: Duration,
     call: Option<ExchangeId>,
 }
 
@@ -47,8 +50,11 @@ impl Mover {
                 started_moves.insert(key, self.started_moves.get(&key).copied().unwrap_or(context.now));
             } else {
                 let is_intact = !assignment.replicas().iter().any(|&node| replicator.is_suspected(node));
-                // An operator is waiting for a pinned timeline. Next come those that have lost a replica.
-                waiting_moves.push((!assignment.is_pinned, is_intact, key));
+                let is_evacuation = is_intact && !assignment.is_pinned && is_evacuation(&context.map, assignment);
+                if !is_evacuation || context.poll_timer(&mut self.next_evacuation, EVACUATION_INTERVAL) {
+                    // An operator is waiting for a pinned timeline. Next come those that have lost a replica.
+                    waiting_moves.push((!assignment.is_pinned, is_intact, key));
+                }
             }
         }
         let running_count = started_moves.values().filter(|&&start| context.now < start + SLOW_MOVE_TIME).count();
@@ -67,4 +73,11 @@ impl Mover {
             self.call = Some(exchanges.start_call(context, Command::FinishMoves(finished_moves), CALL_TIMEOUT));
         }
     }
+}
+
+/// Returns true if the move takes a replica off a dedicated node, and off no node that is leaving the cluster.
+fn is_evacuation(map: &ClusterMap, assignment: &Assignment) -> bool {
+    let mut sources = assignment.replicas().iter().filter(|node| !assignment.goal().contains(node));
+    sources.clone().any(|node| map.dedications().contains_key(node))
+        && sources.all(|&node| map.get_state(node) == Some(MemberState::Active))
 }

@@ -1,94 +1,56 @@
 //! Spreads leaders by load. A busy node compares its load with its peers', and asks the directory to prefer them as
 //! leaders of some of its timelines. A node that is not busy sends nothing.
 //!
-//! The hottest timeline always stays, because a transfer would pause it and only move the problem.
+//! The hottest timeline always stays, because a transfer would pause it and only move the problem. If it outweighs a
+//! whole peer, [`Isolation`] decides instead.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
 use vatline_replication::Replicator;
 
+use super::{
+    isolation::Isolation,
+    load::{LOAD_WINDOW, LoadMeter},
+};
 use crate::{
     context::Context,
     exchanges::{CALL_TIMEOUT, Exchanges},
-    message::{Answer, Command, ExchangeId, Question},
+    message::{Answer, Command, ExchangeId, Load, Question},
     planning::get_copyset_peers,
 };
 
-const LOAD_WINDOW: Duration = Duration::from_secs(2);
-/// The weight of the latest window in a timeline's load, which thus averages about the last 20 s.
-const WINDOW_WEIGHT: f64 = 0.1;
-/// The pause after shedding, unless a timeline is dominant. A transfer interrupts turns and empties the row cache, and
-/// the receivers' averages need time to show it.
+/// The pause after shedding. A transfer interrupts turns and empties the row cache, and the receivers' averages need
+/// time to show it.
 const COOL_DOWN: Duration = Duration::from_secs(60);
-/// The number of consecutive windows in which an imbalance must show.
-const MIN_IMBALANCED_WINDOW_COUNT: u32 = 5;
-/// The same for a timeline that has become dominant, or has ceased to be.
-const MIN_DOMINANCE_WINDOW_COUNT: u32 = 3;
+/// The number of windows in which the imbalance with one peer must show. A window without it cancels two.
+const MIN_IMBALANCED_WINDOW_COUNT: u32 = 10;
 /// A peer receives leaderships only if this node's load is this many times its own.
-const IMBALANCE_RATIO: f64 = 1.3;
+pub(super) const IMBALANCE_RATIO: f64 = 1.3;
 /// From this load on a core is nearly saturated, so that a smaller imbalance is worth a transfer.
 const SATURATING_LOAD: f64 = 40_000.0;
 const SATURATED_IMBALANCE_RATIO: f64 = 1.12;
-/// The isolation of a dominant timeline ends when its load has fallen by this factor.
-const ISOLATION_END_LOAD_DIVISOR: u64 = 4;
 
-type Leaders = Vec<(TimelineId, NodeId)>;
+pub(super) type PeerLoads = BTreeMap<NodeId, Load>;
 
-/// A timeline that this node leads.
-struct LedTimeline<'a> {
-    timeline: TimelineId,
-    load: u64,
-    replicas: &'a [NodeId],
-}
-
-/// The leaderships that this node gave up for one dominant timeline. It takes them back when that has cooled.
-struct Isolation {
-    timeline: TimelineId,
-    load: u64,
-    shed_timelines: BTreeSet<TimelineId>,
-    cool_window_count: u32,
+/// A timeline whose leadership this node can pass on.
+pub(super) struct Candidate<'a> {
+    pub timeline: TimelineId,
+    pub load: Load,
+    pub replicas: &'a [NodeId],
 }
 
 #[derive(Default)]
 pub struct Shedder {
-    isolation: Option<Isolation>,
-    window_start: Duration,
-    /// The average writes per second of the led timelines that have had writes recently.
-    loads: BTreeMap<TimelineId, f64>,
-    /// The work in this window that is not a write, in writes of equal cost.
-    reported_counts: BTreeMap<TimelineId, u64>,
+    pub meter: LoadMeter,
+    isolation: Isolation,
     cool_down_end: Duration,
-    imbalanced_window_count: u32,
+    imbalanced_window_counts: BTreeMap<NodeId, u32>,
     survey: Option<ExchangeId>,
     call: Option<ExchangeId>,
 }
 
 impl Shedder {
-    pub fn get_load(&self) -> u64 {
-        self.loads.values().sum::<f64>() as u64
-    }
-
-    pub fn record_load(&mut self, timeline: TimelineId, write_count: u64) {
-        *self.reported_counts.entry(timeline).or_default() += write_count;
-    }
-
-    fn get_timeline_load(&self, timeline: TimelineId) -> u64 {
-        self.loads.get(&timeline).map_or(0, |load| load.round() as u64)
-    }
-
-    fn update_loads(&mut self, context: &Context, elapsed: Duration, write_counts: Vec<(TimelineId, u64)>) {
-        self.loads.values_mut().for_each(|load| *load *= 1.0 - WINDOW_WEIGHT);
-        for (timeline, write_count) in write_counts {
-            *self.loads.entry(timeline).or_default() += WINDOW_WEIGHT * write_count as f64 / elapsed.as_secs_f64();
-        }
-        self.loads.retain(|timeline, load| *load >= 0.04 && context.led_timelines.contains(timeline));
-    }
-
     pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &mut Replicator) {
         exchanges.poll_call(context, &mut self.call);
         if let Some(answers) = self.survey.and_then(|id| exchanges.take_answers(context, replicator, id)) {
@@ -97,106 +59,109 @@ impl Shedder {
                 Answer::Load(load) => Some((node, load)),
                 _ => None,
             });
-            self.compare_loads(context, exchanges, peer_loads.collect());
+            self.compare_loads(context, exchanges, replicator, &peer_loads.collect());
         }
-        let elapsed = context.now.saturating_sub(self.window_start);
-        if elapsed < LOAD_WINDOW {
+        if !self.meter.tick(context, replicator) || self.survey.is_some() {
             return;
         }
-        self.window_start = context.now;
-        replicator.take_write_counts().into_iter().for_each(|(timeline, count)| self.record_load(timeline, count));
-        let write_counts: Vec<_> = std::mem::take(&mut self.reported_counts).into_iter().collect();
-        let write_rate = write_counts.iter().map(|entry| entry.1).sum::<u64>() as f64 / elapsed.as_secs_f64();
-        self.end_idle_isolation(context, exchanges, &write_counts);
-        self.update_loads(context, elapsed, write_counts);
+        let is_busy = self.meter.get_node_load().latest >= context.settings.min_shedding_load.into();
+        if self.meter.is_bulk_creation_running(context) || !(is_busy || self.isolation.is_active(context)) {
+            self.imbalanced_window_counts.clear();
+            self.isolation.handle_idle_window();
+        } else {
+            self.survey = Some(exchanges.start_survey(context, list_peers(context), Question::Load, LOAD_WINDOW / 2));
+        }
+    }
+
+    fn compare_loads(
+        &mut self,
+        context: &Context,
+        exchanges: &mut Exchanges,
+        replicator: &Replicator,
+        peer_loads: &PeerLoads,
+    ) {
+        if self.call.is_some() {
+            return;
+        }
+        let mut command = self.isolation.choose_command(context, &self.meter, peer_loads);
         // While a peer is down, loads are not what they will be.
         let is_peer_down =
             replicator.suspected_peers().any(|node| context.map.get_state(node) == Some(MemberState::Active));
-        if is_peer_down || write_rate < context.settings.min_shedding_load.into() {
-            self.imbalanced_window_count = 0;
-        } else if self.survey.is_none() && self.call.is_none() {
-            let mut peers = get_copyset_peers(&context.map, &[context.node_id]);
-            peers.retain(|&node| node != context.node_id && context.map.get_state(node) == Some(MemberState::Active));
-            self.survey = Some(exchanges.start_survey(context, peers, Question::Load, LOAD_WINDOW / 2));
+        if self.isolation.is_active(context) || is_peer_down || context.now < self.cool_down_end {
+            self.imbalanced_window_counts.clear();
+        } else if command.is_none() {
+            command = self.spread_leaders(context, peer_loads);
         }
+        self.call = command.map(|command| exchanges.start_call(context, command, CALL_TIMEOUT));
     }
 
-    fn end_idle_isolation(&mut self, context: &Context, exchanges: &mut Exchanges, write_counts: &[(TimelineId, u64)]) {
-        let Some(isolation) = &mut self.isolation else { return };
-        let write_count = write_counts.iter().find(|entry| entry.0 == isolation.timeline).map_or(0, |entry| entry.1);
-        let has_low_load = write_count * ISOLATION_END_LOAD_DIVISOR < isolation.load * LOAD_WINDOW.as_secs();
-        isolation.cool_window_count = if has_low_load { isolation.cool_window_count + 1 } else { 0 };
-        if isolation.cool_window_count >= MIN_DOMINANCE_WINDOW_COUNT && self.call.is_none() {
-            let leaders = isolation.shed_timelines.iter().map(|&timeline| (timeline, context.node_id)).collect();
-            self.call = Some(exchanges.start_call(context, Command::PreferLeaders(leaders), CALL_TIMEOUT));
-            self.isolation = None;
-        }
-    }
-
-    fn compare_loads(&mut self, context: &Context, exchanges: &mut Exchanges, peer_loads: BTreeMap<NodeId, u64>) {
-        let describe_timeline = |&timeline: &TimelineId| {
-            let assignment = context.map.get_assignment(timeline)?;
-            let load = self.get_timeline_load(timeline);
-            // Leading in place of a failed node is temporary, and no reason to change any preference.
-            let is_settled = assignment.hosts()[0] == context.node_id && assignment.destination().is_none();
-            is_settled.then_some(LedTimeline { timeline, load, replicas: assignment.replicas() })
-        };
-        let (leaders, dominant) =
-            choose_leaders(context.led_timelines.iter().filter_map(describe_timeline).collect(), peer_loads);
-        let is_cooling_down = context.now < self.cool_down_end && dominant.is_none();
-        self.imbalanced_window_count =
-            if leaders.is_empty() || is_cooling_down { 0 } else { self.imbalanced_window_count + 1 };
-        let min_window_count =
-            if dominant.is_some() { MIN_DOMINANCE_WINDOW_COUNT } else { MIN_IMBALANCED_WINDOW_COUNT };
-        if self.imbalanced_window_count >= min_window_count && self.call.is_none() {
-            tracing::info!(timeline_count = leaders.len(), load = self.get_load(), "shedding leaderships");
-            self.imbalanced_window_count = 0;
-            self.cool_down_end = context.now + COOL_DOWN;
-            if let Some((timeline, load)) = dominant {
-                let mut shed_timelines =
-                    self.isolation.take().map(|earlier| earlier.shed_timelines).unwrap_or_default();
-                shed_timelines.extend(leaders.iter().map(|&(timeline, _)| timeline));
-                self.isolation = Some(Isolation { timeline, load, shed_timelines, cool_window_count: 0 });
+    fn spread_leaders(&mut self, context: &Context, peer_loads: &PeerLoads) -> Option<Command> {
+        let own_load = self.meter.get_node_load();
+        let min_ratio = if own_load.average >= SATURATING_LOAD { SATURATED_IMBALANCE_RATIO } else { IMBALANCE_RATIO };
+        // For each peer that can receive leaderships: its load, and the load that it has received.
+        let mut receivers = BTreeMap::new();
+        for (&node, load) in peer_loads {
+            // An average keeps the imbalance of a burst that has ended. The latest window is noisy, so half suffices.
+            let is_imbalanced = own_load.average > load.average * min_ratio
+                && own_load.latest > load.latest * f64::midpoint(1.0, min_ratio);
+            let count = self.imbalanced_window_counts.entry(node).or_default();
+            *count =
+                if is_imbalanced { (*count + 1).min(MIN_IMBALANCED_WINDOW_COUNT) } else { count.saturating_sub(2) };
+            // All peers that are well on their way take part, because the next chance is a cool-down away.
+            if is_imbalanced && *count > MIN_IMBALANCED_WINDOW_COUNT - 2 {
+                receivers.insert(node, (load.average, 0.0));
             }
-            self.call = Some(exchanges.start_call(context, Command::PreferLeaders(leaders), CALL_TIMEOUT));
         }
+        if receivers.keys().all(|node| self.imbalanced_window_counts[node] < MIN_IMBALANCED_WINDOW_COUNT) {
+            return None;
+        }
+        // A peer receives only this part of the difference in load, because its other peers shed to it too.
+        let shed_fraction = 1.0 / (peer_loads.len() + 1) as f64;
+        let mut leaders = Vec::new();
+        for Candidate { timeline, load, replicas } in list_candidates(context, &self.meter) {
+            let fitting = receivers.iter_mut().filter(|(node, (peer_load, received_load))| {
+                replicas.contains(node)
+                    && received_load + load.average <= (own_load.average - peer_load) * shed_fraction
+            });
+            let best = fitting.min_by_key(|(_, (peer_load, received_load))| (peer_load + received_load) as u64);
+            if let Some((&node, (_, received_load))) = best.filter(|_| load.average >= 0.5) {
+                *received_load += load.average;
+                leaders.push((timeline, node));
+            }
+        }
+        if leaders.is_empty() {
+            return None;
+        }
+        tracing::info!(timeline_count = leaders.len(), load = own_load.average as u64, "shedding leaderships");
+        self.cool_down_end = context.now + COOL_DOWN;
+        Some(Command::PreferLeaders(leaders))
     }
 }
 
-/// Returns new preferred leaders for some of `timelines`, and the dominant timeline with its load, if there is one.
-fn choose_leaders(
-    mut timelines: Vec<LedTimeline>,
-    peer_loads: BTreeMap<NodeId, u64>,
-) -> (Leaders, Option<(TimelineId, u64)>) {
-    timelines.sort_by_key(|led| Reverse(led.load));
-    let Some((hottest, others)) = timelines.split_first() else { return Default::default() };
-    let own_load = timelines.iter().map(|led| led.load).sum::<u64>() as f64;
-    let mean_peer_load = peer_loads.values().sum::<u64>() as f64 / peer_loads.len().max(1) as f64;
-    // A timeline that outweighs a whole peer gets the node to itself, even from idle timelines, which may wake up.
-    let is_dominant = hottest.load as f64 > (IMBALANCE_RATIO * mean_peer_load).max(own_load / 2.0);
-    // A peer receives only this part of the difference in load, because its other peers shed to it too.
-    let shed_fraction = 1.0 / (peer_loads.len() + 1) as f64;
-    let min_ratio = if own_load >= SATURATING_LOAD { SATURATED_IMBALANCE_RATIO } else { IMBALANCE_RATIO };
-    // For each peer that can receive leaderships: its load, and the load and the number that it has received.
-    let mut receivers: BTreeMap<NodeId, (u64, u64, usize)> = peer_loads
-        .into_iter()
-        .filter(|&(_, load)| load as f64 * min_ratio < own_load)
-        .map(|(node, load)| (node, (load, 0, 0)))
-        .collect();
-    let mut leaders = Vec::new();
-    for led in others.iter().filter(|led| is_dominant || led.load > 0) {
-        let fits = |&(load, received_load, _): &(u64, u64, usize)| {
-            is_dominant || (received_load + led.load) as f64 <= (own_load - load as f64) * shed_fraction
-        };
-        let candidates = receivers.iter_mut().filter(|(node, state)| led.replicas.contains(node) && fits(state));
-        let best = candidates.min_by_key(|(_, (load, received_load, count))| {
-            (if led.load == 0 { 0 } else { load + received_load }, *count)
-        });
-        if let Some((&node, (_, received_load, count))) = best {
-            *received_load += led.load;
-            *count += 1;
-            leaders.push((led.timeline, node));
-        }
-    }
-    (leaders, is_dominant.then_some((hottest.timeline, hottest.load)))
+/// Returns the nodes with which this one compares its load. A dedicated node is in no copyset, so it uses those of its
+/// followers.
+fn list_peers(context: &Context) -> impl Iterator<Item = NodeId> {
+    let own_node = [context.node_id];
+    let dedicated_timeline = context.map.dedications().get(&context.node_id);
+    let nodes = dedicated_timeline.map_or(&own_node[..], |&timeline| context.map.get_hosts(timeline));
+    let peers = get_copyset_peers(&context.map, nodes).into_iter();
+    peers.filter(|&node| node != context.node_id && context.map.get_state(node) == Some(MemberState::Active))
+}
+
+/// Returns the timelines that this node leads as their preferred leader, by descending load, without the hottest.
+pub(super) fn list_candidates<'a>(context: &'a Context, meter: &LoadMeter) -> Vec<Candidate<'a>> {
+    let hottest = meter.find_hottest_timeline();
+    let describe_timeline = |&timeline: &TimelineId| {
+        let assignment = context.map.get_assignment(timeline).filter(|_| Some(timeline) != hottest)?;
+        // Leading in place of a failed node is temporary, and no reason to change any preference.
+        let is_settled = assignment.hosts()[0] == context.node_id && assignment.destination().is_none();
+        is_settled.then(|| Candidate {
+            timeline,
+            load: meter.get_timeline_load(timeline),
+            replicas: assignment.replicas(),
+        })
+    };
+    let mut candidates: Vec<_> = context.led_timelines.iter().filter_map(describe_timeline).collect();
+    candidates.sort_by(|left, right| right.load.average.total_cmp(&left.load.average));
+    candidates
 }

@@ -13,8 +13,8 @@ use crate::{
     message::{Command, Reply},
     operations::{check_application, refuse_request},
     planning::{
-        Balancing, DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, limit_replica_count,
-        plan_moves,
+        Balancing, DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node,
+        limit_replica_count, plan_moves,
     },
     pool::MAX_GRANT_SIZE,
 };
@@ -41,9 +41,26 @@ impl Leader {
             Command::FinishMoves(moves) => self.finish_moves(&moves),
             Command::PreferLeaders(leaders) => {
                 for (timeline, leader) in leaders {
-                    if let Some(assignment) = self.map.get_assignment(timeline) {
+                    if let Some(assignment) = self.map.get_assignment(timeline)
+                        && !self.map.dedications().contains_key(&leader)
+                        && !self.map.dedications().values().any(|&dedicated| dedicated == timeline)
+                    {
                         self.map.set_assignment(timeline, assignment.with_preferred_leader(leader));
                     }
+                }
+            }
+            Command::DedicateNode(timeline) => {
+                if can_dedicate_node(&self.map, sender, timeline) {
+                    tracing::info!(node = %sender, %timeline, "dedicating a node to a hot timeline");
+                    self.map.set_dedication(sender, Some(timeline));
+                    plan_moves(&mut self.map, Balancing::RepairOnly);
+                }
+            }
+            Command::ReleaseNode => {
+                if self.map.dedications().contains_key(&sender) {
+                    tracing::info!(node = %sender, "releasing a dedicated node");
+                    self.map.set_dedication(sender, None);
+                    plan_moves(&mut self.map, Balancing::Level);
                 }
             }
             Command::AddNode(member) => return self.add_node(member),

@@ -40,6 +40,8 @@ pub struct ClusterMap {
     purged_assignment_count: usize,
     moving_timelines: BTreeSet<TimelineId>,
     deploy: Option<Deploy>,
+    /// The nodes that are reserved for the leadership of one hot timeline.
+    dedications: BTreeMap<NodeId, TimelineId>,
     /// Records that were edited since the last [`Self::seal_edits`].
     edited_records: BTreeSet<RecordKey>,
 }
@@ -128,6 +130,17 @@ impl ClusterMap {
         self.deploy().map_or(DeployNumber(0), |deploy| deploy.number)
     }
 
+    pub fn dedications(&self) -> &BTreeMap<NodeId, TimelineId> {
+        &self.dedications
+    }
+
+    /// `None` ends the dedication of `node`.
+    pub fn set_dedication(&mut self, node: NodeId, timeline: Option<TimelineId>) {
+        self.edited_records.insert(RecordKey::Dedications);
+        self.dedications.remove(&node);
+        self.dedications.extend(timeline.map(|timeline| (node, timeline)));
+    }
+
     pub fn set_member(&mut self, membership: Membership) {
         self.edited_records.insert(RecordKey::Members(membership.member.id.0 / MEMBERS_PER_PAGE));
         self.members.insert(membership.member.id, membership);
@@ -214,6 +227,7 @@ impl ClusterMap {
                 }
                 Record::Copysets(copysets) => self.copysets = copysets,
                 Record::Deploy(deploy) => self.deploy = Some(deploy),
+                Record::Dedications(dedications) => self.dedications = dedications,
                 Record::Timelines { page, assignments } => {
                     for (timeline, assignment) in (page * TIMELINES_PER_PAGE..).map(TimelineId).zip(assignments) {
                         if self.get_assignment(timeline) != Some(&assignment) {
@@ -267,6 +281,7 @@ impl ClusterMap {
                 Record::Timelines { page, assignments }
             }
             RecordKey::Deploy => Record::Deploy(self.deploy.clone().expect("a deploy record implies a deploy")),
+            RecordKey::Dedications => Record::Dedications(self.dedications.clone()),
         };
         record.encode(self.record_versions[&key])
     }

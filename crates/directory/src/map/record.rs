@@ -1,10 +1,12 @@
 //! The encoding of the cluster map. The same bytes are a row of the directory timeline, a part of a [`Delta`] and an
 //! entry of a node's stored cache.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    DeployNumber, Key, Reference,
+    DeployNumber, Key, NodeId, Reference, TimelineId,
     admin::directory::{Application, Membership},
 };
 
@@ -37,6 +39,7 @@ pub enum Record {
     Copysets(Vec<Nodes>),
     Timelines { page: u32, assignments: Vec<Assignment> },
     Deploy(Deploy),
+    Dedications(BTreeMap<NodeId, TimelineId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +48,7 @@ pub enum RecordKey {
     Copysets,
     Timelines(u32),
     Deploy,
+    Dedications,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -73,6 +77,7 @@ impl RecordKey {
             Self::Copysets => (1, 0),
             Self::Timelines(page) => (2, page),
             Self::Deploy => (3, 0),
+            Self::Dedications => (4, 0),
         };
         Key::from(&[RECORD_KEY_PREFIX, kind][..]).with_suffix(&page.to_be_bytes())
     }
@@ -85,6 +90,7 @@ impl Record {
             Self::Copysets(_) => RecordKey::Copysets,
             Self::Timelines { page, .. } => RecordKey::Timelines(page),
             Self::Deploy(_) => RecordKey::Deploy,
+            Self::Dedications(_) => RecordKey::Dedications,
         }
     }
 

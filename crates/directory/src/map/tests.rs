@@ -43,6 +43,7 @@ fn the_record_format_is_stable() {
             root_class: "R".into(),
         },
     });
+    map.set_dedication(NodeId(1), Some(TimelineId(3)));
     map.seal_edits();
     let format_record = |(key, record): (RecordKey, Bytes)| (format_hex(&key.encode()), format_hex(&record));
     let records: Vec<_> = map.get_records_after(Version(0)).map(format_record).collect();
@@ -54,6 +55,7 @@ fn the_record_format_is_stable() {
             "01020200050101010000000500000101010000000300000101010000000300000101010000000300000201ac020101ac020100030000",
         ),
         ("6d0300000000", "010203020901aaaaaaaaaaaaaaaaaaaaaaaa0700026a7301015207040152"),
+        ("6d0400000000", "010204010103"),
     ];
     assert_eq!(records, expected.map(|(key, record)| (key.to_owned(), record.to_owned())));
 }

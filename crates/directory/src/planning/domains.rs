@@ -29,12 +29,23 @@ impl Domains {
         Self { nodes, domain_of_node, domain_count }
     }
 
+    /// Takes the dedicated nodes of `map` out of the set. Their domains stay known, since they keep some replicas.
+    #[must_use]
+    pub fn without_dedicated(mut self, map: &ClusterMap) -> Self {
+        self.nodes.retain(|node| !map.dedications().contains_key(node));
+        self
+    }
+
+    pub fn domain_count(&self) -> usize {
+        self.domain_count
+    }
+
     pub fn nodes(&self) -> &[NodeId] {
         &self.nodes
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
-        self.domain_of_node.contains_key(&node)
+        self.nodes.binary_search(&node).is_ok()
     }
 
     pub fn contains_all(&self, nodes: &[NodeId]) -> bool {

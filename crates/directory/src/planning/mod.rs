@@ -1,6 +1,7 @@
 //! Decides where timelines belong. Every function here only edits a [`ClusterMap`]; leaders carry the edits out.
 
 mod copysets;
+mod dedications;
 mod domains;
 mod rebalancing;
 #[cfg(test)]
@@ -9,6 +10,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use copysets::{COPYSET_SIZE, build_copysets};
+pub use dedications::can_dedicate_node;
 use domains::Domains;
 pub use rebalancing::{Balancing, plan_moves};
 use vatline_model::{
@@ -52,7 +54,7 @@ pub fn add_timelines(
 ) -> Vec<TimelineId> {
     let mut healthy_nodes = map.get_nodes_in(&[MemberState::Active]);
     healthy_nodes.retain(|&node| is_reachable(node));
-    let healthy = Domains::new(map, healthy_nodes);
+    let healthy = Domains::new(map, healthy_nodes).without_dedicated(map);
     let all = Domains::new(map, map.get_nodes_in(&[MemberState::Active, MemberState::Dead]));
     let replica_count = limit_replica_count(requested_replica_count, all.nodes().len());
     let candidates = if healthy.nodes().len() >= replica_count { &healthy } else { &all };
@@ -113,7 +115,7 @@ fn extend_replicas(replicas: &mut Nodes, replica_count: usize, map: &ClusterMap,
 }
 
 /// The output function of SplitMix64.
-fn mix_bits(input: u64) -> u64 {
+pub fn mix_bits(input: u64) -> u64 {
     let mut bits = input.wrapping_add(0x9e37_79b9_7f4a_7c15);
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

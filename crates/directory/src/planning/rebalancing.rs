@@ -9,6 +9,7 @@ use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
 
 use super::{
     copysets::{COPYSET_SIZE, build_copysets, update_copysets},
+    dedications::prune_dedications,
     domains::Domains,
     extend_replicas, get_singletons, limit_replica_count,
 };
@@ -26,9 +27,11 @@ pub enum Balancing {
     Level,
 }
 
-/// Sets the goals of timelines so that only active nodes have replicas, as far as there are enough of them.
+/// Sets the goals of timelines so that only active nodes have replicas, as far as there are enough of them. A
+/// dedicated node keeps only its own timeline and pinned ones.
 pub fn plan_moves(map: &mut ClusterMap, balancing: Balancing) {
-    let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active]));
+    prune_dedications(map);
+    let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active])).without_dedicated(map);
     // Dead nodes count, so that a failure never lowers a replica count.
     let member_count = map.get_nodes_in(&[MemberState::Active, MemberState::Dead]).len();
     if active.nodes().len() >= COPYSET_SIZE {
@@ -105,16 +108,19 @@ impl Planner {
         }
         let replica_count = limit_replica_count(assignment.requested_replica_count, self.member_count);
         let is_on_copyset = self.copysets.first().is_some_and(|(copyset, _)| copyset.len() == replica_count);
-        if is_on_copyset && !assignment.is_pinned {
+        let can_stay = |&node: &NodeId| match map.dedications().get(&node) {
+            Some(&dedicated_timeline) => dedicated_timeline == timeline || assignment.is_pinned,
+            None => self.active.contains(node),
+        };
+        if is_on_copyset && !is_exempt_from_balancing(map, timeline, assignment) {
             let index = self.find_nearest_copyset(assignment);
             self.copysets[index].1.push(timeline);
             if !is_same_set(&self.copysets[index].0, goal) {
                 self.set_goal(timeline, &self.copysets[index].0.clone(), goal[0]);
             }
-        } else if goal.len() != replica_count || !self.active.contains_all(goal) {
+        } else if goal.len() != replica_count || !goal.iter().all(can_stay) {
             // A move whose destination failed is undone, as far as the settled replicas allow.
-            let mut replicas: Nodes =
-                assignment.replicas().iter().copied().filter(|&node| self.active.contains(node)).collect();
+            let mut replicas: Nodes = assignment.replicas().iter().copied().filter(can_stay).collect();
             replicas.truncate(replica_count);
             extend_replicas(&mut replicas, replica_count, map, &self.active);
             if replicas.len() == replica_count {
@@ -173,7 +179,7 @@ impl Planner {
     fn balance_leaders(&mut self, map: &ClusterMap) {
         for _ in 0..MAX_LEADER_PASSES {
             let mut is_changed = false;
-            for (timeline, _) in map.assignments().filter(|(_, assignment)| !assignment.is_pinned) {
+            for (timeline, _) in map.assignments().filter(|entry| !is_exempt_from_balancing(map, entry.0, entry.1)) {
                 let goal = self.goals[timeline.0 as usize].clone();
                 let candidates = goal.iter().filter(|&&node| self.active.contains(node));
                 if let Some(&leader) = candidates.min_by_key(|&&node| self.count_leaders(node))
@@ -195,6 +201,10 @@ impl Planner {
             map.set_assignment(timeline, assignment);
         }
     }
+}
+
+fn is_exempt_from_balancing(map: &ClusterMap, timeline: TimelineId, assignment: &Assignment) -> bool {
+    assignment.is_pinned || map.dedications().get(&assignment.goal()[0]) == Some(&timeline)
 }
 
 /// Without a majority a timeline cannot move, so it is planned for when a node returns.

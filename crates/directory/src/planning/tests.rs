@@ -204,3 +204,55 @@ fn a_pinned_move_to_a_dead_node_is_undone() {
     let undone = map.get_assignment(ROOT_TIMELINE).unwrap();
     assert_eq!((undone.goal(), undone.generation().0, undone.hosts().len()), (&origin[..], 2, 6));
 }
+
+/// Dedicates the preferred leader of `timeline`, if the cluster can spare it, and returns that node.
+fn dedicate_leader(map: &mut ClusterMap, timeline: TimelineId) -> Option<NodeId> {
+    let node = Some(map.get_hosts(timeline)[0]).filter(|&node| can_dedicate_node(map, node, timeline))?;
+    map.set_dedication(node, Some(timeline));
+    plan_moves(map, Balancing::RepairOnly);
+    Some(node)
+}
+
+#[test]
+fn a_dedication_copies_only_the_replicas_of_its_node_and_respects_failure_domains() {
+    let mut map = build_map(600, 3, 12_000);
+    for timeline in (5000..5005).map(TimelineId) {
+        let (hosts, hosted_count) =
+            (map.get_hosts(timeline).to_vec(), map.count_hosted_timelines(map.get_hosts(timeline)[0]));
+        let node = dedicate_leader(&mut map, timeline).unwrap();
+        assert_eq!(finish_moves(&mut map), hosted_count as usize - 1);
+        assert_eq!((map.count_hosted_timelines(node), map.get_hosts(timeline)), (1, &hosts[..]));
+    }
+    for timeline in (5000..5005).map(TimelineId) {
+        map.set_state(map.get_hosts(timeline)[1], MemberState::Dead);
+        plan_moves(&mut map, Balancing::Level);
+        finish_moves(&mut map);
+    }
+    assert_domains_differ(&map);
+    assert_eq!(map.dedications().len(), 5);
+    for (&node, &timeline) in map.dedications() {
+        assert_eq!((map.count_hosted_timelines(node), map.get_hosts(timeline)[0]), (1, node));
+    }
+}
+
+#[test]
+fn a_cluster_dedicates_only_nodes_that_it_can_spare() {
+    assert_eq!(dedicate_leader(&mut build_map(19, 0, 100), TimelineId(50)), None);
+
+    let mut map = build_map(40, 0, 100);
+    let nodes = [50, 51, 52].map(|id| dedicate_leader(&mut map, TimelineId(id)));
+    assert_eq!(nodes.map(|node| node.is_some()), [true, true, false]);
+    let mut others = map.get_nodes().into_iter().filter(|&node| !nodes.contains(&Some(node)));
+    for (failure_count, expected_count) in [(20, 2), (1, 1), (10, 0)] {
+        others.by_ref().take(failure_count).for_each(|node| map.set_state(node, MemberState::Draining));
+        plan_moves(&mut map, Balancing::RepairOnly);
+        assert_eq!(map.dedications().len(), expected_count);
+    }
+
+    // The third failure domain has one node, which every vat needs.
+    let mut members: Vec<_> = (1..=20).map(|id| build_member(id, 2)).collect();
+    members[0].failure_domain = "other".into();
+    let map = build_founding_map(&members);
+    let (timeline, _) = map.assignments().find(|(_, assignment)| assignment.goal()[0] == NodeId(1)).unwrap();
+    assert!(!can_dedicate_node(&map, NodeId(1), timeline));
+}

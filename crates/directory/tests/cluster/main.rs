@@ -2,6 +2,7 @@
 
 mod deploys;
 mod harness;
+mod leaders;
 mod moves;
 mod repair;
 mod spares;

@@ -1,4 +1,4 @@
-//! Moves, changes of the members, and leader balance.
+//! Moves, and changes of the members.
 
 use rand::{Rng, seq::IndexedRandom};
 use vatline_directory::Settings;
@@ -19,7 +19,7 @@ fn choose_other_nodes(cluster: &mut Cluster, timeline: TimelineId) -> Vec<NodeId
     cluster.get_running_nodes().into_iter().rev().filter(|node| !hosts.contains(node)).take(3).collect()
 }
 
-fn add_node(cluster: &mut Cluster, id: u32) {
+pub fn add_node(cluster: &mut Cluster, id: u32) {
     wait_for_completion(cluster, DirectoryRequest::AddNode(build_member(id)));
     cluster.start_node(NodeId(id));
     cluster.wait_until(10 * SECOND, |cluster| cluster.get_status().nodes.last().unwrap().state == MemberState::Active);
@@ -184,61 +184,4 @@ fn random_moves_under_faults_lose_no_vat() {
         cluster.wait_until_healthy(60 * SECOND);
         cluster.check_vats(&vats);
     }
-}
-
-fn run_load(cluster: &mut Cluster, second_count: u32, writes_per_round: &[(TimelineId, u32)]) {
-    for _ in 0..20 * second_count {
-        for &(timeline, count) in writes_per_round {
-            for index in 0..count {
-                cluster.write_row(timeline, Key::from_object(ObjectId([index as u8; 12])), Row::from_value(b"value"));
-            }
-        }
-        cluster.run_for(SECOND / 20);
-    }
-}
-
-#[test]
-fn a_hot_leader_gets_its_node_to_itself_until_it_cools() {
-    let mut cluster = Cluster::start(9, 5);
-    let vats = cluster.create_vats(NodeId(1), 90, None);
-    let hot_leader = cluster.find_leader(vats[0]).unwrap();
-    let count_leaders = |cluster: &mut Cluster| cluster.get_status().nodes[hot_leader.0 as usize - 1].leader_count;
-    let leader_count = count_leaders(&mut cluster);
-    run_load(&mut cluster, 15, &[(vats[0], 100)]);
-    assert_eq!(cluster.find_leader(vats[0]), Some(hot_leader));
-    assert_eq!(count_leaders(&mut cluster), Some(1));
-    cluster.wait_until(15 * SECOND, |cluster| count_leaders(cluster) == leader_count);
-}
-
-#[test]
-fn leaders_spread_by_load_and_then_stay() {
-    let settings = Settings { min_shedding_load: 100, ..Settings::default() };
-    let mut cluster = Cluster::start_with(3, 6, settings);
-    let mut vats = cluster.create_vats(NodeId(1), 90, None);
-    vats.retain(|&vat| cluster.find_leader(vat) == Some(NodeId(1)));
-    let load: Vec<_> = vats.iter().map(|&vat| (vat, 1)).collect();
-    run_load(&mut cluster, 40, &load);
-    let leaders: Vec<_> = vats.iter().map(|&vat| cluster.find_leader(vat).unwrap()).collect();
-    for node in cluster.get_running_nodes() {
-        let count = leaders.iter().filter(|&&leader| leader == node).count();
-        assert!((vats.len() / 4..vats.len() / 2).contains(&count), "node={node} leads {count} of {}", vats.len());
-    }
-    run_load(&mut cluster, 20, &load);
-    assert_eq!(vats.iter().map(|&vat| cluster.find_leader(vat).unwrap()).collect::<Vec<_>>(), leaders);
-}
-
-#[test]
-fn bursts_of_load_move_few_leaders() {
-    let settings = Settings { min_shedding_load: 100, ..Settings::default() };
-    let mut cluster = Cluster::start_with(9, 8, settings);
-    let vats = cluster.create_vats(NodeId(1), 180, None);
-    // Every 7 s, the timelines of each node get a new weight between 1 and 2.
-    for _ in 0..16 {
-        let weights: [u32; 9] = std::array::from_fn(|_| cluster.rng.random_range(1..=2));
-        let load: Vec<_> = vats.iter().map(|&vat| (vat, weights[vat.0 as usize % 9])).collect();
-        run_load(&mut cluster, 7, &load);
-    }
-    let count_transfers = |node| cluster.get_process(NodeId(node)).replicator.get_report().leadership_transfers_total;
-    let transfer_count: u64 = (1..=9).map(count_transfers).sum();
-    assert!(transfer_count < vats.len() as u64 / 2, "transfer_count={transfer_count}");
 }
