@@ -27,7 +27,7 @@ const MIN_STEP_SIZE: usize = 4;
 /// A dedication needs this many windows with this many times `min_shedding_load`.
 const MIN_DEDICATION_WINDOW_COUNT: u32 = 15;
 const DEDICATION_LOAD_FACTOR: f64 = 4.0;
-/// A timeline has cooled below this fraction of a peer's load or of `min_shedding_load`.
+/// A timeline has cooled below this fraction of a peer's load, or of the lowest dominant load.
 const COOL_LOAD_FRACTION: f64 = 0.5;
 /// How long a timeline stays cool before its node takes back its leaderships, and before a dedication ends.
 const LEADERSHIP_RETURN_DELAY: Duration = Duration::from_secs(30);
@@ -69,7 +69,7 @@ impl Isolation {
         let get_load = |timeline| meter.get_timeline_load(timeline).latest;
 
         let dedicated_timeline = context.map.dedications().get(&context.node_id).copied();
-        let dominant_load = (IMBALANCE_RATIO * peer_load).max(meter.get_node_load().latest / 2.0).max(min_load);
+        let dominant_load = (IMBALANCE_RATIO * peer_load).max(meter.get_node_load().latest.max(min_load) / 2.0);
         let dominant = meter.find_hottest_timeline().filter(|&timeline| get_load(timeline) > dominant_load);
         if dominant.is_some() && dominant != self.timeline {
             self.timeline = dominant;
@@ -78,7 +78,7 @@ impl Isolation {
         self.dominant_window_count = if dominant.is_some() { self.dominant_window_count + 1 } else { 0 };
         let timeline = dedicated_timeline.or(self.timeline)?;
 
-        if get_load(timeline) < COOL_LOAD_FRACTION * peer_load.max(min_load) {
+        if get_load(timeline) < COOL_LOAD_FRACTION * peer_load.max(min_load / 2.0) {
             self.hot_window_count = 0;
             let cool_time = context.now - *self.cool_since.get_or_insert(context.now);
             return match dedicated_timeline {
