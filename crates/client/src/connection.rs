@@ -300,7 +300,7 @@ impl Connection {
 fn append_frame(output: &mut Vec<u8>, body: &impl Serialize) {
     let start = output.len();
     output.extend_from_slice(&[0; 4]);
-    postcard::to_io(body, &mut *output).expect("writing to a vector cannot fail");
+    vatline_model::append_encoded(output, body);
     let length = (output.len() - start - 4) as u32;
     output[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }

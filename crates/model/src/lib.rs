@@ -7,6 +7,7 @@
 
 pub mod admin;
 pub mod client;
+mod encoding;
 mod execution;
 mod failure;
 mod ids;
@@ -18,6 +19,7 @@ mod small_bytes;
 mod time;
 mod timelines;
 
+pub use encoding::*;
 pub use execution::*;
 pub use failure::*;
 pub use ids::*;

@@ -12,7 +12,7 @@
 
 use serde::Deserialize;
 use smallvec::SmallVec;
-use vatline_model::{Key, Row, Timestamp, TurnRecord, prefetch::prefetch_value};
+use vatline_model::{Key, Row, Timestamp, TurnRecord, append_encoded, prefetch::prefetch_value};
 
 use crate::Membership;
 
@@ -51,6 +51,10 @@ impl<'a> Payload<'a> {
             Some((tag, _)) => panic!("log entry has unknown tag={tag}"),
         }
     }
+}
+
+pub(crate) fn is_batch(data: &[u8]) -> bool {
+    data.first() == Some(&BATCH_TAG)
 }
 
 pub(crate) fn encode_membership(membership: &Membership) -> Vec<u8> {
@@ -166,7 +170,7 @@ impl Batch {
 
     pub fn push_turn(&mut self, record: &TurnRecord) {
         self.turn_count += 1;
-        postcard::to_io(record, &mut self.turns).expect("a turn record is serializable");
+        append_encoded(&mut self.turns, record);
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -18,7 +18,10 @@ use vatline_model::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Membership, entry::Payload};
+use crate::{
+    Membership,
+    entry::{Payload, is_batch},
+};
 
 const TYPICAL_ENTRY_BYTES: usize = 224;
 
@@ -45,24 +48,44 @@ impl AppliedState {
 
     /// Returns true if the entry changed the membership.
     fn apply_entry(&mut self, term: u64, data: &[u8]) -> bool {
-        self.index += 1;
-        self.term = term;
-        match Payload::decode(data) {
-            Payload::Empty => {}
-            Payload::Batch(batch) => {
-                self.clock = self.clock.max(batch.clock);
-                if !batch.is_empty() {
-                    self.turn_count += batch.get_turn_count();
-                    self.digest = chain_digest(self.digest, xxh3_128(batch.content));
-                }
-            }
-            Payload::Membership(membership) => {
-                self.membership = Arc::new(membership);
-                return true;
-            }
-        }
-        false
+        let payload = Payload::decode(data);
+        self.apply_summary(EntrySummary::new(term, &payload));
+        let Payload::Membership(membership) = payload else { return false };
+        self.membership = Arc::new(membership);
+        true
     }
+
+    fn apply_summary(&mut self, summary: EntrySummary) {
+        self.index += 1;
+        self.term = summary.term;
+        self.clock = self.clock.max(summary.clock);
+        self.turn_count += summary.turn_count;
+        self.digest = summary.content_hash.map_or(self.digest, |hash| chain_digest(self.digest, hash));
+    }
+}
+
+/// The effect of an entry on an [`AppliedState`], apart from the membership.
+#[derive(Clone, Copy)]
+struct EntrySummary {
+    term: u64,
+    clock: Timestamp,
+    turn_count: u64,
+    /// `None` unless the entry is a batch with content.
+    content_hash: Option<u128>,
+}
+
+impl EntrySummary {
+    fn new(term: u64, payload: &Payload) -> Self {
+        let Payload::Batch(batch) = payload else {
+            return Self { term, clock: Timestamp(0), turn_count: 0, content_hash: None };
+        };
+        let content_hash = (!batch.is_empty()).then(|| xxh3_128(batch.content));
+        Self { term, clock: batch.clock, turn_count: batch.get_turn_count(), content_hash }
+    }
+}
+
+fn summarize_batch(term: u64, data: &[u8]) -> Option<EntrySummary> {
+    is_batch(data).then(|| EntrySummary::new(term, &Payload::decode(data)))
 }
 
 fn chain_digest(digest: u128, value: u128) -> u128 {
@@ -182,6 +205,9 @@ pub(crate) struct EntryLog {
     sealed: VecDeque<Arc<EntryRun>>,
     /// The entry count and byte count to reserve for the open run, from those of the last sealed run.
     capacity_hint: (usize, usize),
+    last_term: u64,
+    /// Of the entry after `applied.index`, if that is a batch and was summarized while it was in the CPU cache.
+    next_summary: Option<EntrySummary>,
 }
 
 impl EntryLog {
@@ -191,6 +217,8 @@ impl EntryLog {
             applied: run.base.clone(),
             checkpointed_index: run.base.index,
             first_index: run.base.index + 1,
+            last_term: run.headers.last().map_or(run.base.term, |header| header.term),
+            next_summary: None,
             open: run,
             sealed: VecDeque::new(),
             capacity_hint: (0, 0),
@@ -210,14 +238,16 @@ impl EntryLog {
         &self.open
     }
 
-    /// Starts to load the memory that the next entry is written to, and that applying the last one reads.
+    /// Starts to load the memory that the next entry is written to.
     pub fn prefetch_tail(&self) {
-        let (headers, data) = (self.open.headers.as_ptr_range().end, self.open.data.as_ptr_range().end);
-        prefetch_bytes(headers.wrapping_sub(2).cast(), 3 * size_of::<EntryHeader>());
-        prefetch_bytes(data.wrapping_sub(TYPICAL_ENTRY_BYTES), 2 * TYPICAL_ENTRY_BYTES);
+        prefetch_bytes(self.open.headers.as_ptr_range().end.cast(), size_of::<EntryHeader>());
+        prefetch_bytes(self.open.data.as_ptr_range().end, TYPICAL_ENTRY_BYTES);
     }
 
     pub fn get_unapplied_bytes(&self) -> usize {
+        if self.applied.index == self.last_index() {
+            return 0;
+        }
         self.open.data.len() - self.open.get_end_offset(self.applied.index)
     }
 
@@ -225,10 +255,8 @@ impl EntryLog {
     pub fn get_term(&self, index: u64) -> Option<u64> {
         if index > self.last_index() || index + 1 < self.first_index {
             None
-        } else if index >= self.applied.index
-            && self.open.headers.last().is_none_or(|last| last.term == self.applied.term)
-        {
-            Some(self.applied.term)
+        } else if index == self.last_index() || (index >= self.applied.index && self.last_term == self.applied.term) {
+            Some(self.last_term)
         } else {
             let run = self.find_run(index + 1);
             Some(if index == run.base.index { run.base.term } else { run.get_entry(index).0 })
@@ -256,12 +284,27 @@ impl EntryLog {
             self.open.data.reserve(byte_count);
         }
         self.open.put_entry(index, term, data);
+        self.last_term = term;
+        if index == self.applied.index + 1 {
+            self.next_summary = summarize_batch(term, data);
+        }
     }
 
     /// Applies the entry after `applied.index`, and returns true if it changed the membership.
     pub fn apply_next_entry(&mut self) -> bool {
-        let (term, data) = self.open.get_entry(self.applied.index + 1);
-        self.applied.apply_entry(term, data)
+        let mut has_new_membership = false;
+        if let Some(summary) = self.next_summary.take() {
+            self.applied.apply_summary(summary);
+        } else {
+            let (term, data) = self.open.get_entry(self.applied.index + 1);
+            has_new_membership = self.applied.apply_entry(term, data);
+        }
+        // A follower learns of a commit with the next entry, which it has then just stored.
+        if self.applied.index + 1 == self.last_index() {
+            let (term, data) = self.open.get_entry(self.last_index());
+            self.next_summary = summarize_batch(term, data);
+        }
+        has_new_membership
     }
 
     /// Moves the applied entries of the open run to a sealed one, for a checkpoint.

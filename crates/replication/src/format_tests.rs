@@ -52,16 +52,10 @@ fn encode_batch() -> Vec<u8> {
     encoded
 }
 
-fn build_messages() -> Vec<NodeMessage> {
+fn build_replica_messages<'a>() -> Vec<ReplicaMessage<'a>> {
     let (first, second) = (LogPosition { term: 1, index: 2 }, LogPosition { term: 3, index: 4 });
-    let probe = ProbeId { boot_id: 9, number: 1 };
-    let replica_messages = [
-        Append {
-            term: 5,
-            previous: first,
-            commit_index: 6,
-            entries: smallvec![WireEntry { term: 7, data: "e".into() }],
-        },
+    vec![
+        Append { term: 5, previous: first, commit_index: 6, entries: smallvec![WireEntry { term: 7, data: b"e" }] },
         AppendAccepted { term: 5, index: 7, commit_index: 6 },
         AppendRejected { term: 5, index: 7, commit_index: 6, hint: first },
         VoteRequest { is_pre_vote: true, term: 5, last: first, commit: second },
@@ -74,7 +68,11 @@ fn build_messages() -> Vec<NodeMessage> {
         Acknowledged { term: 5, entry: first },
         SurveyRequest { boot_id: 9 },
         SurveyReply { boot_id: 9, last: first },
-    ];
+    ]
+}
+
+fn build_messages() -> Vec<NodeMessage> {
+    let (first, probe) = (LogPosition { term: 1, index: 2 }, ProbeId { boot_id: 9, number: 1 });
     let heartbeat = Heartbeat {
         boot: BOOT,
         number: 1,
@@ -110,7 +108,11 @@ fn build_messages() -> Vec<NodeMessage> {
         SnapshotReply::Outdated(first),
         SnapshotReply::Refused,
     ];
-    let replica_messages = replica_messages.into_iter().map(|message| NodeMessage::Replica(ROUTE, message));
+    let replica_messages = build_replica_messages().into_iter().map(|message| {
+        let mut bundle = Bundle::default();
+        bundle.push_message(ROUTE, &message);
+        NodeMessage::Replicas(bundle)
+    });
     replica_messages
         .chain(node_messages)
         .chain(replies.map(|reply| NodeMessage::SnapshotReply { session_id: 8, reply }))
@@ -175,21 +177,28 @@ fn formats_match_the_fixture() {
 #[test]
 fn raft_messages_survive_conversion() {
     let mut converted_count = 0;
-    for message in build_messages() {
-        if let NodeMessage::Replica(
-            _,
-            message @ (Append { .. }
-            | AppendAccepted { .. }
-            | AppendRejected { .. }
-            | VoteRequest { .. }
-            | VoteReply { .. }),
-        ) = message
+    for message in build_replica_messages() {
+        if let Append { .. } | AppendAccepted { .. } | AppendRejected { .. } | VoteRequest { .. } | VoteReply { .. } =
+            message
         {
-            assert_eq!(ReplicaMessage::from_raft(message.clone().into_raft(1).unwrap()), message);
+            let converted = message.clone().into_raft(1).unwrap();
+            assert_eq!(postcard::to_stdvec(&ReplicaMessage::from_raft(&converted)), postcard::to_stdvec(&message));
             converted_count += 1;
         }
     }
     assert_eq!(converted_count, 5);
+}
+
+#[test]
+fn bundle_yields_its_messages_up_to_the_first_malformed_one() {
+    let mut bundle = Bundle::default();
+    build_replica_messages().iter().for_each(|message| bundle.push_message(ROUTE, message));
+    assert!(bundle.messages().eq(build_replica_messages().into_iter().map(|message| (ROUTE, message))));
+
+    let mut encoded = postcard::to_stdvec(&bundle).unwrap();
+    *encoded.last_mut().unwrap() = 0x80;
+    let truncated: Bundle = postcard::from_bytes(&encoded).unwrap();
+    assert!(truncated.messages().eq(bundle.messages().take(build_replica_messages().len() - 1)));
 }
 
 #[test]
@@ -202,6 +211,9 @@ fn mutated_messages_are_refused_or_decode_stably() {
             let mut mutated = encoded.clone();
             mutated[rng.random_range(0..encoded.len())] = rng.random();
             if let Ok(decoded) = postcard::from_bytes::<Message>(&mutated) {
+                if let NodeMessage::Replicas(bundle) = &decoded.0 {
+                    assert!(bundle.messages().count() <= bundle.get_byte_count());
+                }
                 assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&decoded).unwrap()), Ok(decoded));
             }
         }

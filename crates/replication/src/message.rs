@@ -1,12 +1,12 @@
 //! The messages between replicators. The order of variants and fields is part of the wire format.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vatline_model::{Key, Row, TimelineId};
+use vatline_model::{Key, Row, TimelineId, append_encoded};
 
 use crate::{
     Incarnation, Member, Membership,
@@ -14,13 +14,15 @@ use crate::{
     identity::{Boot, Witness},
 };
 
+const MAX_BUNDLE_CAPACITY: usize = 32 << 10;
+
 /// An opaque message. It may be lost, duplicated, reordered or arbitrarily late.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message(pub(crate) NodeMessage);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum NodeMessage {
-    Replica(Route, ReplicaMessage),
+    Replicas(Bundle),
     Heartbeat(Box<Heartbeat>),
     /// The sender's count of durable records. It precedes other messages whenever it has changed.
     Durability {
@@ -50,6 +52,51 @@ pub(crate) enum NodeMessage {
     },
 }
 
+/// Any number of `(Route, ReplicaMessage)`, in postcard. A busy node sends hundreds to each peer per flush. They are
+/// encoded as they arise and decoded as they are handled, so that none is allocated, queued or moved by itself.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Bundle(#[serde(with = "serde_bytes")] Vec<u8>);
+
+impl Bundle {
+    pub fn push_message(&mut self, route: Route, message: &ReplicaMessage) {
+        append_encoded(&mut self.0, &(route, message));
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Removes the messages, and leaves capacity for about as many.
+    pub fn take_messages(&mut self) -> Self {
+        let capacity = self.0.len().min(MAX_BUNDLE_CAPACITY).next_power_of_two();
+        Self(std::mem::replace(&mut self.0, Vec::with_capacity(capacity)))
+    }
+
+    /// A malformed message and those after it count as lost.
+    pub fn messages(&self) -> impl Iterator<Item = (Route, ReplicaMessage<'_>)> {
+        let mut remaining = &self.0[..];
+        std::iter::from_fn(move || {
+            if remaining.is_empty() {
+                return None;
+            }
+            let result = postcard::take_from_bytes(std::mem::take(&mut remaining));
+            let message;
+            (message, remaining) = result.inspect_err(|error| tracing::warn!(%error, "malformed bundle")).ok()?;
+            Some(message)
+        })
+    }
+}
+
+impl fmt::Debug for Bundle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.messages()).finish()
+    }
+}
+
 /// Addresses a message between two replicas, whose nodes the transport names.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Route {
@@ -71,18 +118,20 @@ pub(crate) struct LogPosition {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct WireEntry {
+pub(crate) struct WireEntry<'a> {
     pub term: u64,
-    pub data: Bytes,
+    #[serde(with = "serde_bytes")]
+    pub data: &'a [u8],
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum ReplicaMessage {
+pub(crate) enum ReplicaMessage<'a> {
     Append {
         term: u64,
         previous: LogPosition,
         commit_index: u64,
-        entries: SmallVec<[WireEntry; 1]>,
+        #[serde(borrow)]
+        entries: SmallVec<[WireEntry<'a>; 1]>,
     },
     AppendAccepted {
         term: u64,
@@ -144,15 +193,15 @@ pub(crate) enum ReplicaMessage {
     Committed(LogPosition),
 }
 
-impl ReplicaMessage {
-    pub fn from_raft(mut message: eraftpb::Message) -> Self {
+impl<'a> ReplicaMessage<'a> {
+    pub fn from_raft(message: &'a eraftpb::Message) -> Self {
         let (term, index, commit_index) = (message.term, message.index, message.commit);
         let position = LogPosition { term: message.log_term, index };
         let commit = LogPosition { term: message.commit_term, index: commit_index };
         match message.msg_type {
             MessageType::MsgAppend => {
-                let entries = message.entries.iter_mut();
-                let entries = entries.map(|entry| WireEntry { term: entry.term, data: entry.take_data() }).collect();
+                let entries = message.entries.iter();
+                let entries = entries.map(|entry| WireEntry { term: entry.term, data: &entry.data }).collect();
                 Self::Append { term, previous: position, commit_index, entries }
             }
             MessageType::MsgAppendResponse if message.reject => Self::AppendRejected {
@@ -179,8 +228,12 @@ impl ReplicaMessage {
         (message.msg_type, message.term) = match self {
             Self::Append { term, previous, commit_index, entries } => {
                 (message.log_term, message.index, message.commit) = (previous.term, previous.index, commit_index);
-                let convert =
-                    |(WireEntry { term, data }, index)| eraftpb::Entry { index, term, data, ..Default::default() };
+                let convert = |(WireEntry { term, data }, index)| eraftpb::Entry {
+                    index,
+                    term,
+                    data: Bytes::copy_from_slice(data),
+                    ..Default::default()
+                };
                 message.entries = entries.into_iter().zip(previous.index + 1..).map(convert).collect();
                 (MessageType::MsgAppend, term)
             }

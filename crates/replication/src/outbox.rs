@@ -7,16 +7,27 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use vatline_model::NodeId;
+use vatline_model::{NodeId, append_encoded};
 use vatline_storage::{LogBatch, LogSequence};
 
 use crate::{
-    message::{Message, NodeMessage},
+    message::{Bundle, Message, NodeMessage, ReplicaMessage, Route},
     record::Record,
 };
 
 /// The least space that a batch takes in the log.
 const MIN_BATCH_BYTES: usize = vatline_storage::BLOCK_BYTES;
+/// A bundle of this size takes no further message.
+const FULL_BUNDLE_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+struct PeerOutput {
+    announced_count: Option<u64>,
+    /// Messages that follow those in `Outbox::released_messages`.
+    released: Bundle,
+    /// Messages that wait for the open log batch.
+    held: Bundle,
+}
 
 struct UnsyncedBatch {
     last_sequence: LogSequence,
@@ -41,7 +52,11 @@ pub(crate) struct Outbox {
     released_messages: VecDeque<(NodeId, Message)>,
     /// In ascending order of sequence.
     held_messages: VecDeque<(LogSequence, NodeId, NodeMessage)>,
-    announced_counts: FxHashMap<NodeId, u64>,
+    peers: FxHashMap<NodeId, PeerOutput>,
+    /// The peers whose `released` can have messages.
+    released_peers: Vec<NodeId>,
+    /// The peers whose `held` can have messages.
+    held_peers: Vec<NodeId>,
 }
 
 impl Outbox {
@@ -58,13 +73,15 @@ impl Outbox {
             submitted_bytes: 0,
             released_messages: VecDeque::new(),
             held_messages: VecDeque::new(),
-            announced_counts: FxHashMap::default(),
+            peers: FxHashMap::default(),
+            released_peers: Vec::new(),
+            held_peers: Vec::new(),
         }
     }
 
     pub fn append_record(&mut self, record: &Record) -> LogSequence {
         self.record_count += u64::from(record.is_counted());
-        self.batch.append_serialized(record)
+        self.batch.append_with(|buffer| append_encoded(buffer, record))
     }
 
     pub fn last_sequence(&self) -> LogSequence {
@@ -89,6 +106,9 @@ impl Outbox {
         self.unsynced_batches.push_back(UnsyncedBatch { last_sequence, record_count, byte_count });
         self.submitted_bytes += byte_count;
         self.bytes_since_checkpoint += byte_count;
+        while let Some(node) = self.held_peers.pop() {
+            self.close_held_bundle(node);
+        }
         self.batch.take_records()
     }
 
@@ -108,12 +128,56 @@ impl Outbox {
     }
 
     pub fn send_message(&mut self, node: NodeId, message: NodeMessage) {
-        let record_count = self.durable_record_count;
-        if self.announced_counts.insert(node, record_count) != Some(record_count) {
-            let durability = NodeMessage::Durability { boot_id: self.boot_id, record_count };
-            self.released_messages.push_back((node, Message(durability)));
+        self.release_messages(node, Some(message));
+    }
+
+    /// Queues the durable record count if it has changed, the released bundle, and `message`.
+    fn release_messages(&mut self, node: NodeId, message: Option<NodeMessage>) {
+        let (peer, record_count) = (self.peers.entry(node).or_default(), self.durable_record_count);
+        let bundle = (!peer.released.is_empty()).then(|| NodeMessage::Replicas(peer.released.take_messages()));
+        if bundle.is_none() && message.is_none() {
+            return;
         }
-        self.released_messages.push_back((node, Message(message)));
+        let has_new_count = peer.announced_count.replace(record_count) != Some(record_count);
+        let durability = has_new_count.then_some(NodeMessage::Durability { boot_id: self.boot_id, record_count });
+        let messages = [durability, bundle, message].into_iter().flatten();
+        self.released_messages.extend(messages.map(|message| (node, Message(message))));
+    }
+
+    fn close_held_bundle(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.held.is_empty()) {
+            let message = NodeMessage::Replicas(peer.held.take_messages());
+            self.send_message_after(self.batch.last_sequence(), node, message);
+        }
+    }
+
+    /// Like [`Self::send_message_after`], as part of a bundle.
+    pub fn send_replica_message(
+        &mut self,
+        sequence: LogSequence,
+        node: NodeId,
+        route: Route,
+        message: &ReplicaMessage,
+    ) {
+        let is_durable = sequence <= self.durable_sequence;
+        if !is_durable && sequence < self.batch.first_sequence() {
+            let mut bundle = Bundle::default();
+            bundle.push_message(route, message);
+            return self.send_message_after(sequence, node, NodeMessage::Replicas(bundle));
+        }
+        let peer = self.peers.entry(node).or_default();
+        let (bundle, listed_peers) = if is_durable {
+            (&mut peer.released, &mut self.released_peers)
+        } else {
+            (&mut peer.held, &mut self.held_peers)
+        };
+        if bundle.is_empty() {
+            listed_peers.push(node);
+        }
+        bundle.push_message(route, message);
+        if bundle.get_byte_count() >= FULL_BUNDLE_BYTES {
+            if is_durable { self.release_messages(node, None) } else { self.close_held_bundle(node) }
+        }
     }
 
     /// Sends `message` once the record at `sequence` is durable.
@@ -127,6 +191,9 @@ impl Outbox {
     }
 
     pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {
+        while let Some(node) = self.released_peers.pop() {
+            self.release_messages(node, None);
+        }
         self.released_messages.pop_front()
     }
 }

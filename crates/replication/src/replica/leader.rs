@@ -10,9 +10,11 @@ use std::mem;
 
 use bytes::Bytes;
 use raft::{ProgressState, StateRole, eraftpb};
-use vatline_model::{BatchNumber, Epoch, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency};
+use vatline_model::{
+    BatchNumber, Epoch, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency, prefetch::prefetch_value,
+};
 
-use super::{Replica, reconfiguration::Change, step_raft};
+use super::{Replica, reconfiguration::Change, steady_state::Progress, step_raft};
 use crate::{
     Member, ReplicaId,
     context::Context,
@@ -49,6 +51,14 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
+    /// Starts to load what an acknowledgement or a tick uses.
+    pub(super) fn prefetch_status(&self) {
+        prefetch_value(&self.is_serving);
+        prefetch_value(&self.term);
+        prefetch_value(&self.reported_index);
+        self.change.prefetch_status();
+    }
+
     pub fn open_batch(&mut self, spare_batches: &mut Vec<Batch>) -> &mut Batch {
         self.has_unrequested_write = true;
         self.batch.get_or_insert_with(|| spare_batches.pop().unwrap_or_default())
@@ -191,14 +201,15 @@ impl Replica {
         if write_count > 0 {
             *context.write_counts.entry(self.timeline).or_default() += write_count as u64;
         }
-        context.encode_buffer.clear();
-        batch.encode_and_clear(&mut context.encode_buffer);
+        let mut data = mem::take(&mut context.encode_buffer);
+        data.clear();
+        batch.encode_and_clear(&mut data);
         context.spare_batches.push(batch);
-        let data = Bytes::copy_from_slice(&context.encode_buffer);
-        self.propose_entry(context, data);
+        self.propose_entry(context, &data);
+        context.encode_buffer = data;
     }
 
-    pub(super) fn propose_entry(&mut self, context: &mut Context, data: Bytes) {
+    pub(super) fn propose_entry(&mut self, context: &mut Context, data: &[u8]) {
         let leader = self.leader.as_deref_mut().expect("only a leader proposes");
         let (next_index, last_index) = (leader.next_index, self.raft.store().last_index());
         assert!(next_index == last_index + 1, "next_index={next_index} does not follow last_index={last_index}");
@@ -206,9 +217,10 @@ impl Replica {
         context.counters.entries_proposed_total += 1;
         context.counters.entry_bytes_proposed_total += data.len() as u64;
         self.activate_leader(context);
-        if self.try_append_proposal(context, &data) {
+        if self.try_append_proposal(context, data) {
             return;
         }
+        let data = Bytes::copy_from_slice(data);
         self.drive_raft(context, |raft| {
             let is_appended = raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
             assert!(is_appended, "raft has no limit on uncommitted entries");
@@ -217,7 +229,10 @@ impl Replica {
     }
 
     pub fn handle_proposal_sync(&mut self, context: &mut Context, position: LogPosition) {
-        if self.leader.is_some() && self.raft.term == position.term {
+        if !self.try_accept_sync(context, self.member.id, position, 0)
+            && self.leader.is_some()
+            && self.raft.term == position.term
+        {
             self.drive_raft(context, |raft| raft.on_persist_entries(position.index, position.term));
         }
     }
@@ -228,17 +243,19 @@ impl Replica {
     }
 
     pub(super) fn handle_append_reply(&mut self, context: &mut Context, sender: ReplicaId, reply: ReplicaMessage) {
-        if self.try_accept_reply(context, sender, &reply) {
+        if let ReplicaMessage::AppendAccepted { term, index, commit_index } = reply
+            && self.try_accept_sync(context, sender, LogPosition { term, index }, commit_index)
+        {
             return;
         }
         let raft_id = sender.to_raft_id();
         let Some(message) = reply.into_raft(raft_id) else { return };
         let (is_current, is_rejection, index) = (message.term == self.raft.term, message.reject, message.index);
-        let was_probed_at_index = |progress: &raft::Progress| {
+        let was_probed_at_index = |progress: Progress| {
             progress.state == ProgressState::Probe && progress.next_idx == index + 1 && progress.matched == index
         };
         let is_at_matched =
-            is_current && self.leader.is_some() && self.raft.prs().get(raft_id).is_some_and(was_probed_at_index);
+            is_current && self.leader.is_some() && self.get_progress(sender).is_some_and(was_probed_at_index);
         if is_at_matched && is_rejection {
             if let Some(entry) = self.log().get_term(index).map(|term| LogPosition { term, index }) {
                 self.send_message(context, sender, ReplicaMessage::Acknowledged { term: self.raft.term, entry });
@@ -267,7 +284,7 @@ impl Replica {
     }
 
     fn needs_snapshot(&self, follower: ReplicaId) -> bool {
-        let progress = self.raft.prs().get(follower.to_raft_id());
+        let progress = self.get_progress(follower);
         progress.is_some_and(|progress| {
             progress.state != ProgressState::Snapshot && progress.next_idx < self.log().first_index()
         })
@@ -276,7 +293,7 @@ impl Replica {
     /// Tells `follower` the leader, the commit index and the last entry that it was sent.
     pub fn probe_follower(&mut self, context: &mut Context, follower: ReplicaId) {
         self.activate_leader(context);
-        let progress = self.raft.prs().get(follower.to_raft_id());
+        let progress = self.get_progress(follower);
         let Some(progress) = progress.filter(|progress| progress.state != ProgressState::Snapshot) else { return };
         let index = progress.next_idx - 1;
         match self.log().get_term(index) {
@@ -313,7 +330,7 @@ impl Replica {
         let is_changing = !leader.change.is_idle();
         for position in 0..self.membership().members.len() {
             let member = self.membership().members[position];
-            let Some(progress) = self.raft.prs().get(member.id.to_raft_id()) else { continue };
+            let Some(progress) = self.get_progress(member.id) else { continue };
             // A follower that has everything can still be in the probe state, in which it is never promoted.
             let is_current = progress.state == ProgressState::Replicate
                 && progress.matched == last_index
@@ -347,7 +364,7 @@ impl Replica {
         let Some(member) = self.other_members().find(|member| member.id.node == changed_node).copied() else { return };
         if context.is_available(&member) {
             self.probe_follower(context, member.id);
-        } else if let Some(progress) = self.raft.mut_prs().get_mut(member.id.to_raft_id()) {
+        } else if let Some(progress) = self.get_progress_mut(member.id) {
             // Sending stops until the follower has answered a probe.
             if progress.state == ProgressState::Replicate {
                 progress.become_probe();
@@ -358,11 +375,9 @@ impl Replica {
 
     /// Iterates over the members that may lack the entry at `index`. A follower assumes that of the unavailable ones.
     pub fn members_lacking<'a>(&'a self, context: &'a Context, index: u64) -> impl Iterator<Item = &'a Member> {
-        self.other_members().filter(move |member| {
-            match self.leader.as_ref().and(self.raft.prs().get(member.id.to_raft_id())) {
-                Some(progress) => progress.matched.max(progress.pending_snapshot) < index,
-                None => !context.is_available(member),
-            }
+        self.other_members().filter(move |member| match self.leader.as_ref().and(self.get_progress(member.id)) {
+            Some(progress) => progress.matched.max(progress.pending_snapshot) < index,
+            None => !context.is_available(member),
         })
     }
 }

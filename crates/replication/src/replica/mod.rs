@@ -52,6 +52,14 @@ pub struct ReplicaStatus<'a> {
     pub turn_count: u64,
 }
 
+/// The use for which the memory of a replica is prefetched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    Status,
+    Append,
+    Propose,
+}
+
 pub(crate) struct Replica {
     pub timeline: TimelineId,
     /// This replica as it was added.
@@ -69,6 +77,7 @@ pub(crate) struct Replica {
     logged_term_and_vote: (u64, u64),
     /// A Raft id that the applied membership is known not to have removed, which saves two cache misses per message.
     unremoved_leader_id: Cell<u64>,
+    stream: steady_state::Stream,
     election: ElectionTimer,
     survey: Option<Box<survey::Survey>>,
 }
@@ -109,6 +118,7 @@ impl Replica {
             vote_sequence: LogSequence::default(),
             logged_term_and_vote: (term, vote),
             unremoved_leader_id: Cell::new(raft::INVALID_ID),
+            stream: Default::default(),
             election: ElectionTimer::default(),
             survey: None,
         })
@@ -126,22 +136,21 @@ impl Replica {
         LogPosition { term: self.raft.raft_log.last_term(), index: self.log().last_index() }
     }
 
-    /// Starts to load the memory that the replica points to, and that appending or committing an entry will use.
-    pub fn prefetch_parts(&self) {
-        self.log().prefetch_tail();
-        if let Some(leader) = &self.leader {
-            prefetch_value(&**leader);
+    /// Starts to load the memory that the replica points to, and that `access` will use.
+    pub fn prefetch_parts(&self, access: Access) {
+        if access != Access::Status {
+            self.log().prefetch_tail();
+        }
+        match self.leader.as_deref() {
+            Some(leader) if access == Access::Status => leader.prefetch_status(),
+            Some(leader) => prefetch_value(leader),
+            None => {}
         }
     }
 
-    /// Like [`Self::prefetch_parts`], for the tables of `raft`. It waits for their memory, so it goes last.
-    pub fn prefetch_progress(&self) {
-        if let Some(leader) = &self.leader {
-            leader.batch.as_ref().inspect(|batch| batch.prefetch_contents());
-            self.raft.prs().iter().for_each(|(_, progress)| prefetch_value(progress));
-            // The set of voters has no address to prefetch, but an early lookup overlaps with the other misses.
-            std::hint::black_box(self.raft.prs().conf().voters().contains(self.raft.id));
-        }
+    /// Like [`Self::prefetch_parts`], for the open batch. It waits for the memory of the leader, so it goes last.
+    pub fn prefetch_batch(&self) {
+        self.leader.as_ref().and_then(|leader| leader.batch.as_ref()).inspect(|batch| batch.prefetch_contents());
     }
 
     pub fn get_hard_state(&self) -> HardState {
@@ -281,7 +290,7 @@ impl Replica {
         self.forget_leader(context, sender);
         let membership = self.membership();
         let Some(member) = membership.find_member(sender.node).filter(|member| member.id == sender) else { return };
-        let progress = self.leader.as_ref().and(self.raft.prs().get(sender.to_raft_id()));
+        let progress = self.leader.as_ref().and(self.get_progress(sender));
         if context.peers.is_lost(member) {
             // The leader replaces the member.
         } else if !is_hosted && sender.serial == 0 && (membership.version == 0 || self.leader.is_none()) {
@@ -295,6 +304,7 @@ impl Replica {
 
     /// Runs `action`, and then carries out everything that it made `raft` ask for.
     pub fn drive_raft(&mut self, context: &mut Context, action: impl FnOnce(&mut Raft<EntryLog>)) {
+        self.end_stream();
         mem::swap(&mut self.raft.msgs, &mut context.spare_raft_messages);
         mem::swap(&mut self.raft.raft_log.unstable.entries, &mut context.spare_raft_entries);
         action(&mut self.raft);
@@ -317,7 +327,7 @@ impl Replica {
 
         let mut messages = mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
-            self.send_message(context, ReplicaId::from_raft_id(message.to), ReplicaMessage::from_raft(message));
+            self.send_message(context, ReplicaId::from_raft_id(message.to), ReplicaMessage::from_raft(&message));
         }
         self.raft.msgs = messages;
     }
@@ -377,6 +387,7 @@ impl Replica {
 
     /// Passes the membership that was just applied to `raft`.
     fn adopt_membership(&mut self, context: &mut Context) {
+        assert!(!self.stream.is_active(), "timeline={} changed its membership during a stream", self.timeline);
         self.unremoved_leader_id.set(raft::INVALID_ID);
         let membership = self.membership().clone();
         context.peers.watch_membership(&membership);
@@ -416,8 +427,7 @@ impl Replica {
 
     fn send_message(&self, context: &mut Context, recipient: ReplicaId, message: ReplicaMessage) {
         let sequence = if self.leader.is_some() { self.vote_sequence } else { self.last_sequence };
-        let message = NodeMessage::Replica(self.get_route(recipient), message);
-        context.outbox.send_message_after(sequence, recipient.node, message);
+        context.outbox.send_replica_message(sequence, recipient.node, self.get_route(recipient), &message);
     }
 
     fn other_members(&self) -> impl Iterator<Item = &Member> {

@@ -49,6 +49,10 @@ impl Change {
         !self.is_unfinished
     }
 
+    pub fn prefetch_status(&self) {
+        vatline_model::prefetch::prefetch_value(&self.is_unfinished);
+    }
+
     pub fn is_holding_proposals(&self) -> bool {
         self.is_forming_pair || matches!(self.transfer, Some(Transfer::Draining { .. }))
     }
@@ -92,7 +96,7 @@ impl Replica {
 
     fn is_caught_up(&self, context: &Context, member: &Member) -> bool {
         context.is_available(member)
-            && self.raft.prs().get(member.id.to_raft_id()).is_some_and(|progress| {
+            && self.get_progress(member.id).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate
                     && progress.matched + MAX_LAG_ENTRY_COUNT >= self.raft.raft_log.committed
             })
@@ -156,7 +160,7 @@ impl Replica {
     fn announce_removals(&mut self, context: &mut Context) {
         let step_index = self.get_change().step_index;
         let knows_commit = |member: &Member| {
-            self.raft.prs().get(member.id.to_raft_id()).is_some_and(|progress| progress.committed_index >= step_index)
+            self.get_progress(member.id).is_some_and(|progress| progress.committed_index >= step_index)
         };
         if self.other_members().all(|member| !member.is_voter || !context.is_available(member) || knows_commit(member))
         {
@@ -178,7 +182,7 @@ impl Replica {
             }
         };
         let last_index = self.log().last_index();
-        let progress = self.raft.prs().get(successor.to_raft_id());
+        let progress = self.get_progress(successor);
         if self.log().applied.index == last_index && progress.is_some_and(|progress| progress.matched == last_index) {
             context.counters.leadership_transfers_total += 1;
             self.send_message(context, successor, ReplicaMessage::TimeoutNow { term: self.raft.term });
@@ -202,7 +206,7 @@ impl Replica {
             self.propose_batch(context);
             self.get_change().step_index = self.log().last_index() + 1;
             self.get_change().is_forming_pair = next.voters().count() == 2 && membership.voters().count() != 2;
-            self.propose_entry(context, encode_membership(&Membership { term: self.raft.term, ..next }).into());
+            self.propose_entry(context, &encode_membership(&Membership { term: self.raft.term, ..next }));
         } else if membership.is_at_target() {
             let change = self.get_change();
             change.is_unfinished = !change.unannounced_removals.is_empty();

@@ -1,9 +1,14 @@
-//! The three steps of replicating one entry while nothing is lost and no role changes.
+//! The steps of replicating one entry while nothing is lost and no role changes.
 //!
 //! Each has the effect that `raft` would have, without building its messages and entries. Whenever a precondition does
 //! not hold, it changes nothing and returns false, and `raft` takes the step.
+//!
+//! # Invariants
+//! - While a leader has a [`Stream`], the progress table of `raft` is out of date. [`Replica::get_progress`] reads
+//!   the current one, and [`Replica::end_stream`] precedes every other use of that table.
+//! - During a stream every member is a voter and has been sent every entry, and every entry above the commit index is
+//!   a batch of the current term.
 
-use bytes::Bytes;
 use raft::{ProgressState, StateRole};
 use smallvec::{SmallVec, smallvec};
 
@@ -15,37 +20,118 @@ use crate::{
     record::Record,
 };
 
-/// The number of unacknowledged entries that do not count toward a follower's flow control window, whose buffer would
-/// cost an allocation and a cache miss.
-const UNCOUNTED_ENTRY_COUNT: u64 = 4;
+/// A member with more unacknowledged entries ends the stream, so that the flow control of `raft` applies.
+const MAX_UNACKNOWLEDGED_ENTRY_COUNT: u64 = 16;
+
+/// The progress of all members, including the leader, without the cache misses of the hash tables in `raft`. It is
+/// empty while there is no stream.
+#[derive(Default)]
+pub(super) struct Stream(SmallVec<[StreamMember; 3]>);
+
+#[derive(Clone, Copy)]
+struct StreamMember {
+    id: ReplicaId,
+    matched: u64,
+    committed_index: u64,
+}
+
+/// What a leader knows of one member. The fields are those of [`raft::Progress`].
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    pub state: ProgressState,
+    pub matched: u64,
+    pub next_idx: u64,
+    pub committed_index: u64,
+    pub pending_snapshot: u64,
+}
+
+impl Stream {
+    pub fn is_active(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    /// Returns the highest index that a majority has.
+    fn get_majority_index(&self) -> u64 {
+        let count_holders = |index| self.0.iter().filter(|member| member.matched >= index).count();
+        let indexes = self.0.iter().map(|member| member.matched);
+        indexes.filter(|&index| count_holders(index) > self.0.len() / 2).max().unwrap_or(0)
+    }
+}
 
 impl Replica {
-    /// On the leader, appends `data` and sends it, if every follower has been sent all earlier entries.
-    pub(super) fn try_append_proposal(&mut self, context: &mut Context, data: &Bytes) -> bool {
-        let (own_id, term, previous) = (self.raft.id, self.raft.term, self.get_last_position());
-        let index = previous.index + 1;
-        let is_streaming = self.raft.prs().iter().filter(|(id, _)| **id != own_id).all(|(_, progress)| {
-            progress.state == ProgressState::Replicate && progress.next_idx == index && !progress.is_paused()
+    pub fn get_progress(&self, id: ReplicaId) -> Option<Progress> {
+        if !self.stream.is_active() {
+            let &raft::Progress { state, matched, next_idx, committed_index, pending_snapshot, .. } =
+                self.raft.prs().get(id.to_raft_id())?;
+            return Some(Progress { state, matched, next_idx, committed_index, pending_snapshot });
+        }
+        let &StreamMember { matched, committed_index, .. } = self.stream.0.iter().find(|member| member.id == id)?;
+        let next_idx = self.log().last_index() + 1;
+        Some(Progress { state: ProgressState::Replicate, matched, next_idx, committed_index, pending_snapshot: 0 })
+    }
+
+    pub fn get_progress_mut(&mut self, id: ReplicaId) -> Option<&mut raft::Progress> {
+        self.end_stream();
+        self.raft.mut_prs().get_mut(id.to_raft_id())
+    }
+
+    fn try_begin_stream(&mut self) {
+        let (tracker, next_index) = (self.raft.prs(), self.log().last_index() + 1);
+        let is_streaming = tracker.iter().all(|(&raft_id, progress)| {
+            let has_all_entries = progress.next_idx == next_index && progress.ins.count() == 0;
+            let is_replicating = progress.state == ProgressState::Replicate && has_all_entries;
+            (is_replicating || raft_id == self.raft.id) && tracker.conf().voters().contains(raft_id)
         });
-        if !is_streaming || !self.is_settled_leader() {
+        if is_streaming {
+            self.stream.0.extend(tracker.iter().map(|(&raft_id, progress)| StreamMember {
+                id: ReplicaId::from_raft_id(raft_id),
+                matched: progress.matched,
+                committed_index: progress.committed_index,
+            }));
+        }
+    }
+
+    /// Returns the progress of the members to `raft`, if there is a stream.
+    pub(super) fn end_stream(&mut self) {
+        let (last_index, commit_index) = (self.log().last_index(), self.raft.raft_log.committed);
+        for member in self.stream.0.drain(..) {
+            let progress = self.raft.mut_prs().get_mut(member.id.to_raft_id()).expect("a member has a progress");
+            progress.maybe_update(member.matched);
+            if member.id == self.member.id {
+                progress.update_committed(commit_index);
+            } else {
+                progress.update_committed(member.committed_index);
+                progress.optimistic_update(last_index);
+            }
+        }
+    }
+
+    /// On the leader, appends `data` and sends it, if every follower has been sent all earlier entries.
+    pub(super) fn try_append_proposal(&mut self, context: &mut Context, data: &[u8]) -> bool {
+        if !self.is_settled_leader() {
+            return false;
+        }
+        if !self.stream.is_active() {
+            self.try_begin_stream();
+        }
+        let (term, previous) = (self.raft.term, self.get_last_position());
+        let index = previous.index + 1;
+        let min_matched = self.stream.0.iter().map(|member| member.matched).min();
+        if min_matched.is_none_or(|matched| index > matched + MAX_UNACKNOWLEDGED_ENTRY_COUNT) {
             return false;
         }
         self.store_entry(context, index, data);
         context.queues.unsynced_proposals.push_back((self.last_sequence, self.timeline, LogPosition { term, index }));
 
-        let mut followers = SmallVec::<[ReplicaId; 6]>::new();
-        for (&id, progress) in self.raft.mut_prs().iter_mut().filter(|(id, _)| **id != own_id) {
-            if index > progress.matched + UNCOUNTED_ENTRY_COUNT {
-                progress.update_state(index);
-            } else {
-                progress.optimistic_update(index);
-            }
-            followers.push(ReplicaId::from_raft_id(id));
-        }
-        let commit_index = self.raft.raft_log.committed;
-        for follower in followers {
-            let entries = smallvec![WireEntry { term, data: data.clone() }];
-            self.send_message(context, follower, ReplicaMessage::Append { term, previous, commit_index, entries });
+        let (commit_index, entries) = (self.raft.raft_log.committed, smallvec![WireEntry { term, data }]);
+        let append = ReplicaMessage::Append { term, previous, commit_index, entries };
+        for follower in self.stream.0.iter().filter(|member| member.id != self.member.id) {
+            context.outbox.send_replica_message(
+                self.vote_sequence,
+                follower.id.node,
+                self.get_route(follower.id),
+                &append,
+            );
         }
         true
     }
@@ -68,7 +154,7 @@ impl Replica {
         let (index, raft_log) = (previous.index + 1, &mut self.raft.raft_log);
         raft_log.committed = raft_log.committed.max(commit_index.min(index));
         raft_log.persisted = index;
-        self.store_entry(context, index, &entry.data);
+        self.store_entry(context, index, entry.data);
         self.apply_committed_entries(context);
         self.update_election_timer(context, false);
         let commit_index = self.raft.raft_log.committed;
@@ -76,27 +162,30 @@ impl Replica {
         true
     }
 
-    /// On the leader, takes an `AppendAccepted` of a follower that has been sent every entry.
-    pub(super) fn try_accept_reply(
+    /// On the leader, takes in that `sender`, which can be this replica, has synced the entries up to `position.index`
+    /// in `position.term`, and knows them to be committed up to `commit_index`.
+    pub(super) fn try_accept_sync(
         &mut self,
         context: &mut Context,
         sender: ReplicaId,
-        reply: &ReplicaMessage,
+        position: LogPosition,
+        commit_index: u64,
     ) -> bool {
-        let &ReplicaMessage::AppendAccepted { term, index, commit_index } = reply else { return false };
-        if term != self.raft.term || !self.is_settled_leader() {
-            return false;
-        }
-        let last_index = self.log().last_index();
-        let Some(progress) = self.raft.mut_prs().get_mut(sender.to_raft_id()).filter(|progress| {
-            progress.state == ProgressState::Replicate && progress.next_idx > last_index && progress.ins.count() == 0
-        }) else {
+        let is_current = position.term == self.raft.term && position.index <= self.log().last_index();
+        let Some(member) = self.stream.0.iter_mut().find(|member| is_current && member.id == sender) else {
             return false;
         };
-        progress.update_committed(commit_index);
-        if progress.maybe_update(index) && index > self.raft.raft_log.committed {
-            self.drive_raft(context, |raft| _ = raft.maybe_commit());
+        member.matched = member.matched.max(position.index);
+        member.committed_index = member.committed_index.max(commit_index);
+        let raft_log = &mut self.raft.raft_log;
+        if sender == self.member.id {
+            raft_log.persisted = raft_log.persisted.max(position.index);
         }
+        if position.index > raft_log.committed {
+            raft_log.committed = raft_log.committed.max(self.stream.get_majority_index());
+            self.apply_committed_entries(context);
+        }
+        self.update_role(context);
         true
     }
 

@@ -19,6 +19,7 @@ use super::Replicator;
 use crate::{
     CheckpointJob,
     record::{NODE_VALUE_TIMELINE, StoredNode, StoredReplica, encode_metadata},
+    replica::Access,
 };
 
 /// Bounds the time that one flush, and one tick, spends on freeing entries.
@@ -109,10 +110,10 @@ impl Replicator {
     /// Reports that [`CheckpointJob::execute`] has succeeded.
     pub fn handle_checkpoint_done(&mut self, now: Now) {
         self.begin_input(now);
-        let mut runs = self.checkpoints.job_runs.take().expect("a checkpoint job is outstanding");
-        self.drain_with_prefetch(
-            &mut runs,
-            |run| run.timeline,
+        let runs = self.checkpoints.job_runs.take().expect("a checkpoint job is outstanding");
+        self.visit_with_prefetch(
+            runs,
+            |run| (run.timeline, Access::Status),
             |replicator, run| {
                 replicator.with_replica(run.timeline, |replica, _| {
                     replica.raft.mut_store().mark_checkpointed();
@@ -169,9 +170,9 @@ impl Replicator {
         let mut timelines = mem::take(&mut self.context.queues.dirty_replicas);
         timelines.sort_unstable();
         timelines.dedup();
-        self.drain_with_prefetch(
-            &mut timelines,
-            |timeline| *timeline,
+        self.visit_with_prefetch(
+            timelines,
+            |timeline| (*timeline, Access::Append),
             |replicator, timeline| replicator.capture_replica(timeline, job),
         );
         let context = &mut self.context;

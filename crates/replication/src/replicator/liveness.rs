@@ -12,7 +12,7 @@ use crate::{
     identity::BootHistory,
     message::{Heartbeat, NodeMessage},
     record::{FORMAT_VERSION, Record},
-    replica::Replica,
+    replica::{Access, Replica},
 };
 
 /// Each tick, this many replicas check their leader and their membership. That repairs the effect of a lost
@@ -198,7 +198,7 @@ impl Replicator {
         }
         self.log_peers();
         let mut timelines = mem::take(&mut self.context.queues.active_leaders);
-        self.visit_replicas(&mut timelines, Replica::handle_tick);
+        self.visit_replicas(&mut timelines, Access::Status, Replica::handle_tick);
         if self.context.is_ready {
             self.send_inquiries();
         }

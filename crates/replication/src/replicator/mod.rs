@@ -16,7 +16,6 @@ use bytes::Bytes;
 pub use recovery::StartError;
 pub(crate) use recovery::decode_metadata;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 pub(crate) use snapshot::get_full_range;
 use vatline_model::{
     Key, NodeId, Now, Row, TimelineEvent, TimelineId,
@@ -29,9 +28,9 @@ use crate::{
     Membership, Message, ReplicaId, ReplicaStatus,
     context::Context,
     identity::BootHistory,
-    message::{NodeMessage, ReplicaMessage, Route},
+    message::{Bundle, NodeMessage, ReplicaMessage, Route},
     record::{Record, StoredReplica, Tombstone},
-    replica::Replica,
+    replica::{Access, Replica},
 };
 
 /// All replicas of one node.
@@ -43,7 +42,7 @@ pub struct Replicator {
     replicas: FxHashMap<TimelineId, Box<Replica>>,
     /// The last removed replica of each timeline that is not hosted.
     tombstones: FxHashMap<TimelineId, Tombstone>,
-    inbox: Vec<(NodeId, Route, ReplicaMessage)>,
+    inbox: Vec<(NodeId, Bundle)>,
     boot_history: BootHistory,
     /// The record of the current boot, which heartbeats wait for.
     boot_sequence: LogSequence,
@@ -76,7 +75,7 @@ impl Replicator {
     /// Takes a message from a peer. Messages between replicas wait for [`Self::handle_queued_messages`].
     pub fn handle_message(&mut self, now: Now, sender: NodeId, message: Message) {
         self.begin_input(now);
-        if !matches!(message.0, NodeMessage::Replica(..) | NodeMessage::Durability { .. }) {
+        if !matches!(message.0, NodeMessage::Replicas(_) | NodeMessage::Durability { .. }) {
             self.drain_inbox();
         }
         if let NodeMessage::Heartbeat(heartbeat) = &message.0 {
@@ -91,7 +90,7 @@ impl Replicator {
             NodeMessage::Durability { boot_id, record_count } => peer.witness_record_count(boot_id, record_count),
             NodeMessage::Heartbeat(_) => {}
             _ if !self.context.is_ready => {}
-            NodeMessage::Replica(route, message) => self.inbox.push((sender, route, message)),
+            NodeMessage::Replicas(bundle) => self.inbox.push((sender, bundle)),
             NodeMessage::CreationProbe { probe, timelines } => self.handle_creation_probe(sender, probe, timelines),
             NodeMessage::CreationReply { probe, incarnation, absent, existing } => {
                 self.handle_creation_reply(sender, probe, incarnation, &absent, &existing);
@@ -113,44 +112,56 @@ impl Replicator {
 
     fn drain_inbox(&mut self) {
         let mut inbox = mem::take(&mut self.inbox);
-        self.drain_with_prefetch(
-            &mut inbox,
-            |item| item.1.timeline,
-            |replicator, (sender, route, message)| {
-                replicator.route_message(sender, route, message);
+        let messages = inbox.iter().flat_map(|(sender, bundle)| bundle.messages().map(|message| (*sender, message)));
+        self.visit_with_prefetch(
+            messages,
+            |(_, (route, message))| match message {
+                ReplicaMessage::Append { .. } => (route.timeline, Access::Append),
+                _ => (route.timeline, Access::Status),
             },
+            |replicator, (sender, (route, message))| replicator.route_message(sender, route, message),
         );
+        inbox.clear();
         self.inbox = inbox;
     }
 
     /// Passes each of `items` to `action`, after the memory of its replica has been requested.
-    fn drain_with_prefetch<T>(
+    fn visit_with_prefetch<T>(
         &mut self,
-        items: &mut Vec<T>,
-        get_timeline: impl Fn(&T) -> TimelineId,
+        items: impl IntoIterator<Item = T>,
+        get_access: impl Fn(&T) -> (TimelineId, Access),
         mut action: impl FnMut(&mut Self, T),
     ) {
-        let mut remaining = items.drain(..);
-        while remaining.len() > 0 {
-            let group = &remaining.as_slice()[..remaining.len().min(PREFETCH_GROUP_SIZE)];
-            self.prefetch_replicas(group.iter().map(&get_timeline));
-            remaining.by_ref().take(PREFETCH_GROUP_SIZE).for_each(|item| action(self, item));
+        let (mut items, mut group) = (items.into_iter().fuse(), Vec::new());
+        loop {
+            for item in items.by_ref().take(PREFETCH_GROUP_SIZE) {
+                self.replicas.get(&get_access(&item).0).inspect(|replica| prefetch_value::<Replica>(replica));
+                group.push(item);
+            }
+            if group.is_empty() {
+                return;
+            }
+            let accesses = || group.iter().map(&get_access);
+            for (timeline, access) in accesses() {
+                self.replicas.get(&timeline).inspect(|replica| replica.prefetch_parts(access));
+            }
+            for (timeline, _) in accesses().filter(|(_, access)| *access == Access::Propose) {
+                self.replicas.get(&timeline).inspect(|replica| replica.prefetch_batch());
+            }
+            group.drain(..).for_each(|item| action(self, item));
         }
     }
 
-    fn prefetch_replicas(&self, timelines: impl Iterator<Item = TimelineId>) {
-        let replicas: SmallVec<[&Replica; PREFETCH_GROUP_SIZE]> =
-            timelines.filter_map(|timeline| self.replicas.get(&timeline)).map(|replica| &**replica).collect();
-        replicas.iter().for_each(|replica| prefetch_value(*replica));
-        replicas.iter().for_each(|replica| replica.prefetch_parts());
-        replicas.iter().for_each(|replica| replica.prefetch_progress());
-    }
-
     /// Drains `timelines`, and passes the replica of each that is hosted to `visit`.
-    fn visit_replicas(&mut self, timelines: &mut Vec<TimelineId>, visit: impl Fn(&mut Replica, &mut Context)) {
-        self.drain_with_prefetch(
-            timelines,
-            |timeline| *timeline,
+    fn visit_replicas(
+        &mut self,
+        timelines: &mut Vec<TimelineId>,
+        access: Access,
+        visit: impl Fn(&mut Replica, &mut Context),
+    ) {
+        self.visit_with_prefetch(
+            timelines.drain(..),
+            |timeline| (*timeline, access),
             |replicator, timeline| replicator.with_replica(timeline, &visit),
         );
     }
@@ -175,7 +186,7 @@ impl Replicator {
             (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed(_)) => {}
             (None, ReplicaMessage::SurveyRequest { boot_id }) => {
                 let reply = ReplicaMessage::SurveyReply { boot_id, last: Default::default() };
-                self.context.outbox.send_message(sender, NodeMessage::Replica(route.reverse(), reply));
+                self.context.outbox.send_replica_message(LogSequence::default(), sender, route.reverse(), &reply);
             }
             (None, _) => self.report_missing_replica(sender, route),
         }
@@ -189,7 +200,7 @@ impl Replicator {
             Some(membership) => ReplicaMessage::Removed(membership.clone()),
             None => ReplicaMessage::Missing { is_hosted: false },
         };
-        self.context.outbox.send_message(sender, NodeMessage::Replica(route.reverse(), reply));
+        self.context.outbox.send_replica_message(LogSequence::default(), sender, route.reverse(), &reply);
     }
 
     /// Reports that all log records up to `durable` are on disk.
@@ -197,10 +208,10 @@ impl Replicator {
         self.begin_input(now);
         self.context.outbox.handle_sync(durable);
         let proposals = &mut self.context.queues.unsynced_proposals;
-        let mut synced: Vec<_> = proposals.drain(..proposals.partition_point(|item| item.0 <= durable)).collect();
-        self.drain_with_prefetch(
-            &mut synced,
-            |item| item.1,
+        let synced: Vec<_> = proposals.drain(..proposals.partition_point(|item| item.0 <= durable)).collect();
+        self.visit_with_prefetch(
+            synced,
+            |item| (item.1, Access::Status),
             |replicator, (_, timeline, position)| {
                 replicator.with_replica(timeline, |replica, context| replica.handle_proposal_sync(context, position));
             },
@@ -248,7 +259,7 @@ impl Replicator {
             }
             queues.deferred_batches.pop_front();
         }
-        self.visit_replicas(&mut timelines, Replica::propose_batch);
+        self.visit_replicas(&mut timelines, Access::Propose, Replica::propose_batch);
         self.context.queues.immediate_batches = timelines;
     }
 

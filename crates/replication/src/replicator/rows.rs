@@ -87,7 +87,7 @@ impl Timelines for Replicator {
     fn prefetch_timelines(&self, timelines: &[TimelineId]) {
         let replicas = || timelines.iter().filter_map(|timeline| self.replicas.get(timeline));
         replicas().for_each(|replica| prefetch_value(&**replica));
-        replicas().for_each(|replica| replica.prefetch_parts());
+        replicas().filter_map(|replica| replica.leader.as_deref()).for_each(prefetch_value);
     }
 
     /// Each pass follows one more pointer of every row.

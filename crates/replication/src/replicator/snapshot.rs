@@ -143,7 +143,7 @@ impl Replicator {
             return;
         };
         let (term, state) = (replica.raft.term, replica.log().open_run().base.clone());
-        let progress = replica.raft.mut_prs().get_mut(recipient.to_raft_id()).expect("a member has a progress");
+        let progress = replica.get_progress_mut(recipient).expect("a member has a progress");
         if progress.state == ProgressState::Snapshot {
             return;
         }
@@ -196,7 +196,7 @@ impl Replicator {
         self.context.counters.snapshots_sent_total += u64::from(is_complete);
         self.with_replica(route.timeline, |replica, context| {
             let is_current = replica.leader.is_some() && replica.raft.term == term;
-            let progress = replica.raft.mut_prs().get_mut(recipient.to_raft_id());
+            let progress = replica.get_progress_mut(recipient);
             if let Some(progress) = progress.filter(|progress| is_current && progress.state == ProgressState::Snapshot)
             {
                 progress.become_probe();
@@ -216,7 +216,7 @@ impl Replicator {
         let mut obsolete = Vec::new();
         for (&session_id, session) in &mut self.snapshots.outgoing {
             let is_needed = self.replicas.get(&session.route.timeline).is_some_and(|replica| {
-                let progress = replica.raft.prs().get(session.recipient.to_raft_id());
+                let progress = replica.get_progress(session.recipient);
                 replica.leader.is_some()
                     && replica.raft.term == session.term
                     && progress.is_some_and(|progress| progress.state == ProgressState::Snapshot)
