@@ -14,7 +14,7 @@ use std::{
 
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
-use vatline_simulator::scenario::{Statistics, run_scale_scenario, run_seed};
+use vatline_simulator::scenario::{PeakOptions, Statistics, run_peak_scenario, run_scale_scenario, run_seed};
 
 /// Runs Vatline's production protocol code under simulated faults, and checks every promise.
 #[derive(Parser)]
@@ -40,6 +40,8 @@ struct Arguments {
     /// Run the scale scenario with this many nodes instead.
     #[arg(long, value_name = "NODE_COUNT")]
     scale: Option<u32>,
+    #[command(flatten)]
+    peak: Option<PeakOptions>,
 }
 
 thread_local!(static CURRENT_SEED: Cell<u64> = const { Cell::new(0) });
@@ -73,9 +75,13 @@ fn main() -> ExitCode {
             }
             let seed = arguments.seed.wrapping_add(index.wrapping_mul(arguments.stride));
             CURRENT_SEED.set(seed);
-            let result = std::panic::catch_unwind(|| match arguments.scale {
-                Some(node_count) => run_scale_scenario(seed, node_count),
-                None => run_seed(seed),
+            let result = std::panic::catch_unwind(|| match (arguments.scale, &arguments.peak) {
+                (Some(node_count), _) => run_scale_scenario(seed, node_count),
+                (None, Some(options)) => run_peak_scenario(seed, options).map(|run| {
+                    print!("{run}");
+                    Statistics::collect(&run.simulation)
+                }),
+                (None, None) => run_seed(seed),
             });
             match result {
                 Ok(Ok(statistics)) => {

@@ -11,7 +11,10 @@ use vatline_storage::{
     StateStore, StorageError, open_log,
 };
 
-use super::jobs::{JobProgress, Jobs};
+use super::{
+    Processor,
+    jobs::{JobProgress, Jobs},
+};
 use crate::workload::ProgramEngine;
 
 /// The wall clock at the start of a simulation.
@@ -64,6 +67,8 @@ pub struct Machine {
     pub data_directory: DataDirectory,
     /// The wall clock's reading at simulated time 0. Changing it steps the clock.
     pub wall_clock_origin: Duration,
+    /// With `None`, frames and syncs take no CPU time.
+    pub processor: Option<Processor>,
     /// While true, log syncs and checkpoints do not complete.
     pub(super) is_disk_stalled: bool,
     /// True once the disk may have been damaged on purpose. Otherwise a report of damage is a bug.
@@ -129,6 +134,7 @@ impl Machine {
         Self {
             data_directory: DataDirectory::new(seed),
             wall_clock_origin: WALL_CLOCK_ORIGIN,
+            processor: None,
             is_disk_stalled: false,
             may_be_damaged: false,
             is_powered: true,

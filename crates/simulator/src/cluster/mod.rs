@@ -5,6 +5,7 @@ mod control;
 mod jobs;
 mod machine;
 mod network;
+mod processor;
 
 use std::{
     hash::{Hash, Hasher},
@@ -26,6 +27,7 @@ use vatline_value::ClusterKey;
 pub use control::Crash;
 pub use machine::{DataDirectory, Machine, WALL_CLOCK_ORIGIN};
 pub use network::{Network, Noise};
+pub use processor::{Processor, Usage};
 
 use self::machine::{Input, Process};
 use crate::{draw_duration, queue::EventQueue};
@@ -34,6 +36,8 @@ use crate::{draw_duration, queue::EventQueue};
 const MIN_LOOP_TIME: Duration = Duration::from_micros(20);
 /// A node that asks for this many flushes in a row, each without waiting, is in a busy loop.
 const MAX_BUSY_RUN_COUNT: u32 = 100;
+/// The assumed size of a request or a response.
+const CLIENT_FRAME_BYTES: usize = 200;
 const SUPERVISOR_DELAY: Duration = Duration::from_secs(1);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -252,12 +256,22 @@ impl Cluster {
     }
 
     fn queue_input(&mut self, node: NodeId, input: Input) {
+        let now = self.time;
+        if let Some(processor) = &mut self.get_machine(node).processor {
+            match &input {
+                Input::Frame { frame, .. } => processor.receive_frame(now, frame.len()),
+                Input::Request { .. } => processor.receive_frame(now, CLIENT_FRAME_BYTES),
+                Input::LogSync(_) => processor.sync_log(now),
+                _ => {}
+            }
+        }
         self.get_process(node).inputs.push_back(input);
         let delay = self.rng.random_range(MIN_LOOP_TIME..=self.options.max_loop_time);
         self.request_run(node, self.time + delay);
     }
 
     fn request_run(&mut self, node: NodeId, time: Duration) {
+        let time = self.get_machine(node).processor.as_ref().map_or(time, |processor| time.max(processor.busy_until()));
         let process = self.get_process(node);
         if time < process.next_run_at && !process.is_paused {
             process.next_run_at = time;
@@ -274,6 +288,9 @@ impl Cluster {
         process.handle_inputs(now);
 
         let mut events = Vec::new();
+        let mut get_departure = |byte_count| {
+            machine.processor.as_mut().map_or(self.time, |processor| processor.send_frame(self.time, byte_count))
+        };
         process.node.flush(now, |effect| {
             match &mut process.remaining_effect_count {
                 Some(0) => return,
@@ -282,9 +299,10 @@ impl Cluster {
             }
             match effect {
                 Effect::SendFrame { peer, frame } => {
+                    let departure = get_departure(frame.len());
                     let frame = Frame { sender: node, receiver: peer, bytes: Bytes::copy_from_slice(frame) };
                     for arrival in
-                        self.network.draw_arrivals(&mut self.rng, self.time, node, peer).into_iter().flatten()
+                        self.network.draw_arrivals(&mut self.rng, departure, node, peer).into_iter().flatten()
                     {
                         self.last_arrival = self.last_arrival.max(arrival);
                         self.events.push(arrival, Event::Frame(frame.clone()));
@@ -292,7 +310,8 @@ impl Cluster {
                     self.captured_frames.iter_mut().for_each(|frames| frames.push(frame.clone()));
                 }
                 Effect::Respond { response, .. } => {
-                    self.events.push(self.time + self.network.draw_latency(&mut self.rng), Event::Response(response));
+                    let arrival = get_departure(CLIENT_FRAME_BYTES) + self.network.draw_latency(&mut self.rng);
+                    self.events.push(arrival, Event::Response(response));
                 }
                 Effect::ExportRows { request_id, job, .. } => {
                     let body =

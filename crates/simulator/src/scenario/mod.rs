@@ -1,6 +1,7 @@
 //! Complete runs: settings, workload and faults from one seed, followed by [`Simulation::verify`].
 
 mod outage;
+mod peak;
 mod scale;
 mod settings;
 mod statistics;
@@ -8,6 +9,7 @@ mod statistics;
 use std::time::Duration;
 
 pub use outage::run_outage_scenario;
+pub use peak::{PeakFault, PeakOptions, PeakRun, RequestKind, Sample, run_peak_scenario};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 pub use scale::run_scale_scenario;
 pub use statistics::Statistics;

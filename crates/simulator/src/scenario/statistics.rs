@@ -13,7 +13,7 @@ pub struct Statistics {
 }
 
 impl Statistics {
-    pub(super) fn collect(simulation: &Simulation) -> Self {
+    pub fn collect(simulation: &Simulation) -> Self {
         let (cluster, history) = (&simulation.cluster, &simulation.clients.history);
         let mut statistics = Self { trace_hash: cluster.get_trace_hash(), counters: BTreeMap::new() };
         statistics.add_count("simulation.seeds", 1);

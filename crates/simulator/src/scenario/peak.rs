@@ -1,0 +1,246 @@
+//! Peak traffic on one hot cell, on many small machines, with one fault.
+//!
+//! It is the cross-timeline part of `vatline bench furlong`. Its one-timeline writes are left out except in the hot
+//! timeline, because they spread over all nodes and would only make the run slower.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use rand::{Rng, seq::IndexedRandom};
+use vatline_model::{NodeId, TimelineId, client::ResponseBody};
+
+use crate::{
+    Simulation,
+    checker::Violation,
+    clients::TaskId,
+    cluster::{ClusterOptions, Crash, Processor, Usage},
+    workload::{Field, ObjectAddress, Step},
+};
+
+const HOT_CELL: Field = Field { object: ObjectAddress { timeline: TimelineId(7), index: 0 }, index: 0 };
+const INTERVAL: Duration = Duration::from_millis(250);
+/// The requests of this first period are not in the summary.
+const WARMUP_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum PeakFault {
+    KillHotLeader,
+    PauseHotLeader,
+    StallHotLeaderDisk,
+    /// One in a hundred nodes, none with a replica of the hot timeline, loses power.
+    CutPowerOfOthers,
+    /// Two replicas of another timeline lose power.
+    LoseOtherMajority,
+    LoseHotMajority,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct PeakOptions {
+    /// Run the peak scenario with this many nodes instead.
+    #[arg(long = "peak", value_name = "NODE_COUNT", required = false)]
+    pub node_count: u32,
+    /// Purchases per second that use the hot cell.
+    #[arg(long, default_value_t = 1200)]
+    pub hot_rate: u32,
+    /// Purchases per second that do not.
+    #[arg(long, default_value_t = 2800)]
+    pub cold_rate: u32,
+    /// Queries per second, and also other turns of the hot timeline per second.
+    #[arg(long, default_value_t = 500)]
+    pub extra_rate: u32,
+    #[arg(long, default_value_t = 4)]
+    pub seconds: u32,
+    /// A fault that begins after 2 s, and lasts to the end.
+    #[arg(long)]
+    pub fault: Option<PeakFault>,
+}
+
+impl PeakOptions {
+    pub const FAULT_OFFSET: Duration = Duration::from_secs(2);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RequestKind {
+    HotPurchase,
+    ColdPurchase,
+    Query,
+    HotTimelineTurn,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub kind: RequestKind,
+    /// From the start of the traffic to the request's submission.
+    pub offset: Duration,
+    /// `Duration::MAX` without a final answer.
+    pub latency: Duration,
+    pub is_successful: bool,
+}
+
+pub struct PeakRun {
+    pub simulation: Simulation,
+    pub samples: Vec<Sample>,
+    /// For each interval, what the busiest nodes did.
+    busiest_nodes: Vec<Vec<(NodeId, Usage)>>,
+    hot_leader: NodeId,
+}
+
+pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Violation> {
+    let mut simulation = Simulation::new(seed, ClusterOptions::new(options.node_count));
+    simulation.deploy(options.node_count)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    let timelines = simulation.generator.list_all_timelines();
+    timelines.iter().try_for_each(|&timeline| simulation.find_leader(timeline).map(drop))?;
+    let hot_leader = simulation.find_leader(HOT_CELL.object.timeline)?;
+    let start = simulation.time();
+    for node in simulation.cluster.list_nodes() {
+        simulation.cluster.get_machine(node).processor = Some(Processor::new(simulation.rng.random(), start));
+    }
+
+    let (mut tasks, mut busiest_nodes) = (Vec::new(), Vec::new());
+    while simulation.time() < start + Duration::from_secs(options.seconds.into()) {
+        if let Some(fault) = options.fault.filter(|_| simulation.time() == start + PeakOptions::FAULT_OFFSET) {
+            inject_fault(&mut simulation, fault, hot_leader);
+        }
+        submit_traffic(&mut simulation, options, &timelines, &mut tasks);
+        simulation.run_for(INTERVAL)?;
+        busiest_nodes.push(take_highest_usage(&mut simulation));
+    }
+    simulation.run_until(Duration::from_secs(2), |simulation| simulation.clients.pending_task_count() == 0)?;
+    let create_sample = |&(kind, task): &(RequestKind, TaskId)| {
+        let task = simulation.clients.get_task(task);
+        let answered_at = task.result.as_ref().map(|(time, _)| *time).into_iter().chain(task.unavailable_at).min();
+        Sample {
+            kind,
+            offset: task.submitted_at - start,
+            latency: answered_at.map_or(Duration::MAX, |time| time - task.submitted_at),
+            is_successful: task.unavailable_at.is_none()
+                && matches!(task.result, Some((_, ResponseBody::Committed { .. } | ResponseBody::QueryResult(_)))),
+        }
+    };
+    Ok(PeakRun { samples: tasks.iter().map(create_sample).collect(), simulation, busiest_nodes, hot_leader })
+}
+
+/// Submits the requests of the next interval.
+fn submit_traffic(
+    simulation: &mut Simulation,
+    options: &PeakOptions,
+    timelines: &[TimelineId],
+    tasks: &mut Vec<(RequestKind, TaskId)>,
+) {
+    let purchase_rate = options.hot_rate + options.cold_rate;
+    let count_requests = |rate: u32| (INTERVAL * rate).as_secs();
+    let Simulation { rng, generator, clients, cluster, .. } = simulation;
+    for index in 0..count_requests(purchase_rate) {
+        let is_hot = rng.random_ratio(options.hot_rate, purchase_rate);
+        let field_count = rng.random_range(1..=4) + usize::from(!is_hot);
+        let mut fields: Vec<_> = std::iter::repeat_with(|| {
+            let object = ObjectAddress { timeline: *timelines.choose(rng).expect("a vat exists"), index: rng.random() };
+            Field { object, index: rng.random() }
+        })
+        .filter(|field| field.object.timeline != HOT_CELL.object.timeline)
+        .take(field_count)
+        .collect();
+        fields.extend(is_hot.then_some(HOT_CELL));
+        let (root, time) = (fields[0].object.timeline, cluster.time() + rng.random_range(Duration::ZERO..INTERVAL));
+        let purchase = generator.create_program(fields.iter().copied().map(Step::Append).collect());
+        let kind = if is_hot { RequestKind::HotPurchase } else { RequestKind::ColdPurchase };
+        tasks.push((kind, clients.submit_call(cluster, time, root, &purchase)));
+        if index < count_requests(options.extra_rate) {
+            let query = generator.create_program(fields.into_iter().map(Step::Read).collect());
+            let time = time + rng.random_range(Duration::ZERO..Duration::from_millis(10));
+            tasks.push((RequestKind::Query, clients.submit_query(cluster, time, root, &query)));
+        }
+    }
+    for _ in 0..count_requests(options.extra_rate) {
+        let object = ObjectAddress { index: rng.random_range(1..=u8::MAX), ..HOT_CELL.object };
+        let turn = generator.create_program(vec![Step::Append(Field { object, index: 0 })]);
+        let time = cluster.time() + rng.random_range(Duration::ZERO..INTERVAL);
+        tasks.push((RequestKind::HotTimelineTurn, clients.submit_call(cluster, time, object.timeline, &turn)));
+    }
+}
+
+fn inject_fault(simulation: &mut Simulation, fault: PeakFault, hot_leader: NodeId) {
+    let Simulation { rng, clients, cluster, .. } = simulation;
+    let hot_replicas = &clients.placement[HOT_CELL.object.timeline.0 as usize];
+    let is_unrelated = |node: &NodeId| !hot_replicas.contains(node);
+    let unpowered_nodes: Vec<NodeId> = match fault {
+        PeakFault::KillHotLeader => return cluster.crash_node(hot_leader, Crash::Process),
+        PeakFault::PauseHotLeader => return cluster.set_paused(hot_leader, true),
+        PeakFault::StallHotLeaderDisk => return cluster.set_disk_stalled(hot_leader, true),
+        PeakFault::CutPowerOfOthers => {
+            let candidates: Vec<_> = cluster.list_nodes().filter(is_unrelated).collect();
+            candidates.choose_multiple(rng, candidates.len().div_ceil(100)).copied().collect()
+        }
+        PeakFault::LoseOtherMajority => {
+            let candidates: Vec<_> =
+                clients.placement[1..].iter().filter(|nodes| nodes.iter().all(is_unrelated)).collect();
+            candidates.choose(rng).expect("a timeline shares no node with the hot one")[..2].to_vec()
+        }
+        PeakFault::LoseHotMajority => hot_replicas[..2].to_vec(),
+    };
+    unpowered_nodes.into_iter().for_each(|node| cluster.crash_node(node, Crash::PowerLoss));
+}
+
+/// Resets the usage of every node.
+fn take_highest_usage(simulation: &mut Simulation) -> Vec<(NodeId, Usage)> {
+    let cluster = &mut simulation.cluster;
+    let mut usages: Vec<_> = cluster
+        .list_nodes()
+        .filter_map(|node| Some((node, std::mem::take(&mut cluster.get_machine(node).processor.as_mut()?.usage))))
+        .collect();
+    usages.sort_by_key(|(_, usage)| std::cmp::Reverse(usage.busy_time));
+    usages.truncate(3);
+    usages
+}
+
+impl PeakRun {
+    /// Returns a percentile of the latencies of the samples that are `is_selected`, or zero without any.
+    pub fn get_latency(&self, percent: usize, is_selected: impl Fn(&Sample) -> bool) -> Duration {
+        let mut latencies: Vec<_> =
+            self.samples.iter().filter(|sample| is_selected(sample)).map(|sample| sample.latency).collect();
+        latencies.sort_unstable();
+        latencies.get((latencies.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or_default()
+    }
+
+    fn write_latencies(&self, formatter: &mut fmt::Formatter<'_>, offsets: std::ops::Range<Duration>) -> fmt::Result {
+        let mut failure_counts = BTreeMap::new();
+        for sample in self.samples.iter().filter(|sample| offsets.contains(&sample.offset)) {
+            *failure_counts.entry(sample.kind).or_insert(0) += u32::from(!sample.is_successful);
+        }
+        for (kind, failure_count) in failure_counts {
+            let is_selected = |sample: &Sample| sample.kind == kind && offsets.contains(&sample.offset);
+            let [median, tail] = [50, 99].map(|percent| self.get_latency(percent, is_selected).as_millis().min(9999));
+            write!(formatter, " {median:>4}/{tail:<4} {failure_count:<3}")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for PeakRun {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "offset; p50/p99 ms and failures of hot purchases, cold purchases, queries and other turns of the hot \
+             timeline; node:utilization:frames in/out per second of the busiest nodes. hot_leader={}",
+            self.hot_leader
+        )?;
+        let scale_to_second = |count: u64| count * 1000 / INTERVAL.as_millis() as u64;
+        for (index, nodes) in (0..).zip(&self.busiest_nodes) {
+            write!(formatter, "{:>6.2}", (INTERVAL * index).as_secs_f64())?;
+            self.write_latencies(formatter, INTERVAL * index..INTERVAL * (index + 1))?;
+            for (node, Usage { busy_time, received_count, sent_count }) in nodes {
+                let percent = 100.0 * busy_time.div_duration_f64(INTERVAL);
+                write!(
+                    formatter,
+                    " {node}:{percent:.0}%:{}/{}",
+                    scale_to_second(*received_count),
+                    scale_to_second(*sent_count)
+                )?;
+            }
+            writeln!(formatter)?;
+        }
+        write!(formatter, "{:>6}", "all")?;
+        self.write_latencies(formatter, WARMUP_TIME..Duration::MAX)?;
+        writeln!(formatter)
+    }
+}
