@@ -401,6 +401,9 @@ fn get_pool_index(replica_count: Option<u8>) -> usize {
 }
 
 impl Placement for Directory {
+    fn get_node_count(&self) -> usize {
+        self.context.map.members().len().max(self.seed_members.len())
+    }
     fn list_nodes(&self) -> Vec<NodeId> {
         self.get_members().map(|member| member.id).collect()
     }

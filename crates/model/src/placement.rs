@@ -13,6 +13,9 @@ pub trait Placement {
     /// Returns the members of the cluster.
     fn list_nodes(&self) -> Vec<NodeId>;
 
+    /// Returns the number of members in constant time. It may include removed ones.
+    fn get_node_count(&self) -> usize;
+
     /// Reports that the cache seems stale: a timeline is unknown or not hosted where expected, or code is missing.
     /// The directory limits the rate of the resulting requests.
     fn request_refresh(&mut self);

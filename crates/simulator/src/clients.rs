@@ -70,6 +70,10 @@ pub struct Clients {
     pub abandon_probability: f64,
     /// The probability of sending a request to a random replica although a leader is known.
     pub stale_route_probability: f64,
+    /// While a timeline's leader is unknown, all requests together are sent once in this time, as the real client does.
+    pub leader_search_interval: Duration,
+    /// The time from which the next search for each timeline's leader may start.
+    next_searches: BTreeMap<TimelineId, Duration>,
     rng: SmallRng,
     tasks: Vec<Task>,
     pending_task_count: usize,
@@ -92,6 +96,8 @@ impl Clients {
             can_results_expire: false,
             abandon_probability: 0.0,
             stale_route_probability: 0.0,
+            leader_search_interval: Duration::ZERO,
+            next_searches: BTreeMap::new(),
             rng,
             tasks: Vec::new(),
             pending_task_count: 0,
@@ -370,6 +376,16 @@ impl Clients {
     }
 
     fn transmit(&mut self, cluster: &mut Cluster, task_id: TaskId) {
+        if let Route::Leader(timeline) = self.tasks[task_id.0].route
+            && !self.leaders.contains_key(&timeline)
+        {
+            let next_search = self.next_searches.entry(timeline).or_default();
+            if cluster.time() < *next_search {
+                self.tasks[task_id.0].latest_request_id = None;
+                return self.timers.push(*next_search, (task_id, None));
+            }
+            *next_search = cluster.time() + self.leader_search_interval;
+        }
         let (time, event_index) = (cluster.time(), self.take_event_index());
         let mut node = self.choose_node(cluster, self.tasks[task_id.0].route);
         for _ in 0..8 {

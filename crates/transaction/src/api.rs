@@ -108,8 +108,8 @@ pub struct Settings {
     pub max_queued_members: usize,
     /// The number of nodes from which a batch's messages go through relays.
     pub min_relay_destinations: usize,
-    /// In a cluster of at least this many nodes, members go through aggregators while `min_aggregation_arrivals` reach
-    /// one queue in 100 ms.
+    /// In a cluster of at least this many nodes, the requests for a timeline go through aggregators while
+    /// `min_aggregation_arrivals` reach it in 50 ms.
     pub min_aggregation_nodes: usize,
     pub min_aggregation_arrivals: u32,
     /// The number of fetch rounds after which a transaction moves to the background lane.
@@ -141,8 +141,8 @@ impl Default for Settings {
             max_batch_members: 1024,
             max_queued_members: 2048,
             min_relay_destinations: 12,
-            min_aggregation_nodes: 48,
-            min_aggregation_arrivals: 16,
+            min_aggregation_nodes: 24,
+            min_aggregation_arrivals: 20,
             max_inline_rounds: 8,
             max_outbox_messages: 10_000_000,
             max_delivery_messages: 2048,

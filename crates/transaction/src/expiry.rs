@@ -19,7 +19,6 @@ pub(crate) struct Expiry {
 
 impl Transactions {
     pub(crate) fn expire_results(&mut self, host: &mut Host) {
-        self.shared.node_count = host.placement.list_nodes().len() as u32;
         let retention = self.shared.settings.result_retention;
         let expiry =
             self.expiry.get_or_insert(Expiry { started: host.now, timeline: TimelineId(0), start: Key::default() });

@@ -39,7 +39,7 @@ impl Shared {
     pub fn assign_vote_groups(&self, host: &Host, participants: &[TimelineId]) -> Vec<Option<VoteGroup>> {
         let settings = &self.settings;
         if participants.len() < 2 * settings.min_relay_destinations
-            || (self.node_count as usize) < settings.min_aggregation_nodes
+            || self.node_count < 2 * settings.min_aggregation_nodes
         {
             return Vec::new();
         }

@@ -10,6 +10,7 @@
 //! applied to them in one step.
 
 mod admin;
+mod aggregation;
 mod api;
 mod cells;
 mod claim;
@@ -96,7 +97,7 @@ impl Transactions {
             TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
                 let leader = Box::new(Leader::start(&mut self.shared, host, timeline, epoch, clock));
                 assert!(self.leaders.insert(timeline, leader).is_none(), "timeline={timeline} was gained twice");
-                self.shared.announce_leadership(host, timeline);
+                self.shared.announce_leadership(host, timeline, epoch);
             }
             TimelineEvent::LeadershipLost { timeline } => {
                 let successor = self.find_other_leader(host, timeline);
@@ -130,6 +131,7 @@ impl Transactions {
     /// Fires timeouts and executes queued turns, for a bounded time. Call it before each flush of replication, and
     /// again after events were delivered.
     pub fn run(&mut self, host: &mut Host) {
+        self.shared.node_count = host.placement.get_node_count();
         if self.expiry.is_none() {
             self.expire_results(host);
         }
@@ -149,7 +151,8 @@ impl Transactions {
             this.run_transaction(host)
         });
         self.shared.detour_outputs(host);
-        if std::mem::take(&mut self.shared.is_relaying) {
+        if std::mem::take(&mut self.shared.is_relaying) || self.shared.aggregation.is_announcing(host, self.shared.node)
+        {
             self.shared.relay_outputs();
         }
     }
@@ -204,8 +207,9 @@ impl Transactions {
                 self.handle_dequeued(host, task, round, result, hot_row)
             }
             Body::Reply(Reply::QueueFull { task, duration_ms }) => self.handle_queue_full(host, task, duration_ms),
-            Body::Reply(Reply::HotRow { timeline, hot_row }) => self.handle_hot_row(host, timeline, hot_row),
-            Body::Aggregate(routed) => self.aggregate_request(host, routed),
+            Body::Reply(Reply::Announcement(announcement)) => self.shared.handle_announcement(host, announcement),
+            Body::Aggregate { leader, routed } => self.shared.aggregate_request(host, leader, routed),
+            Body::Aggregated { aggregator, requests } => self.serve_aggregate(host, aggregator, requests),
             Body::Gather(votes) => self.shared.gather_votes(host, *votes),
             Body::Bounce(routed) => self.shared.park_request(host, routed),
             Body::Probe { timeline, origin } => {
@@ -218,10 +222,23 @@ impl Transactions {
         }
     }
 
+    /// Drops the requests for a timeline that has left. Its next leader's announcement has them repeated.
+    fn serve_aggregate(&mut self, host: &mut Host, aggregator: NodeId, requests: Vec<Routed>) {
+        let mut last_timeline = None;
+        for routed in requests {
+            let Some(leader) = self.leaders.get(&routed.timeline) else { continue };
+            if last_timeline.replace(routed.timeline) != Some(routed.timeline) {
+                self.shared.record_aggregate(host, routed.timeline, leader.epoch, aggregator);
+            }
+            self.serve_request(host, routed);
+        }
+    }
+
     fn serve_request(&mut self, host: &mut Host, routed: Routed) {
         let shared = &mut self.shared;
         let Some(leader) = self.leaders.get_mut(&routed.timeline) else { return shared.redirect_request(host, routed) };
         shared.router.learn_sender(&routed);
+        shared.record_arrival(host, leader.epoch, &routed);
         match routed.request {
             Request::Fetch(fetch) => leader.handle_fetch(shared, host, routed.origin, fetch),
             Request::Prepare(prepare) => leader.handle_prepare(shared, host, prepare),
@@ -250,7 +267,7 @@ impl Transactions {
                     leader.handle_timer(&mut self.shared, host, timer);
                 }
             }
-            Timer::ForwardAggregate => self.forward_aggregate(host),
+            Timer::ForwardAggregates => self.shared.forward_aggregates(host),
             Timer::ExpireResults => self.expire_results(host),
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use vatline_model::{NodeId, TimelineId};
 
 use crate::{
@@ -45,6 +45,9 @@ impl Shared {
             }
         }
         let group_size = if queues.len() < self.settings.min_relay_destinations { 1 } else { queues.len().isqrt() + 1 };
+        // A relay that has failed unnoticed must not take the messages of the same nodes each time.
+        let mut queues: Vec<_> = queues.into_iter().collect();
+        queues.shuffle(&mut self.random);
         let mut queues = queues.into_iter();
         while let Some((relay, own_messages)) = queues.next() {
             let group_size = if self.router.is_silent(relay) { 1 } else { group_size };

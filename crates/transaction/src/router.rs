@@ -11,12 +11,14 @@ use std::{
     time::Duration,
 };
 
+use rand::seq::IteratorRandom;
 use rustc_hash::{FxHashMap, FxHashSet};
 use vatline_commit::CommitMessage;
-use vatline_model::{LeaderStatus, NodeId, TimelineId};
+use vatline_model::{Epoch, LeaderStatus, NodeId, TimelineId};
 
 use crate::{
     Host,
+    aggregation::Announcement,
     shared::Shared,
     timers::Timer,
     wire::{Body, Reply, Request, Routed},
@@ -36,6 +38,13 @@ pub(crate) enum Health {
     Unavailable,
 }
 
+/// The way that a request took.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Route {
+    Direct(NodeId),
+    Aggregated { aggregator: NodeId, epoch: Epoch },
+}
+
 #[derive(Debug)]
 struct Hint {
     leader: NodeId,
@@ -47,6 +56,8 @@ struct Hint {
 struct Probe {
     started_at: Duration,
     requested_at: Duration,
+    /// When the first replica is asked. It is later than `started_at` while an announcement may still arrive.
+    asked_at: Duration,
     /// When the replicas are next asked.
     next_round_at: Duration,
     /// The node that was thought to lead, until it answers.
@@ -121,23 +132,50 @@ impl Router {
 }
 
 impl Shared {
-    /// Returns the node that the request was sent to, or `None` if it waits for a leader.
+    /// Returns `None` if the request waits for a leader.
     pub fn send_request(
         &mut self,
         host: &mut Host,
         timeline: TimelineId,
         request: Request,
         is_deferrable: bool,
-    ) -> Option<NodeId> {
-        let routed = Routed { timeline, origin: self.node, forward_count: 0, request };
+    ) -> Option<Route> {
+        self.send_routed(host, Routed { timeline, origin: self.node, forward_count: 0, request }, is_deferrable)
+    }
+
+    fn send_routed(&mut self, host: &mut Host, routed: Routed, is_deferrable: bool) -> Option<Route> {
+        let timeline = routed.timeline;
         let is_leaderless = |probe: &Probe| !probe.parked.is_empty() || probe.health == Health::Unavailable;
         let is_parked = self.router.probes.get(&timeline).is_some_and(is_leaderless);
-        let node = self.router.choose_node(host, timeline).filter(|_| !is_parked);
-        match node {
-            Some(node) => self.send(node, Body::Request(routed), is_deferrable),
-            None => self.park_request(host, routed),
+        let Some(node) = self.router.choose_node(host, timeline).filter(|_| !is_parked) else {
+            self.park_request(host, routed);
+            return None;
+        };
+        if let Some(&Announcement { leader, epoch, ref aggregators, .. }) =
+            self.aggregation.get_announcement(host, timeline)
+            && !is_deferrable
+            && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
+            && let Some(&aggregator) =
+                aggregators.iter().filter(|&&node| !self.router.is_silent(node)).choose(&mut self.random)
+        {
+            self.send(aggregator, Body::Aggregate { leader, routed }, false);
+            return Some(Route::Aggregated { aggregator, epoch });
         }
-        node
+        self.send(node, Body::Request(routed), is_deferrable);
+        Some(Route::Direct(node))
+    }
+
+    /// Returns true if a request that took `route` has probably been lost.
+    pub fn is_route_broken(&self, host: &Host, timeline: TimelineId, route: Route) -> bool {
+        match route {
+            Route::Direct(node) => self.router.is_silent(node),
+            Route::Aggregated { aggregator, epoch } => {
+                let announcement = self.aggregation.get_announcement(host, timeline);
+                self.router.is_silent(aggregator)
+                    || announcement
+                        .is_none_or(|latest| latest.epoch != epoch || !latest.aggregators.contains(&aggregator))
+            }
+        }
     }
 
     /// Handles a request for a timeline that this node does not serve.
@@ -169,7 +207,10 @@ impl Shared {
     }
 
     /// Tells the nodes that are looking for the leader of `timeline` that this node has become it.
-    pub fn announce_leadership(&mut self, host: &Host, timeline: TimelineId) {
+    pub fn announce_leadership(&mut self, host: &Host, timeline: TimelineId, epoch: Epoch) {
+        if self.aggregation.get_announcement(host, timeline).is_some() {
+            self.announce_aggregators(host, timeline, epoch);
+        }
         let (mut nodes, probed_at) = self.router.watchers.remove(&timeline).unwrap_or_default();
         if host.now.monotonic > probed_at + self.settings.unavailability_timeout {
             nodes.clear();
@@ -224,11 +265,11 @@ impl Shared {
             }
         }
         if is_serving {
-            self.router.set_silent(reporter, false);
-            self.router.hints.insert(timeline, Hint { leader: reporter, confirmed_at: Some(now) });
-            let Some(probe) = self.router.probes.remove(&timeline) else { return };
-            self.router.silent_nodes.extend(probe.silent_leader);
-            return probe.parked.into_iter().for_each(|routed| self.send(reporter, Body::Request(routed), false));
+            if reporter != self.node && self.router.probes.contains_key(&timeline) {
+                // The leader serves and its announcements have stopped, so its aggregators may have failed.
+                self.aggregation.remove_announcement(timeline);
+            }
+            return self.confirm_leader(host, timeline, reporter);
         }
         match status {
             LeaderStatus::Known(leader) => self.router.suggest_leader(timeline, leader),
@@ -238,6 +279,21 @@ impl Shared {
         if is_first_answer {
             // The presumed leader does not serve. After a transfer its successor does within milliseconds.
             self.probe_replicas(host, timeline, Some(reporter));
+        }
+    }
+
+    /// Records that `leader` serves `timeline`, and sends it the requests that have waited.
+    pub fn confirm_leader(&mut self, host: &mut Host, timeline: TimelineId, leader: NodeId) {
+        self.router.hints.insert(timeline, Hint { leader, confirmed_at: Some(host.now.monotonic) });
+        let probe = self.router.probes.remove(&timeline);
+        self.router.silent_nodes.extend(probe.as_ref().and_then(|probe| probe.silent_leader));
+        self.router.set_silent(leader, false);
+        for routed in probe.into_iter().flat_map(|probe| probe.parked) {
+            if self.aggregation.get_announcement(host, timeline).is_some() {
+                self.send_routed(host, routed, false);
+            } else {
+                self.send(leader, Body::Request(routed), false);
+            }
         }
     }
 
@@ -255,7 +311,7 @@ impl Shared {
         if has_no_quorum || now >= probe.started_at + settings.unavailability_timeout {
             probe.health = Health::Unavailable;
             probe.parked = Vec::new();
-        } else if now >= probe.started_at + settings.suspicion_timeout {
+        } else if now >= probe.asked_at + settings.suspicion_timeout {
             probe.health = probe.health.max(Health::Suspected);
         }
         let is_round_due = now >= probe.next_round_at;
@@ -285,8 +341,17 @@ impl Shared {
 
     fn start_probe(&mut self, host: &mut Host, timeline: TimelineId) -> &mut Probe {
         let now = host.now.monotonic;
-        let mut silent_leader = None;
-        if !self.router.probes.contains_key(&timeline) {
+        let (mut silent_leader, mut asked_at) = (None, now);
+        let is_new = !self.router.probes.contains_key(&timeline);
+        if is_new
+            && self.aggregation.get_announcement(host, timeline).is_some()
+            && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
+        {
+            // Every node waits for this timeline, and their probes would delay its election.
+            let delay = self.settings.unavailability_timeout * 5 / 8;
+            asked_at += delay;
+            self.schedule(host.now, delay, Timer::Probe { timeline, started_at: now });
+        } else if is_new {
             // Usually the leader is only slow, so the other replicas are not asked until the first timer.
             silent_leader = self.router.choose_node(host, timeline);
             match silent_leader {
@@ -298,7 +363,8 @@ impl Shared {
         let probe = self.router.probes.entry(timeline).or_insert_with(|| Probe {
             started_at: now,
             requested_at: now,
-            next_round_at: now,
+            asked_at,
+            next_round_at: asked_at,
             silent_leader,
             no_quorum_since: None,
             health: Health::Healthy,

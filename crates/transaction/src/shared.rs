@@ -8,6 +8,7 @@ use vatline_model::{NodeId, Now, admin::transaction::TransactionReport, client::
 
 use crate::{
     Output, Requester, Settings,
+    aggregation::Aggregation,
     clock::Clock,
     gathering::GatheredVotes,
     router::Router,
@@ -38,8 +39,8 @@ pub(crate) struct Shared {
     /// Until when row history is kept for long queries.
     pub long_query_deadline: Duration,
     pub history_bytes: usize,
-    /// The size of the cluster, as of a few seconds ago.
-    pub node_count: u32,
+    pub node_count: usize,
+    pub aggregation: Aggregation,
     pub gathered_votes: GatheredVotes,
 }
 
@@ -62,6 +63,7 @@ impl Shared {
             long_query_deadline: Duration::ZERO,
             history_bytes: 0,
             node_count: 0,
+            aggregation: Aggregation::default(),
             gathered_votes: GatheredVotes::default(),
         }
     }
@@ -93,7 +95,7 @@ impl Shared {
 
     /// Returns `interval`, or on a large cluster a longer one, so that a node survives hearing from all others that often.
     pub fn scale_interval(&self, interval: Duration) -> Duration {
-        interval.max(self.settings.probe_delay * self.node_count / NODES_PER_PROBE_DELAY)
+        interval.max(self.settings.probe_delay * self.node_count as u32 / NODES_PER_PROBE_DELAY)
     }
 
     /// Returns a duration between `base` and 1.5 times `base`.

@@ -22,7 +22,7 @@ pub(crate) enum Timer {
         timer: LeaderTimer,
     },
     ExpireResults,
-    ForwardAggregate,
+    ForwardAggregates,
 }
 
 #[derive(Clone, Copy, Debug)]

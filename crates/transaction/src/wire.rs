@@ -7,6 +7,7 @@ use vatline_commit::{AttemptId, CommitMessage, Descriptor, QUORUM_SIZE, Report};
 use vatline_model::{Invocation, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 use crate::{
+    aggregation::Announcement,
     cells::{Fetched, RowWork, Work},
     claim::Claim,
     gathering::{VoteGroup, Votes},
@@ -46,8 +47,15 @@ pub(crate) enum Body {
     },
     /// Messages to pass on, so that one node need not write a frame to each of many.
     Relay(Vec<(NodeId, Relayed)>),
-    /// A request to pass on to its leader together with others.
-    Aggregate(Routed),
+    /// A request to pass on to `leader` together with others.
+    Aggregate {
+        leader: NodeId,
+        routed: Routed,
+    },
+    Aggregated {
+        aggregator: NodeId,
+        requests: Vec<Routed>,
+    },
     Gather(Box<Votes>),
 }
 
@@ -117,11 +125,8 @@ pub(crate) enum Reply {
         status: LeaderStatus,
         is_serving: bool,
     },
-    /// Sent to every node, so that none has to fetch the row.
-    HotRow {
-        timeline: TimelineId,
-        hot_row: HotRow,
-    },
+    /// Sent to every node.
+    Announcement(Announcement),
     /// The member is queued, and its root should refuse similar transactions for a time.
     QueueFull {
         task: TaskId,
@@ -194,8 +199,7 @@ pub(crate) struct HotRow {
 pub(crate) struct Advice {
     /// Batches are aborting, so members should reserve their other cells before they join.
     pub is_reserving: bool,
-    /// Members should go through an aggregator.
-    pub is_aggregated: bool,
+
     /// The queue of a lower row, whose batches keep using this one. `None` is the row's own queue.
     pub queue: Option<RowAddress>,
 }

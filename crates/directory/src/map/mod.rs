@@ -66,7 +66,7 @@ impl ClusterMap {
     }
 
     /// Includes removed nodes.
-    pub fn members(&self) -> impl Iterator<Item = &Membership> {
+    pub fn members(&self) -> impl ExactSizeIterator<Item = &Membership> {
         self.members.values()
     }
 

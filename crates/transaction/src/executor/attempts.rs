@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use vatline_commit::{AttemptId, Conclusion, Descriptor, Learner, Participants, QUORUM_SIZE, Report};
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::TimelineId;
 
 use super::acceptors::{Preference, choose_acceptors};
 use crate::{
     Host, Transactions,
     cells::Works,
     leader::Freshness,
-    router::Health,
+    router::{Health, Route},
     timers::Timer,
     wire::{Prepare, Priority, Refusal, Request, TaskId},
 };
@@ -21,8 +21,8 @@ const MAX_PROBED_TIMELINES: usize = 12;
 pub(super) struct Attempt {
     learner: Learner,
     owner: TaskId,
-    /// The timelines that ballot 0 needs, each with the node that was taken for its leader.
-    routes: Vec<(TimelineId, Option<NodeId>)>,
+    /// The timelines that ballot 0 needs, each with the route of its prepare.
+    routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
     started_at: Duration,
 }
@@ -109,9 +109,9 @@ impl Transactions {
         let timeout =
             if is_probed { shared.settings.recovery_timeout * 3 } else { shared.settings.recovery_timeout * 3 / 4 };
         let mut has_failed = host.now.monotonic > attempt.started_at + timeout;
-        for &(timeline, node) in &attempt.routes {
+        for &(timeline, route) in &attempt.routes {
             has_failed |= is_probed && shared.probe_timeline(host, timeline) != Health::Healthy;
-            has_failed |= node.is_some_and(|node| shared.router.is_silent(node));
+            has_failed |= route.is_some_and(|route| shared.is_route_broken(host, timeline, route));
         }
         if has_failed {
             self.conclude_attempt(host, id, Conclusion::Unknown);

@@ -11,7 +11,7 @@ use crate::{
     cells::{Fetched, RowWork, Works},
     leader::touches_columns,
     router::Health,
-    wire::{Advice, Body, HotRow, Member, MemberResult, Request, Routed, TaskId},
+    wire::{Advice, HotRow, Member, MemberResult, Request, TaskId},
 };
 
 /// On a large cluster a node sees few transactions of a hot row, and should still remember it for the next.
@@ -188,17 +188,8 @@ impl Transactions {
                 .filter_map(|&timeline| Some((timeline, self.shared.router.choose_node(host, timeline)?)))
                 .collect(),
         };
-        let request = Request::Enqueue(Box::new(member));
-        let is_aggregated = self.executor.hot_hints.get(host.now, &hot).is_some_and(|hint| hint.advice.is_aggregated);
-        let node = match self.choose_aggregator(host, hot.timeline, transaction.round).filter(|_| is_aggregated) {
-            Some(aggregator) => {
-                let routed = Routed { timeline: hot.timeline, origin: self.shared.node, forward_count: 0, request };
-                self.shared.send(aggregator, Body::Aggregate(routed), false);
-                self.shared.router.choose_node(host, hot.timeline)
-            }
-            None => self.shared.send_request(host, hot.timeline, request, false),
-        };
-        self.suspend(host, transaction, Phase::Forwarded { hot, works, node, sent_at: host.now.monotonic });
+        let route = self.shared.send_request(host, hot.timeline, Request::Enqueue(Box::new(member)), false);
+        self.suspend(host, transaction, Phase::Forwarded { hot, works, route, sent_at: host.now.monotonic });
     }
 
     pub(crate) fn handle_dequeued(
@@ -252,12 +243,12 @@ impl Transactions {
     }
 
     pub(super) fn poll_forwarded(&mut self, host: &mut Host, transaction: Box<Transaction>, phase: Phase) {
-        let Phase::Forwarded { hot, node, sent_at, .. } = &phase else { unreachable!("the caller matched the phase") };
+        let Phase::Forwarded { hot, route, sent_at, .. } = &phase else { unreachable!("the caller matched the phase") };
         let shared = &mut self.shared;
         let age = host.now.monotonic.saturating_sub(*sent_at);
         // A probe for each member of a slow queue would add to the load that makes it slow.
         let is_late = age >= shared.settings.probe_delay * 4;
-        let is_lost = node.is_some_and(|node| shared.router.is_silent(node))
+        let is_lost = route.is_some_and(|route| shared.is_route_broken(host, hot.timeline, route))
             || (is_late && shared.probe_timeline(host, hot.timeline) != Health::Healthy)
             || age > shared.settings.recovery_timeout * 2;
         if is_lost { self.restart_in_doubt(host, transaction) } else { self.suspend(host, transaction, phase) }

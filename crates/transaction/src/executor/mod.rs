@@ -7,7 +7,7 @@
 mod acceptors;
 mod admission;
 mod advance;
-mod aggregation;
+
 mod attempts;
 mod background;
 mod backlog;
@@ -38,6 +38,7 @@ use crate::{
     cells::{Fetched, Works},
     claim::Claim,
     outcomes::{OutcomeId, Verdict},
+    router::Route,
     wire::{Priority, TaskId},
 };
 
@@ -83,7 +84,7 @@ enum Phase {
     Forwarded {
         hot: RowAddress,
         works: Works,
-        node: Option<NodeId>,
+        route: Option<Route>,
         sent_at: Duration,
     },
     CheckingDeploy,
@@ -179,7 +180,7 @@ pub(crate) struct Executor {
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     attempts: BTreeMap<AttemptId, Attempt>,
     hot_hints: HotHints,
-    aggregator: aggregation::Aggregator,
+
     windows: Windows,
     backlog: Backlog,
     queues: BTreeMap<TaskId, Box<Queue>>,
@@ -199,7 +200,7 @@ impl Executor {
             originals: BTreeMap::new(),
             attempts: BTreeMap::new(),
             hot_hints: HotHints::default(),
-            aggregator: Default::default(),
+
             windows: Windows::default(),
             backlog: Backlog::default(),
             queues: BTreeMap::new(),

@@ -19,7 +19,6 @@ use std::{
 use vatline_model::{Row, RowAddress, TimelineId, Timestamp};
 
 use super::{
-    aggregation::Arrivals,
     batch::{Committing, Forming},
     round::{Round, fetch_footprint},
 };
@@ -62,7 +61,7 @@ pub(super) struct Queue {
     pub copies: BTreeMap<RowAddress, (Row, Duration)>,
     /// Rises with each refused batch and falls with each committed one.
     pub refusal_score: u32,
-    pub arrivals: Arrivals,
+
     round: u32,
     /// The latest reservation found a row that differed from its copy, so executing early is likely to be wasted.
     was_stale: bool,
@@ -142,7 +141,7 @@ impl Transactions {
                     );
                 }
             }
-            this.record_arrival(host, queue);
+
             // The queue's reservation may wait for one that waits for this member's, so it must be the oldest.
             if queue
                 .reservation
@@ -236,7 +235,7 @@ impl Transactions {
             refused_rows: BTreeMap::new(),
             copies: BTreeMap::new(),
             refusal_score: 0,
-            arrivals: Arrivals::default(),
+
             round: 0,
             was_stale: false,
             is_scheduled: false,

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatline_model::{NodeId, RowAddress, TimelineId};
+use vatline_model::{RowAddress, TimelineId};
 
 use crate::{
     Host,
     cells::{Fetched, RowBase, Work},
-    router::Health,
+    router::{Health, Route},
     shared::Shared,
     wire::{Fetch, FetchMode, Request, TaskId},
 };
@@ -17,14 +17,14 @@ pub(super) struct PendingFetch {
     pub fetch: Arc<Fetch>,
     /// False if the execution may not use any of it. Such a fetch is dropped when its timeline is not healthy.
     pub is_needed: bool,
-    node: Option<NodeId>,
+    route: Option<Route>,
     resend_at: Duration,
     send_count: u32,
 }
 
 impl PendingFetch {
     fn send(&mut self, shared: &mut Shared, host: &mut Host, timeline: TimelineId) {
-        self.node = shared.send_request(host, timeline, Request::Fetch(self.fetch.clone()), false);
+        self.route = shared.send_request(host, timeline, Request::Fetch(self.fetch.clone()), false);
         self.resend_at =
             host.now.monotonic + shared.scale_interval(shared.settings.probe_delay * (3 + self.send_count.min(7)));
         self.send_count += 1;
@@ -65,7 +65,7 @@ impl Round {
 
     pub fn send(&mut self, shared: &mut Shared, host: &mut Host, timeline: TimelineId, fetch: Fetch, is_needed: bool) {
         let mut pending =
-            PendingFetch { fetch: Arc::new(fetch), is_needed, node: None, resend_at: Duration::ZERO, send_count: 0 };
+            PendingFetch { fetch: Arc::new(fetch), is_needed, route: None, resend_at: Duration::ZERO, send_count: 0 };
         // A leader that is suspected may only be overloaded, so it gets nothing new until it has answered.
         let is_healthy = shared.router.get_health(timeline) == Health::Healthy;
         if is_healthy {
@@ -97,7 +97,10 @@ impl Round {
             if health != Health::Healthy {
                 return pending.is_needed;
             }
-            let has_moved = pending.node.is_some() && pending.node != shared.router.choose_node(host, timeline);
+            let has_moved = pending.route.is_some_and(|route| match route {
+                Route::Direct(node) => Some(node) != shared.router.choose_node(host, timeline),
+                Route::Aggregated { .. } => shared.is_route_broken(host, timeline, route),
+            });
             if has_moved || now >= pending.resend_at {
                 pending.send(shared, host, timeline);
             }

@@ -27,7 +27,7 @@ struct RowState {
     total_count: u64,
     updated_at: Duration,
     reserving_until: Duration,
-    aggregated_until: Duration,
+
     /// See [`Advice::queue`], with its expiry.
     queue: Option<(RowAddress, Duration)>,
 }
@@ -38,11 +38,7 @@ impl RowState {
     }
     fn get_advice(&self, now: Now) -> Advice {
         let queue = self.queue.as_ref().filter(|(_, expiry)| now.monotonic < *expiry).map(|(queue, _)| queue.clone());
-        Advice {
-            is_reserving: now.monotonic < self.reserving_until,
-            is_aggregated: now.monotonic < self.aggregated_until,
-            queue,
-        }
+        Advice { is_reserving: now.monotonic < self.reserving_until, queue }
     }
 }
 
@@ -108,13 +104,6 @@ impl Contention {
     pub fn require_reservations(&mut self, now: Now, key: &Key) {
         if let Some(state) = self.rows.get_mut(key) {
             state.reserving_until = now.monotonic + Duration::from_secs(1);
-        }
-    }
-
-    /// Asks members to go through an aggregator for the next second.
-    pub fn require_aggregation(&mut self, now: Now, key: &Key) {
-        if let Some(state) = self.rows.get_mut(key) {
-            state.aggregated_until = now.monotonic + Duration::from_secs(1);
         }
     }
 

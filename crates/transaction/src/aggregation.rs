@@ -1,0 +1,169 @@
+//! Keeps the frames that a busy timeline's leader receives from growing with the size of the cluster.
+//!
+//! On a large cluster each request comes from another node, in a frame of its own, and a small machine can receive about
+//! 2,000 frames a second. So a leader that gets many requests announces a few aggregators to all nodes. These then send
+//! it every request through one of those, which passes on several to a frame. No retry of any kind can add a frame.
+//!
+//! The announcement is repeated, and doubles as a heartbeat: nobody probes a leader that keeps announcing. Its successor
+//! announces itself as soon as it is elected, which makes every node repeat its outstanding requests.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::seq::IndexedRandom;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use vatline_model::{Epoch, NodeId, TimelineId};
+
+use crate::{
+    Host,
+    shared::Shared,
+    timers::Timer,
+    wire::{Body, Reply, Request, Routed},
+};
+
+/// The least time between two frames of an aggregator. It is a fraction of the time that a batch takes.
+const FORWARDING_INTERVAL: Duration = Duration::from_millis(8);
+/// The period in which `min_aggregation_arrivals` requests must arrive.
+const RATE_WINDOW: Duration = Duration::from_millis(50);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// Longer than an election.
+const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(3);
+const AGGREGATOR_COUNT: usize = 3;
+/// An aggregator is replaced when the others have sent this many frames since its last.
+const MAX_MISSED_FRAMES: u32 = 24;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    pub timeline: TimelineId,
+    pub leader: NodeId,
+    pub epoch: Epoch,
+    pub aggregators: Vec<NodeId>,
+}
+
+/// The recent requests for the timelines that this node leads.
+#[derive(Debug, Default)]
+struct Arrivals {
+    counted_since: Duration,
+    counts: FxHashMap<TimelineId, u32>,
+    /// The number of frames from other aggregators since each aggregator's last.
+    missed_frame_counts: BTreeMap<(TimelineId, NodeId), u32>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Aggregation {
+    /// The latest announcement of each timeline, with the time of its arrival.
+    announcements: BTreeMap<TimelineId, (Announcement, Duration)>,
+    arrivals: Arrivals,
+    /// The requests that this node holds as an aggregator, by leader.
+    held_requests: BTreeMap<NodeId, Vec<Routed>>,
+    forwarded_at: Duration,
+}
+
+impl Aggregation {
+    pub fn get_announcement(&self, host: &Host, timeline: TimelineId) -> Option<&Announcement> {
+        let (announcement, time) = self.announcements.get(&timeline)?;
+        (host.now.monotonic < *time + ANNOUNCEMENT_LIFETIME).then_some(announcement)
+    }
+
+    pub fn remove_announcement(&mut self, timeline: TimelineId) {
+        self.announcements.remove(&timeline);
+    }
+
+    /// Returns true if `node` has announced a timeline.
+    pub fn is_announcing(&self, host: &Host, node: NodeId) -> bool {
+        let mut current = self.announcements.keys().filter_map(|&timeline| self.get_announcement(host, timeline));
+        current.any(|announcement| announcement.leader == node)
+    }
+}
+
+impl Shared {
+    /// Counts a request for a timeline that this node leads, and announces the timeline while there are many.
+    pub fn record_arrival(&mut self, host: &Host, epoch: Epoch, routed: &Routed) {
+        // The other kinds follow from these, or arrive in bursts of one attempt.
+        let is_counted = matches!(routed.request, Request::Fetch(_) | Request::Prepare(_) | Request::Enqueue(_));
+        if !is_counted || routed.origin == self.node || self.node_count < self.settings.min_aggregation_nodes {
+            return;
+        }
+        let (now, Aggregation { arrivals, announcements, .. }) = (host.now.monotonic, &mut self.aggregation);
+        if now > arrivals.counted_since + RATE_WINDOW {
+            arrivals.counts.clear();
+            arrivals.counted_since = now;
+        }
+        let count = arrivals.counts.entry(routed.timeline).or_default();
+        *count += 1;
+        if *count == self.settings.min_aggregation_arrivals
+            && announcements.get(&routed.timeline).is_none_or(|(_, time)| now > *time + ANNOUNCEMENT_INTERVAL)
+        {
+            self.announce_aggregators(host, routed.timeline, epoch);
+        }
+    }
+
+    /// Notes that `aggregator` works, and replaces another that does not.
+    pub fn record_aggregate(&mut self, host: &Host, timeline: TimelineId, epoch: Epoch, aggregator: NodeId) {
+        let counts = &mut self.aggregation.arrivals.missed_frame_counts;
+        let mut has_failure = false;
+        for (&(_, node), count) in counts.range_mut((timeline, NodeId(0))..=(timeline, NodeId(u32::MAX))) {
+            *count = if node == aggregator { 0 } else { *count + 1 };
+            has_failure |= *count > MAX_MISSED_FRAMES;
+        }
+        if has_failure {
+            self.announce_aggregators(host, timeline, epoch);
+        }
+    }
+
+    /// Keeps the aggregators that work, also those of an earlier leader, so that their requests are not repeated.
+    pub fn announce_aggregators(&mut self, host: &Host, timeline: TimelineId, epoch: Epoch) {
+        let (nodes, replicas) = (host.placement.list_nodes(), host.placement.get_replicas(timeline));
+        let counts = &self.aggregation.arrivals.missed_frame_counts;
+        let is_usable = |node: &NodeId| {
+            *node != self.node
+                && !replicas.contains(node)
+                && !self.router.is_silent(*node)
+                && counts.get(&(timeline, *node)).is_none_or(|&count| count <= MAX_MISSED_FRAMES)
+        };
+        let previous = self.aggregation.get_announcement(host, timeline).into_iter().flat_map(|last| &last.aggregators);
+        let mut aggregators: Vec<NodeId> = previous.copied().filter(is_usable).collect();
+        let candidates: Vec<NodeId> =
+            nodes.iter().copied().filter(|node| is_usable(node) && !aggregators.contains(node)).collect();
+        aggregators.extend(candidates.choose_multiple(&mut self.random, AGGREGATOR_COUNT - aggregators.len()));
+
+        let counts = &mut self.aggregation.arrivals.missed_frame_counts;
+        counts.retain(|(other, node), _| *other != timeline || aggregators.contains(node));
+        aggregators.iter().for_each(|&node| _ = counts.entry((timeline, node)).or_default());
+        let announcement = Announcement { timeline, leader: self.node, epoch, aggregators };
+        for node in nodes.into_iter().filter(|&node| node != announcement.leader) {
+            self.reply(node, Reply::Announcement(announcement.clone()));
+        }
+        self.is_relaying = true;
+        self.aggregation.announcements.insert(timeline, (announcement, host.now.monotonic));
+    }
+
+    pub fn handle_announcement(&mut self, host: &mut Host, announcement: Announcement) {
+        let Announcement { timeline, leader, epoch, .. } = announcement;
+        if self.aggregation.get_announcement(host, timeline).is_none_or(|latest| latest.epoch <= epoch) {
+            let now = host.now.monotonic;
+            self.aggregation.announcements.retain(|_, (_, time)| now < *time + ANNOUNCEMENT_LIFETIME);
+            self.aggregation.announcements.insert(timeline, (announcement, now));
+            self.confirm_leader(host, timeline, leader);
+        }
+    }
+
+    pub fn aggregate_request(&mut self, host: &Host, leader: NodeId, routed: Routed) {
+        let aggregation = &mut self.aggregation;
+        let is_scheduled = !aggregation.held_requests.is_empty();
+        aggregation.held_requests.entry(leader).or_default().push(routed);
+        if !is_scheduled {
+            match (aggregation.forwarded_at + FORWARDING_INTERVAL).checked_sub(host.now.monotonic) {
+                Some(delay) => self.schedule(host.now, delay, Timer::ForwardAggregates),
+                None => self.forward_aggregates(host),
+            }
+        }
+    }
+
+    pub fn forward_aggregates(&mut self, host: &Host) {
+        self.aggregation.forwarded_at = host.now.monotonic;
+        for (leader, requests) in std::mem::take(&mut self.aggregation.held_requests) {
+            self.send(leader, Body::Aggregated { aggregator: self.node, requests }, false);
+        }
+    }
+}
