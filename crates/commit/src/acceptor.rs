@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vatline_model::{TimelineId, Timestamp};
 
-use crate::{Ballot, Decision, Descriptor};
+use crate::{AttemptId, Ballot, Decision, Descriptor};
 
 /// The durable state.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,12 +19,13 @@ pub struct AcceptorRecord {
 pub(crate) struct Acceptor {
     pub record: AcceptorRecord,
     /// Not durable: a new leader inquires again.
-    pub unfinished: BTreeSet<TimelineId>,
+    pub unfinished: BTreeSet<(AttemptId, TimelineId)>,
 }
 
 impl Acceptor {
     pub fn new(record: AcceptorRecord) -> Self {
-        Self { unfinished: record.descriptor.participants.to_vec().into_iter().collect(), record }
+        let unfinished = record.descriptor.iter_voters().map(|(attempt, timeline, _)| (attempt, timeline)).collect();
+        Self { unfinished, record }
     }
 }
 

@@ -1,5 +1,7 @@
 //! The identifiers and messages of the protocol.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{Epoch, NodeId, TimelineId, Timestamp};
@@ -50,6 +52,43 @@ pub struct Descriptor {
     pub participants: Participants,
     /// Distinct timelines.
     pub acceptors: [TimelineId; 3],
+    pub role: Role,
+}
+
+impl Descriptor {
+    /// Returns the members, if this is a batch.
+    pub fn links(&self) -> &[Link] {
+        if let Role::Batch(links) = &self.role { links } else { &[] }
+    }
+
+    /// Iterates over every timeline that may be prepared until the decision, with the attempt that it has prepared and
+    /// the amendment that it applies on a commit.
+    pub(crate) fn iter_voters(&self) -> impl Iterator<Item = (AttemptId, TimelineId, Option<&Bytes>)> {
+        let linked = self.links().iter().flat_map(|link| {
+            link.participants.iter().map(|(timeline, amendment)| (link.member, *timeline, amendment.as_ref()))
+        });
+        self.participants.to_vec().into_iter().map(|timeline| (self.id, timeline, None)).chain(linked)
+    }
+}
+
+/// How an attempt gets its decision. The crate's documentation explains members and batches.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    Independent,
+    /// It shares the decision of the batch in which the participant `linker` links it. The others vote to the executor.
+    Member {
+        linker: TimelineId,
+    },
+    /// Its only participant is the linker of these members, and its acceptors are theirs.
+    Batch(Arc<[Link]>),
+}
+
+/// A member whose other participants have all voted `Prepared`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link {
+    pub member: AttemptId,
+    /// All but the linker, each with the writes that replace those that it has prepared, if they differ.
+    pub participants: Vec<(TimelineId, Option<Bytes>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,13 +139,19 @@ pub enum CommitMessage {
     },
     /// The acceptor has promised a higher ballot.
     Rejected {
-        attempt: AttemptId,
         promised: Ballot,
+    },
+    /// The acceptor knows `member` as part of `batch`, so only a ballot of the batch can decide it.
+    Linked {
+        member: AttemptId,
+        ballot: Ballot,
+        batch: Descriptor,
     },
     /// Applies only where the attempt is still prepared.
     Decide {
         attempt: AttemptId,
         decision: Decision,
+        amendment: Option<Bytes>,
     },
     /// Asks a participant to recover the attempt without waiting for its timeout.
     Recover {
@@ -133,6 +178,8 @@ pub enum CommitMessage {
 pub enum Report {
     /// The ballot-0 phase 2b message of all instances.
     Accepted { acceptor: TimelineId, timestamp: Timestamp },
+    /// A durable `Prepared` vote for a member.
+    Prepared { participant_index: u32, timestamp: Timestamp },
     /// A durable `Aborted` vote.
     Refused,
     /// A recovery has ended, or a timeline takes no more part in ballot 0. It says nothing of the decision, because a

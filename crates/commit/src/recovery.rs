@@ -13,7 +13,7 @@ enum Phase {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Recovery {
-    ballot: Ballot,
+    pub ballot: Ballot,
     phase: Phase,
 }
 

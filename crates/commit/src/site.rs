@@ -10,15 +10,17 @@
 //! - Execute the effects of one call in order, with their writes in one log entry.
 //! - Honor each [`Gate`]. A gated message needs a log entry even if there is nothing else to write, and the clock of
 //!   that entry is at least the `start` of every attempt that has been passed to the site.
+//! - Vote for a batch only if [`Site::can_link`] holds for each member, and with a timestamp not below their votes'.
 //! - When leadership ends, drop the site and its gated messages.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{Epoch, TimelineId, Timestamp, prefetch::prefetch_value};
 
 use crate::{
-    AcceptorRecord, AttemptId, Ballot, CommitMessage, Decision, Descriptor, QUORUM_SIZE, Report,
+    AcceptorRecord, AttemptId, Ballot, CommitMessage, Decision, Descriptor, QUORUM_SIZE, Report, Role,
     acceptor::{Acceptor, VoteTally},
     recovery::Recovery,
 };
@@ -57,6 +59,8 @@ pub enum Effect {
     ApplyDecision {
         attempt: AttemptId,
         decision: Decision,
+        /// Replaces the prepared writes.
+        amendment: Option<Bytes>,
     },
 }
 
@@ -79,8 +83,20 @@ pub enum Admission {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Prepared {
     vote: PreparedVote,
-    highest_round: u32,
+    /// The batch of a member, once an acceptor has named it.
+    batch: Option<Descriptor>,
     recovery: Option<Recovery>,
+}
+
+impl Prepared {
+    fn new(vote: PreparedVote) -> Self {
+        Self { vote, batch: None, recovery: None }
+    }
+
+    /// Returns the attempt under whose name it is recovered.
+    fn get_instance(&self) -> &Descriptor {
+        self.batch.as_ref().unwrap_or(&self.vote.descriptor)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -88,11 +104,17 @@ pub struct Site {
     timeline: TimelineId,
     epoch: Epoch,
     horizon: Timestamp,
+    /// Shared by all attempts, because two members of one batch must not use the same ballot.
+    highest_round: u32,
     prepared: BTreeMap<AttemptId, Prepared>,
+    /// The batch of each member that is linked in `prepared`.
+    prepared_links: BTreeMap<AttemptId, AttemptId>,
     /// Attempts above the horizon that this site has refused, decided or forgotten.
     closed: BTreeSet<AttemptId>,
     tallies: BTreeMap<AttemptId, VoteTally>,
     acceptors: BTreeMap<AttemptId, Acceptor>,
+    /// The batch of each member that is linked in `acceptors`.
+    acceptor_links: BTreeMap<AttemptId, AttemptId>,
 }
 
 impl Site {
@@ -104,17 +126,21 @@ impl Site {
         votes: impl IntoIterator<Item = PreparedVote>,
         records: impl IntoIterator<Item = AcceptorRecord>,
     ) -> Self {
-        let restore_vote =
-            |vote: PreparedVote| (vote.descriptor.id, Prepared { vote, highest_round: 0, recovery: None });
-        Self {
+        let mut site = Self {
             timeline,
             epoch,
             horizon: clock,
-            prepared: votes.into_iter().map(restore_vote).collect(),
+            highest_round: 0,
+            prepared: BTreeMap::new(),
+            prepared_links: BTreeMap::new(),
             closed: BTreeSet::new(),
             tallies: BTreeMap::new(),
-            acceptors: records.into_iter().map(|record| (record.descriptor.id, Acceptor::new(record))).collect(),
-        }
+            acceptors: BTreeMap::new(),
+            acceptor_links: BTreeMap::new(),
+        };
+        votes.into_iter().for_each(|vote| site.insert_prepared(vote));
+        records.into_iter().for_each(|record| site.insert_acceptor(record));
+        site
     }
 
     pub fn get_vote(&self, attempt: AttemptId) -> Option<&PreparedVote> {
@@ -159,6 +185,20 @@ impl Site {
         }
     }
 
+    /// Returns true if `member` may be put into a batch that is prepared here now.
+    pub fn can_link(&self, member: AttemptId) -> bool {
+        !self.is_closed(member) && !self.prepared_links.contains_key(&member)
+    }
+
+    /// Answers the executor of a member that this site, its linker, will put into no further batch.
+    pub fn refuse_link(&mut self, member: AttemptId, effects: &mut Vec<Effect>) {
+        if self.can_link(member) {
+            self.vote_aborted(member, effects);
+        } else {
+            effects.push(Effect::Report { attempt: member, report: Report::Closed, gate: Gate::Open });
+        }
+    }
+
     /// The first step of handling a request to prepare.
     pub fn admit_prepare(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) -> Admission {
         if let Some(prepared) = self.prepared.get(&attempt) {
@@ -177,7 +217,8 @@ impl Site {
         let attempt = vote.descriptor.id;
         self.assert_has_not_voted(attempt);
         send_vote(&vote, effects);
-        self.prepared.insert(attempt, Prepared { vote, highest_round: 0, recovery: None });
+        vote.descriptor.links().iter().for_each(|link| self.assert_has_not_voted(link.member));
+        self.insert_prepared(vote);
     }
 
     pub fn vote_aborted(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
@@ -189,18 +230,27 @@ impl Site {
     /// Starts a new ballot, if `attempt` is prepared here.
     pub fn start_recovery(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
         let Some(prepared) = self.prepared.get_mut(&attempt) else { return };
-        prepared.highest_round += 1;
-        let ballot = Ballot { round: prepared.highest_round, timeline: self.timeline, epoch: self.epoch };
+        self.highest_round += 1;
+        let ballot = Ballot { round: self.highest_round, timeline: self.timeline, epoch: self.epoch };
         prepared.recovery = Some(Recovery::new(ballot));
-        let descriptor = &prepared.vote.descriptor;
-        broadcast(descriptor.acceptors, &CommitMessage::Phase1a { descriptor: descriptor.clone(), ballot }, effects);
+        // If the vote for a batch is lost with this leadership, the next leader may link its members in another.
+        let gate = if prepared.vote.descriptor.links().is_empty() { Gate::Open } else { Gate::Commit };
+        let descriptor = prepared.get_instance();
+        broadcast(
+            descriptor.acceptors,
+            &CommitMessage::Phase1a { descriptor: descriptor.clone(), ballot },
+            gate,
+            effects,
+        );
     }
 
     /// Asks the participants that are not known to have finished, if this site has an acceptor record for `attempt`.
     pub fn inquire(&self, attempt: AttemptId, effects: &mut Vec<Effect>) {
         let Some(acceptor) = self.acceptors.get(&attempt) else { return };
-        let message = CommitMessage::Inquire { attempt, acceptor: self.timeline };
-        broadcast(acceptor.unfinished.iter().copied(), &message, effects);
+        effects.extend(acceptor.unfinished.iter().map(|&(attempt, timeline)| {
+            let message = CommitMessage::Inquire { attempt, acceptor: self.timeline };
+            Effect::Send { timeline, message, gate: Gate::Open }
+        }));
     }
 
     pub fn handle_message(&mut self, message: CommitMessage, effects: &mut Vec<Effect>) {
@@ -213,40 +263,49 @@ impl Site {
                 self.handle_proposal(descriptor, ballot, Some(decision), effects);
             }
             CommitMessage::Phase1b { attempt, ballot, acceptor, accepted } => {
-                if let Some(Prepared { vote, recovery: Some(recovery), .. }) = self.prepared.get_mut(&attempt)
+                if let Some(prepared) = self.find_proposer(attempt, ballot)
+                    && let Some(recovery) = &mut prepared.recovery
                     && let Some(decision) = recovery.handle_promise(ballot, acceptor, accepted)
                 {
-                    let message = CommitMessage::Phase2a { descriptor: vote.descriptor.clone(), ballot, decision };
-                    broadcast(vote.descriptor.acceptors, &message, effects);
+                    let descriptor = prepared.get_instance();
+                    let message = CommitMessage::Phase2a { descriptor: descriptor.clone(), ballot, decision };
+                    broadcast(descriptor.acceptors, &message, Gate::Open, effects);
                 }
             }
             CommitMessage::Phase2b { attempt, ballot, acceptor } => {
-                if let Some(Prepared { vote, recovery: Some(recovery), .. }) = self.prepared.get_mut(&attempt)
+                if let Some(prepared) = self.find_proposer(attempt, ballot)
+                    && let Some(recovery) = &mut prepared.recovery
                     && let Some(decision) = recovery.handle_acceptance(ballot, acceptor)
                 {
-                    let others = vote.descriptor.participants.to_vec().into_iter().filter(|&id| id != self.timeline);
-                    broadcast(others, &CommitMessage::Decide { attempt, decision }, effects);
-                    effects.push(Effect::Report { attempt, report: Report::Closed, gate: Gate::Open });
-                    self.decide(attempt, decision, effects);
+                    let descriptor = prepared.get_instance().clone();
+                    self.announce_decision(&descriptor, decision, effects);
                 }
             }
-            CommitMessage::Rejected { attempt, promised } => {
-                if let Some(prepared) = self.prepared.get_mut(&attempt) {
-                    prepared.highest_round = prepared.highest_round.max(promised.round);
+            CommitMessage::Rejected { promised } => self.highest_round = self.highest_round.max(promised.round),
+            CommitMessage::Linked { member, ballot, batch } => {
+                if let Some(prepared) = self.find_proposer(member, ballot) {
+                    prepared.batch = Some(batch);
+                    self.start_recovery(member, effects);
                 }
             }
-            CommitMessage::Decide { attempt, decision } => self.decide(attempt, decision, effects),
-            CommitMessage::Recover { attempt } => match self.prepared.get(&attempt) {
-                Some(Prepared { recovery: None, .. }) => self.start_recovery(attempt, effects),
-                Some(_) => {}
-                None => self.close(attempt),
-            },
+            // The linker finishes only by a decision under the batch's name, because the member's records then go.
+            CommitMessage::Decide { attempt, .. } if self.prepared_links.contains_key(&attempt) => {
+                self.request_recovery(attempt, effects)
+            }
+            CommitMessage::Decide { attempt, decision, amendment } => {
+                self.decide(attempt, decision, amendment, effects)
+            }
+            CommitMessage::Recover { attempt } => self.request_recovery(attempt, effects),
             CommitMessage::Inquire { attempt, acceptor } => {
-                if !self.prepared.contains_key(&attempt) {
+                if !self.prepared.contains_key(&attempt) && !self.prepared_links.contains_key(&attempt) {
                     self.finish(attempt, acceptor, effects);
                 }
             }
-            CommitMessage::Finished { attempt, participant } => self.handle_finished(attempt, participant, effects),
+            CommitMessage::Finished { attempt, participant } => {
+                for record_id in [Some(attempt), self.acceptor_links.get(&attempt).copied()].into_iter().flatten() {
+                    self.handle_finished(record_id, (attempt, participant), effects);
+                }
+            }
             CommitMessage::Forget { attempt } => self.forget(attempt, effects),
         }
         release_if_empty(&mut self.tallies);
@@ -266,13 +325,62 @@ impl Site {
     }
 
     fn assert_has_not_voted(&self, attempt: AttemptId) {
-        let has_voted = self.is_closed(attempt) || self.prepared.contains_key(&attempt);
+        let has_voted = !self.can_link(attempt) || self.prepared.contains_key(&attempt);
         assert!(!has_voted, "second vote of timeline={} for attempt={attempt:?}", self.timeline);
     }
 
-    fn decide(&mut self, attempt: AttemptId, decision: Decision, effects: &mut Vec<Effect>) {
+    fn insert_prepared(&mut self, vote: PreparedVote) {
+        self.prepared_links.extend(vote.descriptor.links().iter().map(|link| (link.member, vote.descriptor.id)));
+        self.prepared.insert(vote.descriptor.id, Prepared::new(vote));
+    }
+
+    fn insert_acceptor(&mut self, record: AcceptorRecord) {
+        self.acceptor_links.extend(record.descriptor.links().iter().map(|link| (link.member, record.descriptor.id)));
+        self.acceptors.insert(record.descriptor.id, Acceptor::new(record));
+    }
+
+    fn request_recovery(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
+        let attempt = self.prepared_links.get(&attempt).copied().unwrap_or(attempt);
+        match self.prepared.get(&attempt) {
+            Some(Prepared { recovery: None, .. }) => self.start_recovery(attempt, effects),
+            Some(_) => {}
+            None => self.close(attempt),
+        }
+    }
+
+    /// Returns the prepared attempt that is being recovered with `ballot`, under the name `instance`.
+    fn find_proposer(&mut self, instance: AttemptId, ballot: Ballot) -> Option<&mut Prepared> {
+        let has_ballot =
+            |prepared: &&mut Prepared| prepared.recovery.as_ref().is_some_and(|recovery| recovery.ballot == ballot);
+        if self.prepared.contains_key(&instance) {
+            self.prepared.get_mut(&instance).filter(has_ballot)
+        } else {
+            self.prepared.values_mut().find(has_ballot)
+        }
+    }
+
+    /// Ends a recovery.
+    fn announce_decision(&mut self, descriptor: &Descriptor, decision: Decision, effects: &mut Vec<Effect>) {
+        for (attempt, timeline, amendment) in descriptor.iter_voters() {
+            let amendment = amendment.filter(|_| decision != Decision::Abort).cloned();
+            if timeline == self.timeline {
+                self.decide(attempt, decision, amendment, effects);
+            } else {
+                let message = CommitMessage::Decide { attempt, decision, amendment };
+                effects.push(Effect::Send { timeline, message, gate: Gate::Open });
+            }
+        }
+        let attempts = std::iter::once(descriptor.id).chain(descriptor.links().iter().map(|link| link.member));
+        effects.extend(attempts.map(|attempt| Effect::Report { attempt, report: Report::Closed, gate: Gate::Open }));
+    }
+
+    fn decide(&mut self, attempt: AttemptId, decision: Decision, amendment: Option<Bytes>, effects: &mut Vec<Effect>) {
         let Some(prepared) = self.prepared.remove(&attempt) else { return self.close(attempt) };
-        effects.push(Effect::ApplyDecision { attempt, decision });
+        for link in prepared.vote.descriptor.links() {
+            self.prepared_links.remove(&link.member);
+            self.close(link.member);
+        }
+        effects.push(Effect::ApplyDecision { attempt, decision, amendment });
         self.finish(attempt, prepared.vote.descriptor.acceptors[0], effects);
     }
 
@@ -304,10 +412,14 @@ impl Site {
         let tally = self.tallies.entry(attempt).or_default();
         let Some((descriptor, timestamp)) = tally.add_vote(participant_index, timestamp, descriptor) else { return };
         self.tallies.remove(&attempt);
+        if descriptor.links().iter().any(|link| self.acceptors.contains_key(&link.member)) {
+            // A higher ballot is promised under the name of a member.
+            return effects.push(Effect::Report { attempt, report: Report::Closed, gate: Gate::Open });
+        }
         let ballot = Ballot::default();
         let record =
             AcceptorRecord { descriptor, promised: ballot, accepted: Some((ballot, Decision::Commit(timestamp))) };
-        self.acceptors.insert(attempt, Acceptor::new(record.clone()));
+        self.insert_acceptor(record.clone());
         effects.push(Effect::StoreAcceptorRecord { record, is_new: true });
         let report = Report::Accepted { acceptor: self.timeline, timestamp };
         effects.push(Effect::Report { attempt, report, gate: Gate::Commit });
@@ -322,14 +434,26 @@ impl Site {
         effects: &mut Vec<Effect>,
     ) {
         let (attempt, acceptor) = (descriptor.id, self.timeline);
+        let refuse = |message| Effect::Send { timeline: ballot.timeline, message, gate: Gate::Open };
+        if let Some(batch) = self.acceptor_links.get(&attempt) {
+            let batch = self.acceptors[batch].record.descriptor.clone();
+            return effects.push(refuse(CommitMessage::Linked { member: attempt, ballot, batch }));
+        }
         self.tallies.remove(&attempt);
         let is_new = !self.acceptors.contains_key(&attempt);
-        let create_acceptor = || Acceptor::new(AcceptorRecord { descriptor, promised: ballot, accepted: None });
-        let record = &mut self.acceptors.entry(attempt).or_insert_with(create_acceptor).record;
-        if ballot < record.promised {
-            let message = CommitMessage::Rejected { attempt, promised: record.promised };
-            return effects.push(Effect::Send { timeline: ballot.timeline, message, gate: Gate::Open });
+        // The state under the names of a batch's members does not change once the batch has a record.
+        let names =
+            std::iter::once(attempt).chain(descriptor.links().iter().map(|link| link.member).filter(|_| is_new));
+        let records = names.filter_map(|name| self.acceptors.get(&name)).map(|acceptor| &acceptor.record);
+        let promised = records.clone().map(|record| record.promised).max().unwrap_or_default();
+        if ballot < promised {
+            return effects.push(refuse(CommitMessage::Rejected { promised }));
         }
+        if is_new {
+            let accepted = records.filter_map(|record| record.accepted).max_by_key(|&(ballot, _)| ballot);
+            self.insert_acceptor(AcceptorRecord { descriptor, promised, accepted });
+        }
+        let record = &mut self.acceptors.get_mut(&attempt).expect("the record exists").record;
         record.promised = ballot;
         let message = match decision {
             None => CommitMessage::Phase1b { attempt, ballot, acceptor, accepted: record.accepted },
@@ -342,9 +466,9 @@ impl Site {
         effects.push(Effect::Send { timeline: ballot.timeline, message, gate: Gate::Commit });
     }
 
-    fn handle_finished(&mut self, attempt: AttemptId, participant: TimelineId, effects: &mut Vec<Effect>) {
+    fn handle_finished(&mut self, attempt: AttemptId, voter: (AttemptId, TimelineId), effects: &mut Vec<Effect>) {
         let Some(acceptor) = self.acceptors.get_mut(&attempt) else { return };
-        acceptor.unfinished.remove(&participant);
+        acceptor.unfinished.remove(&voter);
         if !acceptor.unfinished.is_empty() {
             return;
         }
@@ -364,7 +488,8 @@ impl Site {
 
     fn forget(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
         self.close(attempt);
-        if self.acceptors.remove(&attempt).is_some() {
+        if let Some(acceptor) = self.acceptors.remove(&attempt) {
+            acceptor.record.descriptor.links().iter().for_each(|link| _ = self.acceptor_links.remove(&link.member));
             effects.push(Effect::DeleteAcceptorRecord { attempt });
         }
     }
@@ -379,6 +504,10 @@ fn release_if_empty<V>(map: &mut BTreeMap<AttemptId, V>) {
 
 fn send_vote(vote: &PreparedVote, effects: &mut Vec<Effect>) {
     let &PreparedVote { ref descriptor, participant_index, timestamp } = vote;
+    if matches!(descriptor.role, Role::Member { .. }) {
+        let report = Report::Prepared { participant_index, timestamp };
+        return effects.push(Effect::Report { attempt: descriptor.id, report, gate: Gate::Commit });
+    }
     for &timeline in &descriptor.acceptors[..QUORUM_SIZE] {
         let attempt = descriptor.id;
         let descriptor = (participant_index == 0).then(|| descriptor.clone());
@@ -387,7 +516,12 @@ fn send_vote(vote: &PreparedVote, effects: &mut Vec<Effect>) {
     }
 }
 
-fn broadcast(timelines: impl IntoIterator<Item = TimelineId>, message: &CommitMessage, effects: &mut Vec<Effect>) {
-    let create_effect = |timeline| Effect::Send { timeline, message: message.clone(), gate: Gate::Open };
+fn broadcast(
+    timelines: impl IntoIterator<Item = TimelineId>,
+    message: &CommitMessage,
+    gate: Gate,
+    effects: &mut Vec<Effect>,
+) {
+    let create_effect = |timeline| Effect::Send { timeline, message: message.clone(), gate };
     effects.extend(timelines.into_iter().map(create_effect));
 }

@@ -12,10 +12,13 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use vatline_commit::{CommitMessage, QUORUM_SIZE};
 use vatline_model::{Epoch, NodeId, TimelineId};
 
 use crate::{
     Host,
+    executor::choose_link_acceptors,
+    router::Health,
     shared::Shared,
     timers::Timer,
     wire::{Body, Reply, Request, Routed},
@@ -28,6 +31,9 @@ const RATE_WINDOW: Duration = Duration::from_millis(50);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than an election.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(3);
+/// In requests per second. Above it, the prepares of an ordinary batch share frames, and linked members would not.
+const MAX_LINKED_RATE_PER_NODE: f64 = 50.0;
+const LINK_SUSPENSION_TIME: Duration = Duration::from_secs(10);
 const AGGREGATOR_COUNT: usize = 3;
 /// An aggregator is replaced when the others have sent this many frames since its last.
 const MAX_MISSED_FRAMES: u32 = 24;
@@ -38,6 +44,8 @@ pub(crate) struct Announcement {
     pub leader: NodeId,
     pub epoch: Epoch,
     pub aggregators: Vec<NodeId>,
+    /// The acceptors of linked members. `None` while members should not be linked.
+    pub link_acceptors: Option<[TimelineId; 3]>,
 }
 
 /// The recent requests for the timelines that this node leads.
@@ -45,8 +53,12 @@ pub(crate) struct Announcement {
 struct Arrivals {
     counted_since: Duration,
     counts: FxHashMap<TimelineId, u32>,
+/// The counts of the window before.
+previous_counts: FxHashMap<TimelineId, u32>,
     /// The number of frames from other aggregators since each aggregator's last.
     missed_frame_counts: BTreeMap<(TimelineId, NodeId), u32>,
+    /// The time until which each timeline announces no acceptors for linked members.
+    link_suspensions: BTreeMap<TimelineId, Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +77,17 @@ impl Aggregation {
         (host.now.monotonic < *time + ANNOUNCEMENT_LIFETIME).then_some(announcement)
     }
 
+    /// Returns `None` if the last announcement is overdue, because a linked member holds locks while it waits.
+    pub fn get_link_acceptors(&self, host: &Host, timeline: TimelineId) -> Option<[TimelineId; 3]> {
+        let (announcement, time) = self.announcements.get(&timeline)?;
+        announcement.link_acceptors.filter(|_| host.now.monotonic < *time + ANNOUNCEMENT_INTERVAL * 3 / 2)
+    }
+
+    /// From the next announcement on, members of `timeline` are not linked for a time.
+    pub fn suspend_links(&mut self, host: &Host, timeline: TimelineId) {
+        self.arrivals.link_suspensions.insert(timeline, host.now.monotonic + LINK_SUSPENSION_TIME);
+    }
+
     pub fn remove_announcement(&mut self, timeline: TimelineId) {
         self.announcements.remove(&timeline);
     }
@@ -80,13 +103,20 @@ impl Shared {
     /// Counts a request for a timeline that this node leads, and announces the timeline while there are many.
     pub fn record_arrival(&mut self, host: &Host, epoch: Epoch, routed: &Routed) {
         // The other kinds follow from these, or arrive in bursts of one attempt.
-        let is_counted = matches!(routed.request, Request::Fetch(_) | Request::Prepare(_) | Request::Enqueue(_));
+        let is_counted = matches!(
+            routed.request,
+            Request::Fetch(_)
+                | Request::Prepare(_)
+                | Request::Enqueue(_)
+                | Request::Commit(CommitMessage::Phase1a { .. })
+        );
         if !is_counted || routed.origin == self.node || self.node_count < self.settings.min_aggregation_nodes {
             return;
         }
         let (now, Aggregation { arrivals, announcements, .. }) = (host.now.monotonic, &mut self.aggregation);
         if now > arrivals.counted_since + RATE_WINDOW {
-            arrivals.counts.clear();
+            std::mem::swap(&mut arrivals.counts, &mut arrivals.previous_counts);
+arrivals.counts.clear();
             arrivals.counted_since = now;
         }
         let count = arrivals.counts.entry(routed.timeline).or_default();
@@ -130,12 +160,29 @@ impl Shared {
         let counts = &mut self.aggregation.arrivals.missed_frame_counts;
         counts.retain(|(other, node), _| *other != timeline || aggregators.contains(node));
         aggregators.iter().for_each(|&node| _ = counts.entry((timeline, node)).or_default());
-        let announcement = Announcement { timeline, leader: self.node, epoch, aggregators };
+        let arrival_count = self.aggregation.arrivals.previous_counts.get(&timeline).copied().unwrap_or(0);
+let is_dense = f64::from(arrival_count) > MAX_LINKED_RATE_PER_NODE * RATE_WINDOW.as_secs_f64() * nodes.len() as f64;
+let suspensions = &mut self.aggregation.arrivals.link_suspensions;
+        suspensions.retain(|_, until| host.now.monotonic < *until);
+        let link_acceptors = if is_dense || suspensions.contains_key(&timeline) {
+            None
+        } else {
+            let previous = self.aggregation.get_announcement(host, timeline).and_then(|last| last.link_acceptors);
+            previous
+                .filter(|acceptors| self.are_acceptors_healthy(acceptors))
+                .or_else(|| choose_link_acceptors(self, host, timeline))
+        };
+        let announcement = Announcement { timeline, leader: self.node, epoch, aggregators, link_acceptors };
         for node in nodes.into_iter().filter(|&node| node != announcement.leader) {
             self.reply(node, Reply::Announcement(announcement.clone()));
         }
         self.is_relaying = true;
         self.aggregation.announcements.insert(timeline, (announcement, host.now.monotonic));
+    }
+
+    /// Returns true if ballot 0 can succeed.
+    pub fn are_acceptors_healthy(&self, acceptors: &[TimelineId; 3]) -> bool {
+        acceptors[..QUORUM_SIZE].iter().all(|&acceptor| self.router.get_health(acceptor) == Health::Healthy)
     }
 
     pub fn handle_announcement(&mut self, host: &mut Host, announcement: Announcement) {

@@ -165,6 +165,14 @@ impl Shared {
         Some(Route::Direct(node))
     }
 
+    /// Returns true if a request that took `route` should be repeated, because it would now go elsewhere.
+    pub fn has_better_route(&self, host: &Host, timeline: TimelineId, route: Route) -> bool {
+        match route {
+            Route::Direct(node) => Some(node) != self.router.choose_node(host, timeline),
+            Route::Aggregated { .. } => self.is_route_broken(host, timeline, route),
+        }
+    }
+
     /// Returns true if a request that took `route` has probably been lost.
     pub fn is_route_broken(&self, host: &Host, timeline: TimelineId, route: Route) -> bool {
         match route {

@@ -10,6 +10,7 @@ use crate::{
     aggregation::Announcement,
     cells::{Fetched, RowWork, Work},
     claim::Claim,
+    executor::{Amendments, MemberLink},
     gathering::{VoteGroup, Votes},
     outcomes::Verdict,
 };
@@ -226,6 +227,8 @@ pub(crate) enum Refusal {
     },
     /// The work creates an object of a class that a deploy is dropping.
     ClassRetired,
+    /// A member of the batch can no longer be linked.
+    MemberClosed,
 }
 
 /// A transaction that its root has forwarded to the leader of a hot row.
@@ -247,16 +250,20 @@ pub(crate) struct Member {
     pub leaders: Vec<(TimelineId, NodeId)>,
     /// Its other hot rows, with its locks on them.
     pub hot_rows: Vec<(RowAddress, RowWork)>,
+    /// `None` if its other timelines prepare with the batch.
+    pub link: Option<MemberLink>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MemberResult {
     /// The verdict is durable.
     Settled(Verdict),
+    /// The batch of a linked member has committed, and its root tells its participants.
+    Linked { verdict: Verdict, timestamp: Timestamp, amendments: Amendments },
     /// The member had no effect. `refused_rows` are those of its rows that were locked or stale.
     Ejected { refused_rows: Vec<RowAddress> },
     /// The member had no effect, because it needs a row that it did not bring, or cannot run in a batch.
     Incomplete,
-    /// The member's batch may have committed.
+    /// The member's batch may have committed, or the queue had no time for it. It says nothing against the member.
     Unknown,
 }

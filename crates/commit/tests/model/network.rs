@@ -61,7 +61,7 @@ impl Network {
                 let mut learner = learner.clone();
                 if let Some(conclusion) = learner.handle_report(report) {
                     self.send(Intern::new(Packet::Conclusion(conclusion)), descriptor);
-                    for (participant, message) in learner.announce(conclusion) {
+                    for (participant, message) in learner.announce(conclusion, &[]) {
                         self.send(Intern::new(Packet::Message(participant, message)), descriptor);
                     }
                 } else if visited.insert(learner.clone()) {

@@ -6,7 +6,7 @@
 
 use internment::Intern;
 use stateright::{Model, Property};
-use vatline_commit::{AttemptId, Ballot, CommitMessage, Descriptor, Participants, Report};
+use vatline_commit::{AttemptId, Ballot, CommitMessage, Descriptor, Participants, Report, Role};
 use vatline_model::{NodeId, TimelineId, Timestamp};
 
 use crate::{
@@ -76,7 +76,7 @@ impl Protocol {
         let descriptor = Descriptor {
             id: AttemptId { start: Timestamp(100), executor: NodeId(1), incarnation: 0 },
             participants: Participants::new(participants.clone()),
-            acceptors: acceptors.map(TimelineId),
+            acceptors: acceptors.map(TimelineId), role: Role::Independent,
         };
         Self {
             descriptor,

@@ -12,7 +12,7 @@ use crate::draw_duration;
 /// For each frame, request or response, at its sender and again at its receiver.
 const FRAME_TIME: Duration = Duration::from_micros(240);
 /// Stands for everything that grows with the content: encoding, encryption and execution.
-const BYTE_TIME: Duration = Duration::from_nanos(100);
+const BYTE_TIME: Duration = Duration::from_nanos(60);
 const SYNC_TIME: Duration = Duration::from_micros(60);
 /// The host takes the core away about this often, for a log-uniform time of up to `MAX_STALL_TIME`.
 const MEAN_STALL_INTERVAL: Duration = Duration::from_millis(500);

@@ -212,6 +212,13 @@ impl Workspace {
         }
     }
 
+    /// Removes and returns the work of every timeline but `kept`.
+    pub fn extract_other_works(&mut self, kept: TimelineId) -> BTreeMap<TimelineId, Work> {
+        let rows = self.rows.extract_if(.., |address, _| address.timeline != kept).collect();
+        let works = self.works.extract_if(.., |&timeline, _| timeline != kept).collect();
+        Self { rows, works, ..Self::default() }.split_by_timeline(true)
+    }
+
     pub fn into_works(self) -> Works {
         self.split_by_timeline(true).into_iter().map(|(timeline, work)| (timeline, Arc::new(work))).collect()
     }

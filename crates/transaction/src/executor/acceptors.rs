@@ -39,11 +39,7 @@ pub(super) fn choose_acceptors(
     while chosen.len() < 3 {
         let mut best = choose_independent(shared, host, &chosen, candidates.iter().copied());
         if best.is_none_or(|(risk, _)| risk > 0 && chosen.len() == 2) {
-            let vat_count = Some(host.placement.get_witness_count()).filter(|&count| count > 0)?;
-            // Consecutive timelines are on different copysets.
-            let first = shared.random.random_range(0..vat_count);
-            let witnesses = (0..vat_count.min(4 * MAX_CANDIDATES as u32))
-                .map(|offset| TimelineId(1 + (first + offset) % vat_count));
+            let witnesses = draw_witnesses(shared, host)?;
             best = best
                 .into_iter()
                 .chain(choose_independent(shared, host, &chosen, witnesses))
@@ -52,6 +48,23 @@ pub(super) fn choose_acceptors(
         chosen.push(best?.1);
     }
     chosen.into_inner().ok()
+}
+
+/// Chooses the acceptors of the batches of linked members in `hot`. They are independent of it, if that is possible.
+pub(crate) fn choose_link_acceptors(shared: &mut Shared, host: &Host, hot: TimelineId) -> Option<[TimelineId; 3]> {
+    let mut chosen = vec![hot];
+    for _ in 0..3 {
+        let witnesses = draw_witnesses(shared, host)?;
+        chosen.push(choose_independent(shared, host, &chosen, witnesses).filter(|(risk, _)| *risk < usize::MAX)?.1);
+    }
+    chosen[1..].try_into().ok()
+}
+
+fn draw_witnesses(shared: &mut Shared, host: &Host) -> Option<impl Iterator<Item = TimelineId> + use<>> {
+    let vat_count = Some(host.placement.get_witness_count()).filter(|&count| count > 0)?;
+    // Consecutive timelines are on different copysets.
+    let first = shared.random.random_range(0..vat_count);
+    Some((0..vat_count.min(4 * MAX_CANDIDATES as u32)).map(move |offset| TimelineId(1 + (first + offset) % vat_count)))
 }
 
 /// Returns the first candidate with the lowest risk of failing together with one of `chosen`, and that risk.
@@ -69,7 +82,9 @@ fn choose_independent(
         };
         let is_usable = !replicas.is_empty() && shared.router.get_health(candidate) == Health::Healthy;
         let risk = if is_usable {
-            chosen.iter().map(count_shared_nodes).max().unwrap_or(0).saturating_sub(1)
+            // The votes for a busy timeline would wait at its aggregators.
+            let is_busy = shared.aggregation.get_announcement(host, candidate).is_some();
+            2 * chosen.iter().map(count_shared_nodes).max().unwrap_or(0).saturating_sub(1) + usize::from(is_busy)
         } else {
             usize::MAX
         };

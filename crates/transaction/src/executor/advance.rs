@@ -9,7 +9,8 @@ use vatline_model::{
 };
 
 use super::{
-    JobId, Origin, Phase, Transaction, acceptors::Preference, admission::describe_unavailable, source::LocalSource,
+    JobId, Origin, Phase, Transaction, acceptors::Preference, admission::describe_unavailable,
+    attempts::plan_independent, source::LocalSource,
 };
 use crate::{
     Host, Output, Transactions,
@@ -208,8 +209,14 @@ impl Transactions {
             }
             Some(destination) => self.forward(host, transaction, destination, works, inputs),
             None => {
-                match self.start_attempt(host, transaction.id, Preference::Prefer(root), transaction.priority, &works) {
-                    Ok(()) => {
+                match self.start_attempt(
+                    host,
+                    transaction.id,
+                    plan_independent(Preference::Prefer(root)),
+                    transaction.priority,
+                    &works,
+                ) {
+                    Ok(_) => {
                         self.shared.counters.attempts_total += 1;
                         self.suspend(host, transaction, Phase::Committing { verdict, works });
                     }
@@ -226,8 +233,10 @@ impl Transactions {
         conclusion: Conclusion,
         refusals: Vec<(TimelineId, Refusal)>,
     ) {
-        let Phase::Committing { verdict, works } = std::mem::replace(&mut transaction.phase, Phase::Ready) else {
-            unreachable!("the owner of an attempt is committing");
+        let (verdict, works) = match std::mem::replace(&mut transaction.phase, Phase::Ready) {
+            Phase::Committing { verdict, works } => (verdict, works),
+            Phase::Linking(linking) => return self.conclude_linking(host, transaction, *linking, conclusion, refusals),
+            phase => unreachable!("the owner of an attempt has phase={phase:?}"),
         };
         match conclusion {
             Conclusion::Committed(_) => {
@@ -268,6 +277,7 @@ impl Transactions {
                         .map(|(key, _)| RowAddress { timeline, key });
                     transaction.exact_rows.extend(addresses);
                 }
+                Refusal::MemberClosed => {}
                 // It runs again on the new code, or on the old if the deploy is refused.
                 Refusal::ClassRetired => {
                     host.placement.request_refresh();
@@ -437,7 +447,7 @@ impl Transactions {
         transaction.phase = if is_blocked_by_job { Phase::InBackground } else { phase };
         match transaction.phase {
             Phase::Ready => self.executor.resumed.push_back(transaction.id),
-            Phase::Committing { .. } | Phase::InBackground | Phase::Repeating => {}
+            Phase::Committing { .. } | Phase::Linking(_) | Phase::InBackground | Phase::Repeating => {}
             _ if transaction.has_timer => {}
             _ => {
                 transaction.has_timer = true;
@@ -465,7 +475,10 @@ impl Transactions {
     pub(crate) fn handle_task_timer(&mut self, host: &mut Host, id: TaskId) {
         let Some(mut transaction) = self.executor.waiting.remove(&id) else { return self.poll_queue(host, id) };
         transaction.has_timer = false;
-        if matches!(transaction.phase, Phase::Ready | Phase::Committing { .. } | Phase::InBackground) {
+        if matches!(
+            transaction.phase,
+            Phase::Ready | Phase::Committing { .. } | Phase::Linking(_) | Phase::InBackground
+        ) {
             self.executor.waiting.insert(id, transaction);
             return;
         }

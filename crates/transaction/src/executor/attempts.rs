@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use vatline_commit::{AttemptId, Conclusion, Descriptor, Learner, Participants, QUORUM_SIZE, Report};
+use vatline_commit::{AttemptId, Conclusion, Descriptor, Learner, Participants, QUORUM_SIZE, Report, Role};
 use vatline_model::TimelineId;
 
-use super::acceptors::{Preference, choose_acceptors};
+use super::{
+    Amendments, Phase,
+    acceptors::{Preference, choose_acceptors},
+    get_link_timeout,
+};
 use crate::{
     Host, Transactions,
     cells::Works,
     leader::Freshness,
     router::{Health, Route},
+    shared::Shared,
     timers::Timer,
     wire::{Prepare, Priority, Refusal, Request, TaskId},
 };
@@ -25,6 +30,22 @@ pub(super) struct Attempt {
     routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
     started_at: Duration,
+    /// It is a member, and has been sent to its linker, which is then its only route.
+    is_enqueued: bool,
+}
+
+pub(super) struct Plan {
+    pub acceptors: [TimelineId; 3],
+    pub role: Role,
+}
+
+/// Returns the planner of an attempt that is neither a member nor a batch of linked members.
+pub(super) fn plan_independent(
+    preference: Preference,
+) -> impl FnOnce(&mut Shared, &Host, &[TimelineId]) -> Option<Plan> {
+    move |shared, host, participants| {
+        Some(Plan { acceptors: choose_acceptors(shared, host, participants, preference)?, role: Role::Independent })
+    }
 }
 
 impl Transactions {
@@ -33,29 +54,33 @@ impl Transactions {
         &mut self,
         host: &mut Host,
         owner: TaskId,
-        preference: Preference,
+        create_plan: impl FnOnce(&mut Shared, &Host, &[TimelineId]) -> Option<Plan>,
         priority: Priority,
         works: &Works,
-    ) -> Result<(), Vec<(TimelineId, Refusal)>> {
-        for (&timeline, work) in works {
+    ) -> Result<AttemptId, Vec<(TimelineId, Refusal)>> {
+        let participants: SmallVec<[TimelineId; 8]> = works.keys().copied().collect();
+        let Some(Plan { acceptors, role }) = create_plan(&mut self.shared, host, &participants) else {
+            host.placement.request_refresh();
+            return Err(Vec::new());
+        };
+        let linker = if let Role::Member { linker } = role { Some(linker) } else { None };
+        for (&timeline, work) in works.iter().filter(|(timeline, _)| Some(**timeline) != linker) {
             if let Some(leader) = self.leaders.get_mut(&timeline) {
                 let checked = leader.check_work(&self.shared, host, work, priority, Freshness::Current);
                 checked.map_err(|refusal| vec![(timeline, refusal)])?;
             }
         }
-        let participants: SmallVec<[TimelineId; 8]> = works.keys().copied().collect();
-        let Some(acceptors) = choose_acceptors(&mut self.shared, host, &participants, preference) else {
-            host.placement.request_refresh();
-            return Err(Vec::new());
-        };
         let id = self.shared.create_attempt_id(host.now);
-        let vote_groups = self.shared.assign_vote_groups(host, &participants);
-        let descriptor = Descriptor { id, participants: Participants::new(participants), acceptors };
+        let vote_groups =
+            if linker.is_none() { self.shared.assign_vote_groups(host, &participants) } else { Vec::new() };
+        let descriptor = Descriptor { id, participants: Participants::new(participants), acceptors, role };
         let acceptor_leaders = std::array::from_fn(|index| {
             works.contains_key(&acceptors[index]).then(|| self.shared.router.choose_node(host, acceptors[index]))?
         });
         let mut routes = Vec::with_capacity(works.len());
-        for (index, (&timeline, work)) in works.iter().enumerate() {
+        for (index, (&timeline, work)) in
+            works.iter().enumerate().filter(|(_, (timeline, _))| Some(**timeline) != linker)
+        {
             let prepare = Prepare {
                 descriptor: descriptor.clone(),
                 participant_index: index as u32,
@@ -69,7 +94,7 @@ impl Transactions {
         routes.extend(
             acceptors[..QUORUM_SIZE]
                 .iter()
-                .filter(|acceptor| !works.contains_key(acceptor))
+                .filter(|acceptor| linker.is_none() && !works.contains_key(acceptor))
                 .map(|&witness| (witness, None)),
         );
         let attempt = Attempt {
@@ -78,10 +103,11 @@ impl Transactions {
             routes,
             refusals: Vec::new(),
             started_at: host.now.monotonic,
+            is_enqueued: false,
         };
         self.executor.attempts.insert(id, attempt);
         self.shared.schedule(host.now, self.shared.settings.probe_delay, Timer::Attempt(id));
-        Ok(())
+        Ok(id)
     }
 
     pub(crate) fn handle_refusal(&mut self, id: AttemptId, timeline: TimelineId, refusal: Refusal) {
@@ -91,17 +117,44 @@ impl Transactions {
     }
 
     pub(crate) fn handle_report(&mut self, host: &mut Host, id: AttemptId, report: Report) {
-        if let Some(conclusion) =
-            self.executor.attempts.get_mut(&id).and_then(|attempt| attempt.learner.handle_report(report))
-        {
-            self.conclude_attempt(host, id, conclusion);
+        let Some(attempt) = self.executor.attempts.get_mut(&id) else { return };
+        match attempt.learner.handle_report(report) {
+            Some(conclusion) => self.conclude_attempt(host, id, conclusion),
+            None if !attempt.is_enqueued => self.send_prepared_member(host, id),
+            None => {}
         }
+    }
+
+    /// Sends a member to its linker, once all its other participants have voted.
+    fn send_prepared_member(&mut self, host: &mut Host, id: AttemptId) {
+        let attempt = self.executor.attempts.get_mut(&id).expect("the attempt is running");
+        let Some(timestamp) = attempt.learner.get_link_timestamp() else { return };
+        let Some(Phase::Linking(linking)) = self.executor.waiting.get(&attempt.owner).map(|owner| &owner.phase) else {
+            unreachable!("the owner of a member is linking");
+        };
+        let (linker, mut member) = (linking.hot.timeline, linking.member.clone());
+        member.link.iter_mut().for_each(|link| link.timestamp = timestamp);
+        attempt.routes = vec![(linker, self.shared.send_request(host, linker, Request::Enqueue(member), false))];
+        attempt.is_enqueued = true;
     }
 
     /// Gives up on ballot 0 when a timeline that it needs has failed, instead of leaving the locks to their timeout.
     pub(crate) fn handle_attempt_timer(&mut self, host: &mut Host, id: AttemptId) {
         let Some(attempt) = self.executor.attempts.get(&id) else { return };
         let shared = &mut self.shared;
+        if attempt.is_enqueued {
+            let (linker, route) = attempt.routes[0];
+            if host.now.monotonic > attempt.started_at + get_link_timeout(&shared.settings)
+                || shared.probe_timeline(host, linker) == Health::Unavailable
+            {
+                return self.conclude_attempt(host, id, Conclusion::Unknown);
+            }
+            shared.schedule(host.now, shared.settings.probe_delay / 4, Timer::Attempt(id));
+            if route.is_some_and(|route| shared.has_better_route(host, linker, route)) {
+                self.send_prepared_member(host, id);
+            }
+            return;
+        }
         // Probing every participant of a large batch costs more than the batch. Its members bring fresh routes instead,
         // and their roots find a failed participant when they fetch from it again.
         let is_probed =
@@ -121,24 +174,38 @@ impl Transactions {
     }
 
     fn conclude_attempt(&mut self, host: &mut Host, id: AttemptId, conclusion: Conclusion) {
-        let Attempt { learner, owner, refusals, .. } =
-            self.executor.attempts.remove(&id).expect("the attempt is running");
-        if let Conclusion::Committed(timestamp) = conclusion {
-            self.shared.clock.observe(host.now, timestamp);
-        }
-        // One recovery decides for all. Hundreds would interrupt each other, and each winner would tell every participant.
-        let queue = self.executor.queues.get(&owner);
-        let recovering_timeline = queue.map(|queue| queue.address.timeline).filter(|timeline| {
-            conclusion == Conclusion::Unknown && self.leaders.get(timeline).is_some_and(|leader| leader.has_voted(id))
-        });
-        for (timeline, message) in learner.announce(conclusion) {
-            if recovering_timeline.is_none_or(|recovering| recovering == timeline) {
-                self.shared.send_request(host, timeline, Request::Commit(message), false);
-            }
-        }
+        let Attempt { owner, refusals, .. } = self.end_attempt(host, id, conclusion, &Amendments::new());
         match self.executor.waiting.remove(&owner) {
             Some(transaction) => self.conclude_transaction(host, transaction, conclusion, refusals),
             None => self.conclude_batch(host, owner, conclusion, refusals),
         }
+    }
+
+    /// Removes the attempt, and tells its participants.
+    pub(super) fn end_attempt(
+        &mut self,
+        host: &mut Host,
+        id: AttemptId,
+        conclusion: Conclusion,
+        amendments: &Amendments,
+    ) -> Attempt {
+        let attempt = self.executor.attempts.remove(&id).expect("the attempt is running");
+        if let Conclusion::Committed(timestamp) = conclusion {
+            self.shared.clock.observe(host.now, timestamp);
+        }
+        // One recovery decides for all. Hundreds would interrupt each other, and each winner would tell every participant.
+        let own_timeline = match self.executor.waiting.get(&attempt.owner) {
+            Some(transaction) => matches!(transaction.phase, Phase::Linking(_)).then(|| transaction.get_root()),
+            None => self.executor.queues.get(&attempt.owner).map(|queue| queue.address.timeline),
+        };
+        let recovering_timeline = own_timeline.filter(|timeline| {
+            conclusion == Conclusion::Unknown && self.leaders.get(timeline).is_some_and(|leader| leader.has_voted(id))
+        });
+        for (timeline, message) in attempt.learner.announce(conclusion, amendments) {
+            if recovering_timeline.is_none_or(|recovering| recovering == timeline) {
+                self.shared.send_request(host, timeline, Request::Commit(message), false);
+            }
+        }
+        attempt
     }
 }

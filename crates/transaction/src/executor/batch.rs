@@ -5,21 +5,25 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
+use bytes::Bytes;
 use smallvec::SmallVec;
-use vatline_commit::Conclusion;
+use vatline_commit::{Conclusion, Link, Role};
 use vatline_model::{Execution, Key, Row, RowAddress, TimelineId, Urgency};
 
 use super::{
+    Amendments, MemberLink,
     acceptors::Preference,
+    attempts::{Plan, plan_independent},
     queue::{Queue, Queued},
-    source::LocalSource,
+    source::{LinkedSource, LocalSource},
 };
 use crate::{
     Host, Transactions,
-    cells::{Works, Workspace, WorkspaceTurn},
+    cells::{Fetched, Works, Workspace, WorkspaceTurn},
     claim::execute_turn,
     leader::{Freshness, Gated},
     outcomes::Verdict,
@@ -32,6 +36,11 @@ const SLICE_TIME: Duration = Duration::from_millis(2);
 /// The same while the previous batch commits. Nothing waits for these executions yet.
 pub(crate) const EARLY_SLICE_TIME: Duration = Duration::from_micros(500);
 const MAX_BATCH_BYTES: usize = 4 << 20;
+/// On a large cluster. Each participant gets a frame and stores the list of all, so more would outlast the timeouts.
+const MAX_BATCH_PARTICIPANTS: usize = 768;
+/// Linking is suspended when about one in 8 members is prepared in vain.
+const MISMATCH_COST: u32 = 8;
+const MAX_MISMATCH_SCORE: u32 = 4 * MISMATCH_COST;
 /// How long after a refusal the queue keeps reserving a row.
 const SHARING_TIME: Duration = Duration::from_secs(1);
 /// A member whose batches aborted this often goes back to its root.
@@ -44,11 +53,19 @@ pub(super) struct Executed {
     verdict: Verdict,
     addresses: Vec<RowAddress>,
     timelines: SmallVec<[TimelineId; 8]>,
+    /// Empty unless it is linked.
+    amendments: Amendments,
 }
 
 #[derive(Default)]
 pub(super) struct Forming {
     pub members: Vec<Executed>,
+    /// Those that cannot share a batch with `members`.
+    pub skipped: Vec<Queued>,
+    /// Set by the first member that uses another timeline: the acceptors if it is linked, or else `None`.
+    link_acceptors: Option<Option<[TimelineId; 3]>>,
+    /// The participants of its attempt, counted once for each member.
+    participant_count: usize,
     workspace: Workspace,
     /// Two copies of one transaction must not share a batch.
     claims: BTreeSet<(TimelineId, Key)>,
@@ -74,6 +91,8 @@ impl Transactions {
         let time_limit = host.engine.get_busy_time() + slice_time;
         while queue.forming.members.len() < self.shared.settings.max_batch_members
             && queue.forming.byte_count < MAX_BATCH_BYTES
+            && (queue.forming.participant_count < MAX_BATCH_PARTICIPANTS
+                || self.shared.node_count < self.shared.settings.min_aggregation_nodes)
             && queue.committing.as_ref().is_none_or(|batch| batch.predicted_rows.is_some())
             && !queue.members.is_empty()
             && can_continue(queue)
@@ -82,9 +101,14 @@ impl Transactions {
                 return true;
             }
             let queued = queue.members.pop_front().expect("the queue is not empty");
-            if let Err((queued, result)) = self.execute_member(host, queue, queued) {
+            let link_acceptors = queued.member.link.as_ref().map(|link| link.acceptors);
+            if !queued.member.is_confined_to(queue.address.timeline)
+                && *queue.forming.link_acceptors.get_or_insert(link_acceptors) != link_acceptors
+            {
+                queue.forming.skipped.push(queued);
+            } else if let Err((queued, result)) = self.execute_member(host, queue, queued) {
                 let hot_row = self.describe_hot_row(host, &queue.address);
-                self.dequeue(&queued.member, result, &hot_row);
+                self.dequeue(host, queue, &queued.member, result, &hot_row);
             }
         }
         false
@@ -97,8 +121,14 @@ impl Transactions {
         mut queued: Queued,
     ) -> Result<(), (Queued, MemberResult)> {
         let ejected = MemberResult::Ejected { refused_rows: Vec::new() };
-        let Queue { forming, committing, copies, .. } = queue;
-        let Member { invocation, claim, inputs, may_assume_absence, .. } = &mut *queued.member;
+        let hot = queue.address.timeline;
+        if queued.member.link.as_ref().is_some_and(|link| !self.can_link(host, hot, link)) {
+            return Err((queued, MemberResult::Unknown));
+        }
+        let Queue { forming, committing, copies, mismatch_score, .. } = queue;
+        let Member { invocation, claim, inputs, may_assume_absence, link, .. } = &mut *queued.member;
+        let mut no_inputs = Fetched::default();
+        let (inputs, prepared_inputs) = if link.is_some() { (&mut no_inputs, Some(inputs)) } else { (inputs, None) };
         let source = &mut LocalSource {
             leaders: &self.leaders,
             timelines: host.timelines,
@@ -110,28 +140,69 @@ impl Transactions {
         let source =
             &mut WorkspaceTurn { workspace: &mut forming.workspace, source, wall_time_ms: invocation.wall_time_ms };
         self.shared.counters.executions_total += 1;
-        let (execution, mut workspace) = execute_turn(host.engine, invocation, Some(claim), source);
+        let (execution, mut workspace) = match prepared_inputs {
+            Some(inputs) => {
+                execute_turn(host.engine, invocation, Some(claim), &mut LinkedSource { hot, batch: source, inputs })
+            }
+            None => execute_turn(host.engine, invocation, Some(claim), source),
+        };
         let verdict = match execution {
             Execution::Returned(result) => Ok(result),
             Execution::Failed(failure) => Err(failure),
+            _ if link.is_some() => return Err((queued, self.record_mismatch(host, hot, mismatch_score))),
             _ => return Err((queued, MemberResult::Incomplete)),
         };
         claim.record_verdict(&mut workspace, invocation, &verdict);
+        let mut amendments = Amendments::new();
+        if let Some(link) = link {
+            let Some(covered) = link.compute_amendments(&workspace.extract_other_works(hot)) else {
+                return Err((queued, self.record_mismatch(host, hot, mismatch_score)));
+            };
+            *mismatch_score = mismatch_score.saturating_sub(1);
+            amendments = covered;
+            workspace.get_work(hot);
+        }
         let timelines = workspace.list_timelines();
+        // A member that seemed confined to the hot timeline may no longer be.
+        if timelines[..] != [hot] && forming.link_acceptors.get_or_insert(None).is_some() {
+            return Err((queued, MemberResult::Incomplete));
+        }
         let is_healthy = timelines.iter().all(|&timeline| self.shared.router.get_health(timeline) == Health::Healthy);
         if !is_healthy || !forming.claims.insert((invocation.target.timeline, claim.get_key())) {
             return Err((queued, ejected));
         }
         let addresses = workspace.iter_addresses().cloned().collect();
-        forming.byte_count += workspace.get_written_byte_count();
+        forming.byte_count += workspace.get_written_byte_count()
+            + amendments.iter().flat_map(|(_, work)| work).map(Bytes::len).sum::<usize>();
+        forming.participant_count += timelines.len() - 1;
         forming.workspace.merge_member(workspace);
-        forming.members.push(Executed { queued, verdict, addresses, timelines });
+        forming.members.push(Executed { queued, verdict, addresses, timelines, amendments });
         Ok(())
+    }
+
+    /// Replaces the announced acceptors if they are those of `link`, and have failed.
+    fn can_link(&mut self, host: &Host, hot: TimelineId, link: &MemberLink) -> bool {
+        let leader = &self.leaders[&hot];
+        let are_acceptors_healthy = self.shared.are_acceptors_healthy(&link.acceptors);
+        if !are_acceptors_healthy && self.shared.aggregation.get_link_acceptors(host, hot) == Some(link.acceptors) {
+            self.shared.announce_aggregators(host, hot, leader.epoch);
+        }
+        are_acceptors_healthy && leader.can_link(link.attempt)
+    }
+
+    /// Returns the result of a linked member that needs more than it has prepared. Its next try is not linked.
+    fn record_mismatch(&mut self, host: &Host, hot: TimelineId, score: &mut u32) -> MemberResult {
+        *score += MISMATCH_COST;
+        if *score >= MAX_MISMATCH_SCORE {
+            *score = 0;
+            self.shared.aggregation.suspend_links(host, hot);
+        }
+        MemberResult::Ejected { refused_rows: Vec::new() }
     }
 
     /// Starts the attempt of the forming batch, if it has members.
     pub(super) fn commit_batch(&mut self, host: &mut Host, queue: &mut Queue, priority: Priority) {
-        let Forming { members, workspace, .. } = std::mem::take(&mut queue.forming);
+        let Forming { members, workspace, link_acceptors, .. } = queue.take_forming();
         if members.is_empty() {
             return;
         }
@@ -142,11 +213,25 @@ impl Transactions {
         let hot = queue.address.timeline;
         host.placement.record_load(hot, WRITES_PER_MEMBER * batch.members.len() as u64);
         self.shared.is_relaying = true;
-        if batch.works.keys().eq([&hot]) {
-            return self.commit_local_batch(host, queue, batch, priority);
-        }
-        match self.start_attempt(host, queue.id, Preference::Avoid(hot), priority, &batch.works) {
-            Ok(()) => {
+        let create_link = |executed: &Executed| {
+            Some(Link {
+                member: executed.queued.member.link.as_ref()?.attempt,
+                participants: executed.amendments.clone(),
+            })
+        };
+        let links: Arc<[Link]> = batch.members.iter().filter_map(create_link).collect();
+        let started = match link_acceptors.flatten().filter(|_| !links.is_empty()) {
+            Some(acceptors) => {
+                let plan = Plan { acceptors, role: Role::Batch(links) };
+                self.start_attempt(host, queue.id, |_, _, _| Some(plan), priority, &batch.works)
+            }
+            None if batch.works.keys().eq([&hot]) => return self.commit_local_batch(host, queue, batch, priority),
+            None => {
+                self.start_attempt(host, queue.id, plan_independent(Preference::Avoid(hot)), priority, &batch.works)
+            }
+        };
+        match started {
+            Ok(_) => {
                 let counters = &mut self.shared.counters;
                 counters.batches_total += 1;
                 counters.batch_members_total += batch.members.len() as u64;
@@ -167,7 +252,7 @@ impl Transactions {
         }
         leader.commit_directly(&mut self.shared, host, &batch.works[&hot]);
         for Executed { queued: Queued { member, .. }, verdict, .. } in batch.members {
-            let reply = member.create_reply(MemberResult::Settled(verdict), &hot_row);
+            let reply = queue.take_reply(&member, MemberResult::Settled(verdict), &hot_row);
             leader.after_commit(
                 &mut self.shared,
                 host,
@@ -205,9 +290,25 @@ impl Transactions {
                 }
             }
             let hot_row = this.describe_hot_row(host, &queue.address);
-            for Executed { queued, verdict, .. } in batch.members {
-                let result = if is_committed { MemberResult::Settled(verdict) } else { MemberResult::Unknown };
-                this.dequeue(&queued.member, result, &hot_row);
+            for Executed { queued: Queued { member, .. }, verdict, amendments, .. } in batch.members {
+                let result = match (conclusion, &member.link) {
+                    (Conclusion::Committed(timestamp), Some(_)) => {
+                        MemberResult::Linked { verdict, timestamp, amendments }
+                    }
+                    (Conclusion::Committed(_), None) => MemberResult::Settled(verdict),
+                    // The recovery of the batch tells the root. Any earlier reply would make it start another.
+                    (_, Some(link))
+                        if this
+                            .leaders
+                            .get(&queue.address.timeline)
+                            .is_some_and(|leader| !leader.can_link(link.attempt)) =>
+                    {
+                        queue.rounds.remove(&link.attempt);
+                        continue;
+                    }
+                    _ => MemberResult::Unknown,
+                };
+                this.dequeue(host, queue, &member, result, &hot_row);
             }
         });
     }
@@ -230,6 +331,7 @@ impl Transactions {
         for (timeline, refusal) in refusals {
             let rows = match refusal {
                 Refusal::Conflict(rows) if !rows.is_empty() => rows,
+                Refusal::MemberClosed => continue,
                 _ => {
                     refused_timelines.insert(timeline);
                     continue;
@@ -260,7 +362,7 @@ impl Transactions {
             let is_culprit =
                 !addresses.is_empty() || timelines.iter().any(|timeline| refused_timelines.contains(timeline));
             if is_culprit || queued.abort_count >= MAX_ABORTS {
-                self.dequeue(&queued.member, MemberResult::Ejected { refused_rows: addresses }, &hot_row);
+                self.dequeue(host, queue, &queued.member, MemberResult::Ejected { refused_rows: addresses }, &hot_row);
             } else {
                 queue.members.push_front(queued);
             }

@@ -3,14 +3,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use vatline_commit::Conclusion;
 use vatline_model::{Invocation, Key, Lane, Now, Row, RowAddress, TimelineId};
 
-use super::{Phase, Transaction, advance::Durability};
+use super::{Phase, Transaction, advance::Durability, linking::Linking};
 use crate::{
     Host, Transactions,
     cells::{Fetched, RowWork, Works},
     leader::touches_columns,
-    router::Health,
+    router::{Health, Route},
     wire::{Advice, HotRow, Member, MemberResult, Request, TaskId},
 };
 
@@ -160,18 +161,8 @@ impl Transactions {
             transaction.ejection_score = MAX_EJECTION_SCORE;
             return self.reserve(host, transaction, &works);
         }
-        // A stale member aborts its whole batch. The root's rows are the likeliest to change, and reserving them is free.
-        let root = transaction.get_root();
-        if let Some(leader) = self.leaders.get_mut(&root).filter(|_| works.len() > 1 || root != hot.timeline) {
-            if !leader.try_reserve(&mut self.shared, host, transaction.priority, works[&root].clone()) {
-                return self.reserve(host, transaction, &works);
-            }
-            if !transaction.reserved.contains(&root) {
-                transaction.reserved.push(root);
-            }
-        }
         transaction.round += 1;
-        let member = Member {
+        let member = Box::new(Member {
             key: hot.key.clone(),
             task: transaction.id,
             round: transaction.round,
@@ -187,8 +178,22 @@ impl Transactions {
                 .keys()
                 .filter_map(|&timeline| Some((timeline, self.shared.router.choose_node(host, timeline)?)))
                 .collect(),
-        };
-        let route = self.shared.send_request(host, hot.timeline, Request::Enqueue(Box::new(member)), false);
+            link: None,
+        });
+        if let Some(acceptors) = self.find_link_acceptors(host, &transaction, hot.timeline, &member) {
+            return self.start_linking(host, transaction, acceptors, Linking { hot, works, member, refusal: None });
+        }
+        // A stale member aborts its whole batch. The root's rows are the likeliest to change, and reserving them is free.
+        let root = transaction.get_root();
+        if let Some(leader) = self.leaders.get_mut(&root).filter(|_| works.len() > 1 || root != hot.timeline) {
+            if !leader.try_reserve(&mut self.shared, host, transaction.priority, works[&root].clone()) {
+                return self.reserve(host, transaction, &works);
+            }
+            if !transaction.reserved.contains(&root) {
+                transaction.reserved.push(root);
+            }
+        }
+        let route = self.shared.send_request(host, hot.timeline, Request::Enqueue(member), false);
         self.suspend(host, transaction, Phase::Forwarded { hot, works, route, sent_at: host.now.monotonic });
     }
 
@@ -200,21 +205,45 @@ impl Transactions {
         result: MemberResult,
         hot_row: Option<HotRow>,
     ) {
-        let is_expected = |transaction: &Transaction| {
-            transaction.round == round && matches!(transaction.phase, Phase::Forwarded { .. })
-        };
-        if !self.executor.waiting.get(&task).is_some_and(|transaction| is_expected(transaction)) {
+        let Some(transaction) = self.executor.waiting.get_mut(&task).filter(|transaction| transaction.round == round)
+        else {
             return;
-        }
-        let mut transaction = self.executor.waiting.remove(&task).expect("the transaction was just found");
-        let Phase::Forwarded { hot, works, .. } = std::mem::replace(&mut transaction.phase, Phase::Ready) else {
-            unreachable!()
+        };
+        let hot = match &mut transaction.phase {
+            Phase::Forwarded { hot, .. } => hot,
+            Phase::Linking(linking) => &linking.hot,
+            _ => return,
         };
         self.executor.hot_hints.update(host.now, hot.timeline, std::slice::from_ref(&hot.key), hot_row);
+        if let Phase::Linking(linking) = &mut transaction.phase {
+            let MemberResult::Linked { timestamp, amendments, .. } = &result else {
+                linking.refusal = Some(result);
+                return;
+            };
+            let attempt = linking.member.link.as_ref().expect("the member is linked").attempt;
+            self.end_attempt(host, attempt, Conclusion::Committed(*timestamp), amendments);
+        }
+        let mut transaction = self.executor.waiting.remove(&task).expect("the transaction was just found");
+        let (hot, works) = match std::mem::replace(&mut transaction.phase, Phase::Ready) {
+            Phase::Forwarded { hot, works, .. } => (hot, works),
+            Phase::Linking(linking) => (linking.hot, linking.works),
+            _ => unreachable!("the phase was just matched"),
+        };
         // The network may have duplicated the request, so a copy of the member may still be queued whatever the reply.
         transaction.is_in_doubt = true;
+        self.apply_member_result(host, transaction, &hot, &works, result);
+    }
+
+    pub(super) fn apply_member_result(
+        &mut self,
+        host: &mut Host,
+        mut transaction: Box<Transaction>,
+        hot: &RowAddress,
+        works: &Works,
+        result: MemberResult,
+    ) {
         match result {
-            MemberResult::Settled(verdict) => {
+            MemberResult::Settled(verdict) | MemberResult::Linked { verdict, .. } => {
                 let counters = &mut self.shared.counters;
                 let commit_count = if works.len() == 1 {
                     &mut counters.single_timeline_commits_total
@@ -228,15 +257,15 @@ impl Transactions {
             MemberResult::Ejected { refused_rows } => {
                 transaction.ejection_score += 1;
                 transaction.exact_rows.extend(refused_rows);
-                self.reserve(host, transaction, &works);
+                self.reserve(host, transaction, works);
             }
             MemberResult::Incomplete if works.is_empty() => {
-                self.executor.windows.set_predictable(&hot, false);
+                self.executor.windows.set_predictable(hot, false);
                 self.restart_in_doubt(host, transaction);
             }
             MemberResult::Incomplete => {
                 transaction.ejection_score += MAX_EJECTION_SCORE / 2;
-                self.reserve(host, transaction, &works);
+                self.reserve(host, transaction, works);
             }
             MemberResult::Unknown => self.restart_in_doubt(host, transaction),
         }
@@ -247,7 +276,8 @@ impl Transactions {
         let shared = &mut self.shared;
         let age = host.now.monotonic.saturating_sub(*sent_at);
         // A probe for each member of a slow queue would add to the load that makes it slow.
-        let is_late = age >= shared.settings.probe_delay * 4;
+        let is_aggregated = matches!(route, Some(Route::Aggregated { .. }));
+        let is_late = age >= shared.settings.probe_delay * if is_aggregated { 1 } else { 4 };
         let is_lost = route.is_some_and(|route| shared.is_route_broken(host, hot.timeline, route))
             || (is_late && shared.probe_timeline(host, hot.timeline) != Health::Healthy)
             || age > shared.settings.recovery_timeout * 2;

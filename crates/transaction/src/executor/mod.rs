@@ -14,6 +14,8 @@ mod backlog;
 mod batch;
 mod fetching;
 mod forwarding;
+mod linking;
+mod members;
 mod queue;
 mod repeats;
 mod round;
@@ -25,14 +27,19 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use acceptors::choose_link_acceptors;
 pub(crate) use admission::Target;
 pub use background::{BackgroundJob, JobId, JobResult};
 pub(crate) use batch::EARLY_SLICE_TIME;
+pub(crate) use linking::{Amendments, MemberLink, get_link_timeout};
 use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
 use vatline_model::{Epoch, Failure, Invocation, Lane, NodeId, Reference, RowAddress, TimelineId, Timestamp};
 
-use self::{attempts::Attempt, backlog::Backlog, forwarding::HotHints, queue::Queue, round::Round, shedding::Windows};
+use self::{
+    attempts::Attempt, backlog::Backlog, forwarding::HotHints, linking::Linking, queue::Queue, round::Round,
+    shedding::Windows,
+};
 use crate::{
     Requester,
     cells::{Fetched, Works},
@@ -87,6 +94,8 @@ enum Phase {
         route: Option<Route>,
         sent_at: Duration,
     },
+    /// Its attempt is a member, which prepares and then joins the queue of a hot row.
+    Linking(Box<Linking>),
     CheckingDeploy,
     InBackground,
     /// Until an earlier request with the same id has finished.

@@ -16,6 +16,8 @@ use std::{
     time::Duration,
 };
 
+use rustc_hash::FxHashMap;
+use vatline_commit::AttemptId;
 use vatline_model::{Row, RowAddress, TimelineId, Timestamp};
 
 use super::{
@@ -52,6 +54,8 @@ pub(super) struct Queue {
     pub address: RowAddress,
     /// Those that have not executed.
     pub members: VecDeque<Queued>,
+    /// The latest `round` of every member that has no reply yet, by [`Member::get_identity`].
+    pub rounds: FxHashMap<AttemptId, u32>,
     pub forming: Forming,
     pub committing: Option<Committing>,
     reservation: Option<Reservation>,
@@ -61,6 +65,8 @@ pub(super) struct Queue {
     pub copies: BTreeMap<RowAddress, (Row, Duration)>,
     /// Rises with each refused batch and falls with each committed one.
     pub refusal_score: u32,
+    /// Rises with each linked member whose prepared work does not cover its execution, and falls with each other one.
+    pub mismatch_score: u32,
 
     round: u32,
     /// The latest reservation found a row that differed from its copy, so executing early is likely to be wasted.
@@ -77,18 +83,23 @@ impl Queue {
     /// Discards the executions of the forming batch.
     pub fn dissolve_forming(&mut self) {
         if let Some(reservation) = &mut self.reservation {
-            reservation.member_count += self.forming.members.len();
+            reservation.member_count += self.forming.members.len() + self.forming.skipped.len();
         }
-        std::mem::take(&mut self.forming)
-            .members
-            .into_iter()
-            .rev()
-            .for_each(|executed| self.members.push_front(executed.queued));
+        let executed = self.take_forming().members;
+        executed.into_iter().rev().for_each(|executed| self.members.push_front(executed.queued));
+    }
+
+    /// Starts a new batch. The members that did not fit the last are the first of it.
+    pub fn take_forming(&mut self) -> Forming {
+        let mut forming = std::mem::take(&mut self.forming);
+        forming.skipped.drain(..).rev().for_each(|queued| self.members.push_front(queued));
+        forming
     }
 
     fn is_idle(&self) -> bool {
         self.members.is_empty()
             && self.forming.members.is_empty()
+            && self.forming.skipped.is_empty()
             && self.committing.is_none()
             && self.reservation.is_none()
     }
@@ -128,6 +139,13 @@ impl Transactions {
         member.leaders.iter().for_each(|&(timeline, leader)| self.shared.router.suggest_leader(timeline, leader));
         let id = self.executor.queue_ids.get(&address).copied().unwrap_or_else(|| self.create_queue(host, &address));
         self.update_queue(id, |this, queue| {
+            // Two copies of a transaction would abort the batch of the second. The first answers for both.
+            if let Some(round) = queue.rounds.get_mut(&member.get_identity()) {
+                *round = member.round.max(*round);
+                return;
+            }
+            queue.rounds.insert(member.get_identity(), member.round);
+            member.link.iter().for_each(|link| this.shared.clock.observe(host.now, link.timestamp));
             if let Some(leader) = this.leaders.get_mut(&timeline).filter(|_| !queue.is_idle()) {
                 // This also makes the row hot for a new leader, whose roots still know it as hot.
                 if member.columns.is_empty() {
@@ -150,9 +168,11 @@ impl Transactions {
             {
                 this.release_shared_rows(host, queue);
             }
-            if queue.members.len() >= this.shared.settings.max_queued_members {
-                let queue_delay =
-                    queue.members.front().map_or(Duration::ZERO, |oldest| host.now.monotonic - oldest.queued_at);
+            let queue_delay =
+                queue.members.front().map_or(Duration::ZERO, |oldest| host.now.monotonic - oldest.queued_at);
+            if queue.members.len() >= this.shared.settings.max_queued_members
+                || queue_delay > this.shared.settings.recovery_timeout / 2
+            {
                 let duration_ms = (queue_delay / 2).min(MAX_SHEDDING_TIME).as_millis() as u32;
                 this.shared.reply(member.priority.executor, Reply::QueueFull { task: member.task, duration_ms });
             }
@@ -177,7 +197,7 @@ impl Transactions {
         if !self.leaders.contains_key(&queue.address.timeline) {
             queue.dissolve_forming();
             self.release_shared_rows(host, queue);
-            self.eject_members(host, queue, |_| true, &MemberResult::Ejected { refused_rows: Vec::new() });
+            self.eject_members(host, queue, |_| true, &MemberResult::Unknown);
             return false;
         }
         if queue.reservation.is_none() {
@@ -213,23 +233,15 @@ impl Transactions {
         !queue.members.is_empty()
     }
 
-    /// A root gives up on a member at twice the age at which it expires. Executing such members, or reserving rows for
-    /// them, would keep the queue too long for every later one.
-    fn eject_expired_members(&mut self, host: &mut Host, queue: &mut Queue) {
-        let (now, timeout) = (host.now.monotonic, self.shared.settings.recovery_timeout);
-        while let Some(queued) = queue.members.pop_front_if(|queued| now > queued.queued_at + timeout) {
-            let hot_row = self.describe_hot_row(host, &queue.address);
-            self.dequeue(&queued.member, MemberResult::Ejected { refused_rows: Vec::new() }, &hot_row);
-        }
-    }
-
     fn create_queue(&mut self, host: &Host, address: &RowAddress) -> TaskId {
         let id = self.executor.create_task_id();
         let queue = Queue {
             id,
             address: address.clone(),
             members: VecDeque::new(),
+            rounds: FxHashMap::default(),
             forming: Forming::default(),
+            mismatch_score: 0,
             committing: None,
             reservation: None,
             refused_rows: BTreeMap::new(),
@@ -349,6 +361,9 @@ impl Transactions {
                 if host.now.monotonic >= reservation.round.started_at + this.shared.settings.probe_delay {
                     // A timeline may have failed, and execution is what ejects its users.
                     queue.dissolve_forming();
+                    // The reservation may be waiting for the locks of a linked member.
+                    let result = MemberResult::Ejected { refused_rows: Vec::new() };
+                    this.eject_members(host, queue, |member| member.link.is_some(), &result);
                 }
             }
         });
@@ -361,27 +376,6 @@ impl Transactions {
         }
     }
 
-    fn eject_members(
-        &mut self,
-        host: &mut Host,
-        queue: &mut Queue,
-        is_ejected: impl Fn(&Member) -> bool,
-        result: &MemberResult,
-    ) {
-        let hot_row = self.describe_hot_row(host, &queue.address);
-        queue.members.retain(|queued| {
-            let is_ejected = is_ejected(&queued.member);
-            if is_ejected {
-                self.dequeue(&queued.member, result.clone(), &hot_row);
-            }
-            !is_ejected
-        });
-    }
-
-    pub(super) fn dequeue(&mut self, member: &Member, result: MemberResult, hot_row: &Option<HotRow>) {
-        self.shared.reply(member.priority.executor, member.create_reply(result, hot_row));
-    }
-
     pub(super) fn describe_hot_row(&self, host: &mut Host, address: &RowAddress) -> Option<HotRow> {
         let leader = self.leaders.get(&address.timeline)?;
         leader.contention.describe_hot_row(
@@ -389,11 +383,5 @@ impl Transactions {
             &address.key,
             &host.timelines.read_row(address.timeline, &address.key),
         )
-    }
-}
-
-impl Member {
-    pub(super) fn create_reply(&self, result: MemberResult, hot_row: &Option<HotRow>) -> Reply {
-        Reply::Dequeued { task: self.task, round: self.round, result, hot_row: hot_row.clone() }
     }
 }

@@ -97,10 +97,7 @@ impl Round {
             if health != Health::Healthy {
                 return pending.is_needed;
             }
-            let has_moved = pending.route.is_some_and(|route| match route {
-                Route::Direct(node) => Some(node) != shared.router.choose_node(host, timeline),
-                Route::Aggregated { .. } => shared.is_route_broken(host, timeline, route),
-            });
+            let has_moved = pending.route.is_some_and(|route| shared.has_better_route(host, timeline, route));
             if has_moved || now >= pending.resend_at {
                 pending.send(shared, host, timeline);
             }

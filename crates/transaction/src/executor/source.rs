@@ -60,3 +60,24 @@ impl RowSource for LocalSource<'_> {
         &self.fetched.vats
     }
 }
+
+/// The rows of a linked member: the hot timeline as its batch leaves it, and the others as its prepares have validated them.
+pub(super) struct LinkedSource<'a> {
+    pub hot: TimelineId,
+    pub batch: &'a mut dyn RowSource,
+    pub inputs: &'a mut Fetched,
+}
+
+impl RowSource for LinkedSource<'_> {
+    fn get_row(&mut self, address: &RowAddress) -> Option<Row> {
+        if address.timeline == self.hot { self.batch.get_row(address) } else { self.inputs.get_row(address) }
+    }
+
+    fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
+        if timeline == self.hot { self.batch.get_scan(timeline, scan) } else { self.inputs.get_scan(timeline, scan) }
+    }
+
+    fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {
+        &self.inputs.vats
+    }
+}

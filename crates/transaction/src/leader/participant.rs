@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_commit::{Admission, AttemptId, CommitMessage, Decision, Effect, Gate, PreparedVote, Report};
+use vatline_commit::{Admission, AttemptId, CommitMessage, Decision, Effect, Gate, PreparedVote, Report, Role};
 use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, admin::transaction::PreparedAttempt};
 
 use super::{Freshness, Gated, Leader, locks::Owner, release};
@@ -11,11 +12,12 @@ use crate::{
     Host,
     cells::Work,
     codec::encode_row,
+    executor::get_link_timeout,
     gathering::Votes,
     router::Health,
     shared::Shared,
     timers::LeaderTimer,
-    wire::{Body, Prepare, Reply, Request, Routed},
+    wire::{Body, Prepare, Refusal, Reply, Request, Routed},
 };
 
 /// The value of a row in [`KeySpace::Prepared`].
@@ -43,7 +45,19 @@ impl Leader {
         host.timelines.close_full_batch(self.timeline);
         self.raise_horizon(shared, host);
         if self.site.admit_prepare(attempt, &mut effects) == Admission::New {
-            match self.check_work(shared, host, &work, priority, Freshness::Unknown) {
+            let checked = if descriptor.links().iter().all(|link| self.site.can_link(link.member)) {
+                self.check_work(shared, host, &work, priority, Freshness::Unknown)
+            } else {
+                Err(Refusal::MemberClosed)
+            };
+            // The root of a member recovers it first.
+            let timeout = match descriptor.role {
+                Role::Member { .. } => {
+                    get_link_timeout(&shared.settings) + shared.add_jitter(shared.settings.recovery_timeout / 3)
+                }
+                Role::Independent | Role::Batch(_) => shared.add_jitter(shared.settings.recovery_timeout),
+            };
+            match checked {
                 Ok(()) => {
                     let vote = PreparedVote { descriptor, participant_index, timestamp: shared.clock.tick(host.now) };
                     let record = PreparedRecord { vote, work };
@@ -51,7 +65,6 @@ impl Leader {
                     host.timelines.insert_row(self.timeline, key, encode_row(&record));
                     self.locks.insert_prepared(&record.vote, record.work, host.now.monotonic);
                     self.site.vote_prepared(record.vote, &mut effects);
-                    let timeout = shared.add_jitter(shared.settings.recovery_timeout);
                     self.schedule(shared, host, timeout, LeaderTimer::Recover(attempt));
                 }
                 Err(refusal) => {
@@ -82,6 +95,16 @@ impl Leader {
         host.timelines.close_full_batch(self.timeline);
         self.raise_horizon(shared, host);
         self.site.handle_message(message, &mut effects);
+        self.execute_effects(shared, host, effects);
+    }
+
+    pub fn can_link(&self, member: AttemptId) -> bool {
+        self.site.can_link(member)
+    }
+
+    pub fn refuse_link(&mut self, shared: &mut Shared, host: &mut Host, member: AttemptId) {
+        let mut effects = Vec::new();
+        self.site.refuse_link(member, &mut effects);
         self.execute_effects(shared, host, effects);
     }
 
@@ -233,7 +256,9 @@ impl Leader {
                     );
                     self.request_commit(shared, host, Urgency::Deferred);
                 }
-                Effect::ApplyDecision { attempt, decision } => self.apply_decision(shared, host, attempt, decision),
+                Effect::ApplyDecision { attempt, decision, amendment } => {
+                    self.apply_decision(shared, host, attempt, decision, amendment)
+                }
             }
         }
     }
@@ -248,11 +273,20 @@ impl Leader {
 
     /// The locks are released before the decision is committed. Whatever depends on that is in the same or a later
     /// entry, and if the entry is lost, the next leader learns the same decision from the acceptors.
-    fn apply_decision(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId, decision: Decision) {
+    fn apply_decision(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        attempt: AttemptId,
+        decision: Decision,
+        amendment: Option<Bytes>,
+    ) {
         let holder = self.locks.remove(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
         host.timelines.write_row(self.timeline, get_attempt_key(KeySpace::Prepared, attempt), Row::default());
         if let Decision::Commit(timestamp) = decision {
-            self.apply_work(shared, host, &holder.work, holder.timestamp, timestamp);
+            let amended: Option<Work> =
+                amendment.map(|bytes| postcard::from_bytes(&bytes).expect("an amendment is encoded work"));
+            self.apply_work(shared, host, amended.as_ref().unwrap_or(&holder.work), holder.timestamp, timestamp);
         }
         self.request_commit(shared, host, Urgency::Deferred);
         self.ship_released_messages(shared, host, &holder.work);
