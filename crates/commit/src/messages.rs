@@ -139,6 +139,8 @@ pub enum CommitMessage {
     },
     /// The acceptor has promised a higher ballot.
     Rejected {
+        attempt: AttemptId,
+        ballot: Ballot,
         promised: Ballot,
     },
     /// The acceptor knows `member` as part of `batch`, so only a ballot of the batch can decide it.

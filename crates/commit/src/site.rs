@@ -281,7 +281,14 @@ impl Site {
                     self.announce_decision(&descriptor, decision, effects);
                 }
             }
-            CommitMessage::Rejected { promised } => self.highest_round = self.highest_round.max(promised.round),
+            CommitMessage::Rejected { attempt, ballot, promised } => {
+                self.highest_round = self.highest_round.max(promised.round);
+                // A hot row is locked meanwhile. Every other proposer waits for its timeout, so no two keep interrupting each other.
+                let is_linker = self.get_vote(attempt).is_some_and(|vote| !vote.descriptor.links().is_empty());
+                if is_linker && self.find_proposer(attempt, ballot).is_some() {
+                    self.start_recovery(attempt, effects);
+                }
+            }
             CommitMessage::Linked { member, ballot, batch } => {
                 if let Some(prepared) = self.find_proposer(member, ballot) {
                     prepared.batch = Some(batch);
@@ -447,7 +454,7 @@ impl Site {
         let records = names.filter_map(|name| self.acceptors.get(&name)).map(|acceptor| &acceptor.record);
         let promised = records.clone().map(|record| record.promised).max().unwrap_or_default();
         if ballot < promised {
-            return effects.push(refuse(CommitMessage::Rejected { promised }));
+            return effects.push(refuse(CommitMessage::Rejected { attempt, ballot, promised }));
         }
         if is_new {
             let accepted = records.filter_map(|record| record.accepted).max_by_key(|&(ballot, _)| ballot);

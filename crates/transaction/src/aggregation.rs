@@ -53,8 +53,8 @@ pub(crate) struct Announcement {
 struct Arrivals {
     counted_since: Duration,
     counts: FxHashMap<TimelineId, u32>,
-/// The counts of the window before.
-previous_counts: FxHashMap<TimelineId, u32>,
+    /// The counts of the window before.
+    previous_counts: FxHashMap<TimelineId, u32>,
     /// The number of frames from other aggregators since each aggregator's last.
     missed_frame_counts: BTreeMap<(TimelineId, NodeId), u32>,
     /// The time until which each timeline announces no acceptors for linked members.
@@ -116,7 +116,7 @@ impl Shared {
         let (now, Aggregation { arrivals, announcements, .. }) = (host.now.monotonic, &mut self.aggregation);
         if now > arrivals.counted_since + RATE_WINDOW {
             std::mem::swap(&mut arrivals.counts, &mut arrivals.previous_counts);
-arrivals.counts.clear();
+            arrivals.counts.clear();
             arrivals.counted_since = now;
         }
         let count = arrivals.counts.entry(routed.timeline).or_default();
@@ -161,8 +161,9 @@ arrivals.counts.clear();
         counts.retain(|(other, node), _| *other != timeline || aggregators.contains(node));
         aggregators.iter().for_each(|&node| _ = counts.entry((timeline, node)).or_default());
         let arrival_count = self.aggregation.arrivals.previous_counts.get(&timeline).copied().unwrap_or(0);
-let is_dense = f64::from(arrival_count) > MAX_LINKED_RATE_PER_NODE * RATE_WINDOW.as_secs_f64() * nodes.len() as f64;
-let suspensions = &mut self.aggregation.arrivals.link_suspensions;
+        let is_dense =
+            f64::from(arrival_count) > MAX_LINKED_RATE_PER_NODE * RATE_WINDOW.as_secs_f64() * nodes.len() as f64;
+        let suspensions = &mut self.aggregation.arrivals.link_suspensions;
         suspensions.retain(|_, until| host.now.monotonic < *until);
         let link_acceptors = if is_dense || suspensions.contains_key(&timeline) {
             None

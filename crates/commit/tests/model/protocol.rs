@@ -76,7 +76,8 @@ impl Protocol {
         let descriptor = Descriptor {
             id: AttemptId { start: Timestamp(100), executor: NodeId(1), incarnation: 0 },
             participants: Participants::new(participants.clone()),
-            acceptors: acceptors.map(TimelineId), role: Role::Independent,
+            acceptors: acceptors.map(TimelineId),
+            role: Role::Independent,
         };
         Self {
             descriptor,

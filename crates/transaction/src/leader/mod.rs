@@ -28,7 +28,7 @@ pub(crate) use contention::touches_columns;
 pub(crate) use dead_letters::StoredDeadLetter;
 pub(crate) use fetch::MAX_SCAN_BYTES;
 pub(crate) use validate::Freshness;
-use vatline_commit::Site;
+use vatline_commit::{Role, Site};
 use vatline_model::{
     BatchNumber, Epoch, Key, KeyRange, KeySpace, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
     client::ResponseBody,
@@ -113,7 +113,10 @@ impl Leader {
         for record in prepared {
             let attempt = record.vote.descriptor.id;
             leader.locks.insert_prepared(&record.vote, record.work, host.now.monotonic);
-            leader.schedule(shared, host, Duration::ZERO, LeaderTimer::Recover(attempt));
+            // Recovering a member before its batch is accepted would abort the whole batch.
+            let is_member = matches!(record.vote.descriptor.role, Role::Member { .. });
+            let delay = if is_member { shared.settings.probe_delay * 2 } else { Duration::ZERO };
+            leader.schedule(shared, host, delay, LeaderTimer::Recover(attempt));
         }
         for record in accepted {
             leader.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(record.descriptor.id));

@@ -167,7 +167,8 @@ impl Leader {
         let mut unsent = BTreeSet::new();
         for (_, gated) in &self.gated {
             match gated {
-                Gated::Send { request: Request::Commit(CommitMessage::Vote { attempt, .. }), .. } => {
+                Gated::Send { request: Request::Commit(CommitMessage::Vote { attempt, .. }), .. }
+                | Gated::Reply(_, Reply::Report { attempt, report: Report::Prepared { .. } }) => {
                     unsent.insert(*attempt);
                 }
                 Gated::Reply(_, Reply::Report { attempt, .. }) => unaccepted.push(*attempt),
