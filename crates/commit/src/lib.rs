@@ -20,6 +20,7 @@
 //!   batch refuses that, and the recovery starts again under the batch's name. So only `Abort` is chosen under a member's.
 //! - An acceptor that first hears of a batch takes over the promises and values that it has under its members' names.
 //! - Those records last until the linker has finished with the member, which it does only with its batch.
+//! - An acceptor that has a record of a member, or has forgotten it, accepts no ballot 0 of its batch.
 
 mod acceptor;
 mod learner;

@@ -419,8 +419,13 @@ impl Site {
         let tally = self.tallies.entry(attempt).or_default();
         let Some((descriptor, timestamp)) = tally.add_vote(participant_index, timestamp, descriptor) else { return };
         self.tallies.remove(&attempt);
-        if descriptor.links().iter().any(|link| self.acceptors.contains_key(&link.member)) {
-            // A higher ballot is promised under the name of a member.
+        // A higher ballot is promised under the name of a member, or was before the member was forgotten. The batch's
+        // recovery can have taken over its `Abort` from the third acceptor, without this one hearing of the batch.
+        if descriptor
+            .links()
+            .iter()
+            .any(|link| self.acceptors.contains_key(&link.member) || self.is_closed(link.member))
+        {
             return effects.push(Effect::Report { attempt, report: Report::Closed, gate: Gate::Open });
         }
         let ballot = Ballot::default();
