@@ -1,101 +1,71 @@
 //! The caller of one [`Site`]: it executes the effects against a model of the timeline's committed log.
 
-use std::cell::RefCell;
+use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use internment::Intern;
-use rustc_hash::FxHashMap;
-use vatline_commit::{AcceptorRecord, Admission, Ballot, Decision, Descriptor, Effect, Gate, PreparedVote, Site};
+use vatline_commit::{AcceptorRecord, Admission, AttemptId, Ballot, Decision, Effect, Gate, PreparedVote, Role, Site};
 use vatline_model::{Epoch, TimelineId, Timestamp};
 
-use crate::network::Packet;
+use crate::{
+    bugs::Bug,
+    network::Packet,
+    topology::{Topology, get_vote_timestamp},
+};
 
-/// A way to break an obligation of the caller.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum CallerBug {
-    /// Gated messages leave before their entry commits, so a deposed leader sends them too.
-    IgnoresGates,
-    /// Log entries do not carry a clock that reaches the attempt's start.
-    OmitsClock,
-    /// A gated message gets no log entry unless there is something to write.
-    SkipsEmptyEntries,
-    /// A new leader does not restore the acceptor records.
-    DropsAcceptorRecords,
-}
-
-/// What the committed log of a timeline holds about the attempt.
+/// What the committed log of a timeline holds about the attempts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Log {
     clock: Timestamp,
-    pub vote: Option<PreparedVote>,
-    pub record: Option<AcceptorRecord>,
-    pub prepare_count: usize,
-    pub applied_decisions: Vec<Decision>,
+    pub votes: BTreeMap<AttemptId, PreparedVote>,
+    pub records: BTreeMap<AttemptId, AcceptorRecord>,
+    /// Only the properties read these two.
+    pub prepare_counts: BTreeMap<AttemptId, usize>,
+    pub applied_decisions: BTreeMap<AttemptId, Vec<(Decision, Option<Bytes>)>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
     /// A request to prepare, which can arrive at any time and any number of times.
     Prepare {
+        attempt: AttemptId,
         is_valid: bool,
+        /// For a batch, the highest timestamp that the executors of its members have sent.
+        min_timestamp: Timestamp,
     },
+    RefuseLink(AttemptId),
     Deliver(Intern<Packet>),
-    StartRecovery,
-    Inquire,
-    RaiseHorizon,
+    StartRecovery(AttemptId),
+    Inquire(AttemptId),
+    RaiseHorizon(Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Leader {
     pub timeline: TimelineId,
     pub epoch: Epoch,
-    site: Site,
+    pub site: Site,
     /// `None` for a deposed leader, whose entries never commit.
-    pub log: Option<Intern<Log>>,
-    descriptor: Descriptor,
-    bug: Option<CallerBug>,
-}
-
-#[derive(PartialEq, Eq, Hash)]
-pub struct Step {
-    pub leader: Intern<Leader>,
-    pub sent: Vec<Intern<Packet>>,
-}
-
-/// Each participant votes with another timestamp, so that a wrong maximum shows.
-pub fn get_vote_timestamp(descriptor: &Descriptor, participant: TimelineId) -> Timestamp {
-    Timestamp(descriptor.id.start.0 + u64::from(participant.0))
-}
-
-/// Memoized, because the same few leader states recur in millions of global states.
-pub fn apply_input(leader: Intern<Leader>, input: Input) -> Intern<Step> {
-    type Steps = FxHashMap<(Intern<Leader>, Input), Intern<Step>>;
-    thread_local!(static STEPS: RefCell<Steps> = RefCell::default());
-    let compute_step = || Intern::new(Leader::clone(&leader).handle_input(input));
-    STEPS.with_borrow_mut(|steps| *steps.entry((leader, input)).or_insert_with(compute_step))
+    pub log: Option<Log>,
+    pub topology: Intern<Topology>,
 }
 
 impl Leader {
-    pub fn new(timeline: TimelineId, descriptor: Descriptor, bug: Option<CallerBug>) -> Self {
+    pub fn new(timeline: TimelineId, topology: Intern<Topology>) -> Self {
         let epoch = Epoch(1);
         let site = Site::new(timeline, epoch, Timestamp::default(), None, None);
-        Self { timeline, epoch, site, log: Some(Intern::default()), descriptor, bug }
+        Self { timeline, epoch, site, log: Some(Log::default()), topology }
     }
 
     /// Returns the next leader, which knows only the committed log.
-    pub fn elect_successor(&self) -> Intern<Self> {
-        let log = self.log.expect("only the current leader has a successor");
-        let epoch = Epoch(self.epoch.0 + 1);
-        let record = log.record.clone().filter(|_| self.bug != Some(CallerBug::DropsAcceptorRecords));
-        let site = Site::new(self.timeline, epoch, log.clock, log.vote.clone(), record);
-        Intern::new(Self { epoch, site, ..self.clone() })
+    pub fn elect_successor(&self) -> Self {
+        let mut successor = Self { epoch: Epoch(self.epoch.0 + 1), ..self.clone() };
+        successor.restore_site(self.get_log().clock);
+        successor
     }
 
-    pub fn depose(&self) -> Intern<Self> {
-        Intern::new(Self { log: None, ..self.clone() })
-    }
-
-    pub fn clear_memory(&self) -> Self {
-        Self { site: Site::new(self.timeline, self.epoch, Timestamp::default(), None, None), ..self.clone() }
+    pub fn depose(&self) -> Self {
+        Self { log: None, ..self.clone() }
     }
 
     pub fn owns_ballot(&self, ballot: &Ballot) -> bool {
@@ -103,69 +73,140 @@ impl Leader {
     }
 
     pub fn is_prepared(&self) -> bool {
-        self.site.get_vote(self.descriptor.id).is_some()
+        self.topology.attempts.iter().any(|descriptor| self.site.get_vote(descriptor.id).is_some())
     }
 
-    fn handle_input(mut self, input: Input) -> Step {
-        let attempt = self.descriptor.id;
+    pub fn is_linker_of(&self, attempt: AttemptId) -> bool {
+        self.topology.get_descriptor(attempt).role == Role::Member { linker: self.timeline }
+    }
+
+    /// Returns the batch with `member` that is prepared here.
+    pub fn find_batch(&self, member: AttemptId) -> Option<AttemptId> {
+        let mut prepared = self.topology.iter_batches().filter(|batch| self.site.get_vote(batch.id).is_some());
+        prepared.find(|batch| batch.links().iter().any(|link| link.member == member)).map(|batch| batch.id)
+    }
+
+    /// Returns the packets that leave.
+    pub fn handle_input(&mut self, input: Input) -> Vec<Intern<Packet>> {
         let mut effects = Vec::new();
-        let mut new_vote = None;
         match input {
-            Input::Prepare { is_valid } => {
-                if let Some(index) = self.descriptor.participants.to_vec().iter().position(|&id| id == self.timeline)
-                    && self.site.admit_prepare(attempt, &mut effects) == Admission::New
-                {
-                    if is_valid {
-                        let descriptor = self.descriptor.clone();
-                        let timestamp = get_vote_timestamp(&descriptor, self.timeline);
-                        let vote = PreparedVote { descriptor, participant_index: index as u32, timestamp };
-                        self.site.vote_prepared(new_vote.insert(vote).clone(), &mut effects);
-                    } else {
-                        self.site.vote_aborted(attempt, &mut effects);
-                    }
-                }
+            Input::Prepare { attempt, is_valid, min_timestamp } => {
+                return self.handle_prepare(attempt, is_valid, min_timestamp);
             }
+            Input::RefuseLink(member) => self.site.refuse_link(member, &mut effects),
             Input::Deliver(packet) => {
-                if let Packet::Message(_, message) = &*packet {
-                    self.site.handle_message(message.clone(), &mut effects);
+                if let Packet::Message(_, message) = packet.as_ref() {
+                    self.deliver_message(message, &mut effects);
                 }
             }
-            Input::StartRecovery => self.site.start_recovery(attempt, &mut effects),
-            Input::Inquire => self.site.inquire(attempt, &mut effects),
-            Input::RaiseHorizon => self.site.raise_horizon(attempt.start),
+            Input::StartRecovery(attempt) => self.site.start_recovery(attempt, &mut effects),
+            Input::Inquire(attempt) => self.site.inquire(attempt, &mut effects),
+            Input::RaiseHorizon(horizon) => self.site.raise_horizon(horizon),
         }
-        self.execute_effects(new_vote, effects)
+        self.execute_effects(None, effects)
     }
 
-    fn execute_effects(mut self, new_vote: Option<PreparedVote>, effects: Vec<Effect>) -> Step {
-        let is_gate_passed = self.log.is_some() || self.bug == Some(CallerBug::IgnoresGates);
-        let mut log = self.log.as_deref().cloned().unwrap_or_default();
-        let mut has_writes = new_vote.is_some();
-        if new_vote.is_some() {
-            log.vote = new_vote;
-            log.prepare_count += 1;
+    fn get_log(&self) -> &Log {
+        self.log.as_ref().expect("only the current leader has a log")
+    }
+
+    pub fn restore_site(&mut self, horizon: Timestamp) {
+        let log = self.get_log();
+        let records = log.records.values().filter(|_| self.topology.bug != Some(Bug::DropsAcceptorRecords));
+        self.site = Site::new(self.timeline, self.epoch, horizon, log.votes.values().cloned(), records.cloned());
+    }
+
+    fn handle_prepare(&mut self, attempt: AttemptId, is_valid: bool, min_timestamp: Timestamp) -> Vec<Intern<Packet>> {
+        let mut effects = Vec::new();
+        if self.site.admit_prepare(attempt, &mut effects) == Admission::Answered {
+            return self.execute_effects(None, effects);
         }
-        let mut outgoing = Vec::new();
+        let descriptor = self.topology.get_descriptor(attempt).clone();
+        let closed_members: Vec<_> =
+            descriptor.links().iter().map(|link| link.member).filter(|&member| !self.site.can_link(member)).collect();
+        let index = descriptor.participants.to_vec().iter().position(|&id| id == self.timeline);
+        let participant_index = index.expect("a prepare goes to a participant") as u32;
+        let timestamp = get_vote_timestamp(attempt, self.timeline).max(min_timestamp);
+        let vote = PreparedVote { descriptor, participant_index, timestamp };
+        if is_valid && closed_members.is_empty() {
+            self.site.vote_prepared(vote.clone(), &mut effects);
+            return self.execute_effects(Some(vote), effects);
+        }
+        let are_only_linked = closed_members.iter().all(|&member| self.find_batch(member).is_some());
+        if is_valid && are_only_linked && self.log.is_some() && self.topology.bug == Some(Bug::LinksTwice) {
+            // The site of this leader would fail an assertion.
+            self.create_empty_site().vote_prepared(vote.clone(), &mut effects);
+            let sent = self.execute_effects(Some(vote), effects);
+            self.restore_site(self.get_log().clock);
+            return sent;
+        }
+        self.site.vote_aborted(attempt, &mut effects);
+        self.execute_effects(None, effects)
+    }
+
+    fn execute_effects(&mut self, new_vote: Option<PreparedVote>, effects: Vec<Effect>) -> Vec<Intern<Packet>> {
+        let bug = self.topology.bug;
+        let is_current = self.log.is_some();
+        let mut log = self.log.take().unwrap_or_default();
+        // The attempts that the entry is written for.
+        let mut logged_attempts = Vec::new();
+        if let Some(vote) = new_vote {
+            let attempt = vote.descriptor.id;
+            log.votes.insert(attempt, vote);
+            *log.prepare_counts.entry(attempt).or_default() += 1;
+            logged_attempts.push(attempt);
+        }
+        let mut sent = Vec::new();
         for effect in effects {
-            has_writes |= !matches!(effect, Effect::Send { .. } | Effect::Report { .. });
-            match effect {
-                Effect::Send { timeline, message, gate } => outgoing.push((Packet::Message(timeline, message), gate)),
-                Effect::Report { report, gate, .. } => outgoing.push((Packet::Report(report), gate)),
-                Effect::StoreAcceptorRecord { record, .. } => log.record = Some(record),
-                Effect::DeleteAcceptorRecord { .. } => log.record = None,
-                Effect::ApplyDecision { decision, .. } => {
-                    log.vote = None;
-                    log.applied_decisions.push(decision);
+            let is_gate_passed = is_current || self.is_gate_ignored(&effect);
+            let (packet, gate) = match effect {
+                Effect::Send { timeline, message, gate } => (Packet::Message(timeline, message), gate),
+                Effect::Report { attempt, report, gate } => (Packet::Report(attempt, report), gate),
+                write => {
+                    logged_attempts.push(log.apply_write(write));
+                    continue;
                 }
+            };
+            if gate != Gate::Open && bug != Some(Bug::SkipsEmptyEntries) {
+                logged_attempts.push(packet.get_attempt());
+            }
+            if gate == Gate::Open || is_gate_passed {
+                sent.push(Intern::new(packet));
             }
         }
-        let has_gated_message = outgoing.iter().any(|&(_, gate)| gate != Gate::Open);
-        let has_entry = has_writes || (has_gated_message && self.bug != Some(CallerBug::SkipsEmptyEntries));
-        if has_entry && self.bug != Some(CallerBug::OmitsClock) {
-            log.clock = self.descriptor.id.start;
+        // A real clock is also above the attempts of earlier entries' inputs. The lowest clock closes the fewest.
+        if bug != Some(Bug::OmitsClock) {
+            log.clock = logged_attempts.iter().map(|attempt| attempt.start).fold(log.clock, Timestamp::max);
         }
-        self.log = self.log.map(|_| Intern::new(log));
-        outgoing.retain(|&(_, gate)| gate == Gate::Open || is_gate_passed);
-        Step { leader: Intern::new(self), sent: outgoing.into_iter().map(|(packet, _)| Intern::new(packet)).collect() }
+        self.log = is_current.then_some(log);
+        sent
+    }
+}
+
+impl Log {
+    /// Returns what the invariants can read.
+    pub fn get_visible_part(&self) -> Self {
+        Self { clock: Timestamp::default(), records: BTreeMap::new(), ..self.clone() }
+    }
+
+    /// Returns the attempt that `write` is for.
+    fn apply_write(&mut self, write: Effect) -> AttemptId {
+        match write {
+            Effect::StoreAcceptorRecord { record, .. } => {
+                let attempt = record.descriptor.id;
+                self.records.insert(attempt, record);
+                attempt
+            }
+            Effect::DeleteAcceptorRecord { attempt } => {
+                self.records.remove(&attempt);
+                attempt
+            }
+            Effect::ApplyDecision { attempt, decision, amendment } => {
+                self.votes.remove(&attempt);
+                self.applied_decisions.entry(attempt).or_default().push((decision, amendment));
+                attempt
+            }
+            Effect::Send { .. } | Effect::Report { .. } => unreachable!("effect={write:?} is not a write"),
+        }
     }
 }
