@@ -93,6 +93,8 @@ pub struct TransactionReport {
     pub attempts_total: u64,
     pub batches_total: u64,
     pub batch_members_total: u64,
+    /// Those of `batch_members_total` that had prepared their other timelines before they joined the batch.
+    pub linked_members_total: u64,
     pub refused_batches_total: u64,
     pub recoveries_total: u64,
     pub messages_delivered_total: u64,

@@ -220,6 +220,7 @@ impl Transactions {
             })
         };
         let links: Arc<[Link]> = batch.members.iter().filter_map(create_link).collect();
+        let link_count = links.len() as u64;
         let started = match link_acceptors.flatten().filter(|_| !links.is_empty()) {
             Some(acceptors) => {
                 let plan = Plan { acceptors, role: Role::Batch(links) };
@@ -235,6 +236,7 @@ impl Transactions {
                 let counters = &mut self.shared.counters;
                 counters.batches_total += 1;
                 counters.batch_members_total += batch.members.len() as u64;
+                counters.linked_members_total += link_count;
                 counters.attempts_total += batch.members.len() as u64;
                 queue.committing = Some(batch);
             }
