@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// The least time between two frames of an aggregator. It is a fraction of the time that a batch takes.
-const FORWARDING_INTERVAL: Duration = Duration::from_millis(8);
+const FORWARDING_INTERVAL: Duration = Duration::from_millis(10);
 /// The period in which `min_aggregation_arrivals` requests must arrive.
 const RATE_WINDOW: Duration = Duration::from_millis(50);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,9 +34,9 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(3);
 /// In requests per second. Above it, the prepares of an ordinary batch share frames, and linked members would not.
 const MAX_LINKED_RATE_PER_NODE: f64 = 50.0;
 const LINK_SUSPENSION_TIME: Duration = Duration::from_secs(10);
-const AGGREGATOR_COUNT: usize = 3;
+const AGGREGATOR_COUNT: usize = 4;
 /// An aggregator is replaced when the others have sent this many frames since its last.
-const MAX_MISSED_FRAMES: u32 = 24;
+const MAX_MISSED_FRAMES: u32 = 48;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Announcement {

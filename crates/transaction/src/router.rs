@@ -208,7 +208,10 @@ impl Shared {
     /// Checks `timeline` unless its leader answered recently, and returns what is known so far.
     pub fn probe_timeline(&mut self, host: &mut Host, timeline: TimelineId) -> Health {
         let confirmed_at = self.router.hints.get(&timeline).and_then(|hint| hint.confirmed_at);
-        if confirmed_at.is_some_and(|time| host.now.monotonic < time + self.scale_interval(self.settings.probe_delay)) {
+        let is_announced = self.aggregation.get_announcement(host, timeline).is_some();
+        let validity =
+            if is_announced { self.settings.probe_delay } else { self.scale_interval(self.settings.probe_delay) };
+        if confirmed_at.is_some_and(|time| host.now.monotonic < time + validity) {
             return self.router.get_health(timeline);
         }
         self.start_probe(host, timeline).health
@@ -356,7 +359,7 @@ impl Shared {
             && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
         {
             // Every node waits for this timeline, and their probes would delay its election.
-            let delay = self.settings.unavailability_timeout * 5 / 8;
+            let delay = self.settings.unavailability_timeout * 3 / 4;
             asked_at += delay;
             self.schedule(host.now, delay, Timer::Probe { timeline, started_at: now });
         } else if is_new {

@@ -1,6 +1,9 @@
 //! The state that the leaders and the executor of one node have in common.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_commit::AttemptId;
@@ -42,6 +45,8 @@ pub(crate) struct Shared {
     pub node_count: usize,
     pub aggregation: Aggregation,
     pub gathered_votes: GatheredVotes,
+    /// The batches that an acceptor here has recently named to a member, with the time.
+    named_batches: BTreeMap<AttemptId, Duration>,
 }
 
 impl Shared {
@@ -65,6 +70,7 @@ impl Shared {
             node_count: 0,
             aggregation: Aggregation::default(),
             gathered_votes: GatheredVotes::default(),
+            named_batches: BTreeMap::new(),
         }
     }
 
@@ -91,6 +97,14 @@ impl Shared {
 
     pub fn schedule(&mut self, now: Now, delay: Duration, timer: Timer) {
         self.timers.schedule(now.monotonic, delay, timer);
+    }
+
+    /// Returns true at most once in the time that a recovery of `batch` should take.
+    pub fn admit_batch_recovery(&mut self, now: Now, batch: AttemptId) -> bool {
+        self.named_batches.retain(|_, time| now.monotonic < *time + self.settings.probe_delay);
+        let is_new = !self.named_batches.contains_key(&batch);
+        self.named_batches.entry(batch).or_insert(now.monotonic);
+        is_new
     }
 
     /// Returns `interval`, or on a large cluster a longer one, so that a node survives hearing from all others that often.

@@ -201,8 +201,14 @@ impl Transactions {
         let recovering_timeline = own_timeline.filter(|timeline| {
             conclusion == Conclusion::Unknown && self.leaders.get(timeline).is_some_and(|leader| leader.has_voted(id))
         });
+        // The linker of an aborted member has refused it, or has not heard of it.
+        let skipped_timeline = match attempt.learner.descriptor().role {
+            Role::Member { linker } if conclusion == Conclusion::Aborted => Some(linker),
+            _ => None,
+        };
         for (timeline, message) in attempt.learner.announce(conclusion, amendments) {
-            if recovering_timeline.is_none_or(|recovering| recovering == timeline) {
+            if recovering_timeline.is_none_or(|recovering| recovering == timeline) && skipped_timeline != Some(timeline)
+            {
                 self.shared.send_request(host, timeline, Request::Commit(message), false);
             }
         }

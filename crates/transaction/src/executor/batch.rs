@@ -18,6 +18,7 @@ use super::{
     Amendments, MemberLink,
     acceptors::Preference,
     attempts::{Plan, plan_independent},
+    get_link_timeout,
     queue::{Queue, Queued},
     source::{LinkedSource, LocalSource},
 };
@@ -38,6 +39,8 @@ pub(crate) const EARLY_SLICE_TIME: Duration = Duration::from_micros(500);
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// On a large cluster. Each participant gets a frame and stores the list of all, so more would outlast the timeouts.
 const MAX_BATCH_PARTICIPANTS: usize = 768;
+/// The descriptor of a batch holds their amendments, and every message of a recovery holds the descriptor.
+const MAX_LINKED_MEMBERS: usize = 192;
 /// Linking is suspended when about one in 8 members is prepared in vain.
 const MISMATCH_COST: u32 = 8;
 const MAX_MISMATCH_SCORE: u32 = 4 * MISMATCH_COST;
@@ -66,6 +69,7 @@ pub(super) struct Forming {
     link_acceptors: Option<Option<[TimelineId; 3]>>,
     /// The participants of its attempt, counted once for each member.
     participant_count: usize,
+    linked_count: usize,
     workspace: Workspace,
     /// Two copies of one transaction must not share a batch.
     claims: BTreeSet<(TimelineId, Key)>,
@@ -91,6 +95,7 @@ impl Transactions {
         let time_limit = host.engine.get_busy_time() + slice_time;
         while queue.forming.members.len() < self.shared.settings.max_batch_members
             && queue.forming.byte_count < MAX_BATCH_BYTES
+            && queue.forming.linked_count < MAX_LINKED_MEMBERS
             && (queue.forming.participant_count < MAX_BATCH_PARTICIPANTS
                 || self.shared.node_count < self.shared.settings.min_aggregation_nodes)
             && queue.committing.as_ref().is_none_or(|batch| batch.predicted_rows.is_some())
@@ -174,6 +179,7 @@ impl Transactions {
         let addresses = workspace.iter_addresses().cloned().collect();
         forming.byte_count += workspace.get_written_byte_count()
             + amendments.iter().flat_map(|(_, work)| work).map(Bytes::len).sum::<usize>();
+        forming.linked_count += usize::from(link.is_some());
         forming.participant_count += timelines.len() - 1;
         forming.workspace.merge_member(workspace);
         forming.members.push(Executed { queued, verdict, addresses, timelines, amendments });
@@ -187,7 +193,9 @@ impl Transactions {
         if !are_acceptors_healthy && self.shared.aggregation.get_link_acceptors(host, hot) == Some(link.acceptors) {
             self.shared.announce_aggregators(host, hot, leader.epoch);
         }
-        are_acceptors_healthy && leader.can_link(link.attempt)
+        // A member whose root starts to recover it would abort the batch.
+        let age = Duration::from_nanos(self.shared.clock.get_latest().0.saturating_sub(link.attempt.start.0));
+        are_acceptors_healthy && age < get_link_timeout(&self.shared.settings) * 3 / 4 && leader.can_link(link.attempt)
     }
 
     /// Returns the result of a linked member that needs more than it has prepared. Its next try is not linked.
@@ -207,10 +215,13 @@ impl Transactions {
             return;
         }
         let predicted_rows = workspace.predict_rows(|timeline| self.leaders.contains_key(&timeline));
-        let works = workspace.into_works();
+        let (hot, mut works) = (queue.address.timeline, workspace.into_works());
+        if link_acceptors.flatten().is_some() {
+            // A member that left the batch may have scanned another timeline.
+            works.retain(|&timeline, _| timeline == hot);
+        }
         let predicted_rows = works.values().all(|work| work.scans.is_empty()).then_some(predicted_rows);
         let batch = Committing { members, works, predicted_rows };
-        let hot = queue.address.timeline;
         host.placement.record_load(hot, WRITES_PER_MEMBER * batch.members.len() as u64);
         self.shared.is_relaying = true;
         let create_link = |executed: &Executed| {

@@ -222,6 +222,9 @@ impl Leader {
     fn execute_effects(&mut self, shared: &mut Shared, host: &mut Host, effects: Vec<Effect>) {
         for effect in effects {
             match effect {
+                // One recovery decides a whole batch. The other members would only interrupt it, so their answers are lost.
+                Effect::Send { message: CommitMessage::Linked { ref batch, .. }, .. }
+                    if !shared.admit_batch_recovery(host.now, batch.id) => {}
                 Effect::Send { timeline, message, gate } => {
                     let is_deferrable = gate == Gate::DeferredCommit;
                     self.pass_gate(
