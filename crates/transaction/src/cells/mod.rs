@@ -2,6 +2,7 @@
 
 mod fetched;
 mod scan;
+mod table;
 mod work;
 mod workspace;
 

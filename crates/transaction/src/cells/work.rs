@@ -15,13 +15,16 @@ use crate::outcomes::OutcomeWrite;
 
 pub(crate) type Works = BTreeMap<TimelineId, Arc<Work>>;
 
+/// An object's header and three fields.
+const INITIAL_CELL_CAPACITY: usize = 4;
+
 /// A collision-resistant hash of a sequence of byte strings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Digest(pub [u8; 16]);
 
 impl Digest {
     pub fn compute<'a>(parts: impl IntoIterator<Item = Option<&'a [u8]>>) -> Self {
-        let mut input = SmallVec::<[u8; 256]>::new();
+        let mut input = Vec::with_capacity(256);
         for part in parts {
             input.extend_from_slice(&part.map_or(u32::MAX, |bytes| bytes.len() as u32).to_le_bytes());
             input.extend_from_slice(part.unwrap_or_default());
@@ -69,7 +72,11 @@ impl Addition {
     }
 
     pub fn apply(&self, cell: Option<&[u8]>) -> CellValue {
-        CellValue::copy_from_slice(&encode_counter(decode_counter(cell).wrapping_add(self.delta)))
+        CellValue::copy_from_slice(&self.compute_sum(cell))
+    }
+
+    fn compute_sum(&self, cell: Option<&[u8]>) -> [u8; 8] {
+        encode_counter(decode_counter(cell).wrapping_add(self.delta))
     }
 }
 
@@ -92,7 +99,11 @@ pub(crate) struct CellWork {
 
 impl CellWork {
     fn is_written(&self) -> bool {
-        self.write != Write::None
+        !matches!(self.write, Write::None)
+    }
+
+    fn is_changed(&self) -> bool {
+        matches!(self.write, Write::Put(_) | Write::Add(_))
     }
 
     fn is_exclusive(&self) -> bool {
@@ -108,6 +119,12 @@ impl CellWork {
     pub fn is_self_conflicting(&self) -> bool {
         self.conflicts_with(self)
     }
+}
+
+/// Most names differ in their first byte.
+#[inline]
+fn compare_columns(first: &[u8], second: &[u8]) -> Ordering {
+    first.first().cmp(&second.first()).then_with(|| first.cmp(second))
 }
 
 /// What the writes of a row's cells apply to.
@@ -137,14 +154,28 @@ impl RowWork {
 
     pub fn get_or_insert_cell(&mut self, column: &[u8]) -> &mut CellWork {
         let index = self.search_cell(column).unwrap_or_else(|index| {
+            if self.cells.capacity() == 0 {
+                self.cells = Vec::with_capacity(INITIAL_CELL_CAPACITY);
+            }
             self.cells.insert(index, CellWork { column: column.into(), is_read: false, write: Write::None });
             index
         });
         &mut self.cells[index]
     }
 
+    #[inline]
     fn search_cell(&self, column: &[u8]) -> Result<usize, usize> {
-        self.cells.binary_search_by(|cell| (*cell.column).cmp(column))
+        // Unlike `binary_search_by`, it stops at a match, which is the only comparison that usually needs `memcmp`.
+        let (mut start, mut end) = (0, self.cells.len());
+        while start < end {
+            let middle = start.midpoint(end);
+            match compare_columns(&self.cells[middle].column, column) {
+                Ordering::Less => start = middle + 1,
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => end = middle,
+            }
+        }
+        Err(start)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -157,8 +188,7 @@ impl RowWork {
     }
 
     pub fn is_changed(&self) -> bool {
-        let changes = |cell: &CellWork| matches!(cell.write, Write::Put(_) | Write::Add(_));
-        self.base == RowBase::Cleared || self.cells.iter().any(changes)
+        self.base == RowBase::Cleared || self.cells.iter().any(CellWork::is_changed)
     }
 
     pub fn iter_additions(&self) -> impl Iterator<Item = (&Key, &Addition)> {
@@ -174,23 +204,37 @@ impl RowWork {
         }
         let mut read_cells = self.cells.iter().filter(|cell| cell.is_read).peekable();
         read_cells.peek()?;
-        Some(Digest::compute(read_cells.map(|cell| row.get_column(&cell.column))))
+        // Both are sorted, so one pass over the row finds every cell.
+        let mut columns = row.columns();
+        let mut column = columns.next();
+        Some(Digest::compute(read_cells.map(|cell| {
+            loop {
+                let (name, value) = column?;
+                match compare_columns(name, &cell.column) {
+                    Ordering::Less => column = columns.next(),
+                    Ordering::Equal => return Some(value),
+                    Ordering::Greater => return None,
+                }
+            }
+        })))
     }
 
     pub fn apply(&self, row: &Row) -> Row {
         let empty_row = Row::default();
         let row = if self.base == RowBase::Existing { row } else { &empty_row };
-        let compute_change = |cell: &CellWork| match &cell.write {
-            Write::None | Write::Lock => None,
-            Write::Put(value) => Some(value.clone()),
-            Write::Add(addition) => Some(Some(addition.apply(row.get_column(&cell.column)))),
-        };
-        let changes: SmallVec<[_; 4]> =
-            self.cells.iter().filter_map(|cell| Some((&*cell.column, compute_change(cell)?))).collect();
-        if changes.is_empty() {
+        if !self.cells.iter().any(CellWork::is_changed) {
             return row.clone();
         }
-        row.with_changes(changes.iter().map(|(column, value)| (*column, value.as_deref())))
+        let mut sums = SmallVec::<[[u8; 8]; 4]>::new();
+        for (column, addition) in self.iter_additions() {
+            sums.push(addition.compute_sum(row.get_column(column)));
+        }
+        let mut sums = sums.iter();
+        row.with_changes(self.cells.iter().filter_map(|cell| match &cell.write {
+            Write::None | Write::Lock => None,
+            Write::Put(value) => Some((&*cell.column, value.as_deref())),
+            Write::Add(_) => Some((&*cell.column, sums.next().map(|sum| &sum[..]))),
+        }))
     }
 
     /// Returns the columns on which the locks conflict. It is empty, and not `None`, for a conflict of whole rows.
@@ -266,9 +310,9 @@ pub(crate) struct Work {
     pub scans: Vec<ScanRead>,
     pub sends: Vec<Sending>,
     /// Each requires that the id has no outcome. Its lock is a row in `rows`.
-    pub outcomes: Vec<OutcomeWrite>,
+    pub outcomes: SmallVec<[OutcomeWrite; 1]>,
     /// Their timestamps are set at commit.
-    pub turns: Vec<TurnRecord>,
+    pub turns: SmallVec<[TurnRecord; 1]>,
 }
 
 impl Work {

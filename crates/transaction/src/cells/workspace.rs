@@ -5,12 +5,16 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
+use smallvec::SmallVec;
 use vatline_model::{
     AddError, Bounds, CellValue, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row, RowAddress, Scan,
     TimelineId, Turn, decode_counter,
 };
 
-use super::{Addition, Digest, Fetched, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write, overlay_scan};
+use super::{
+    Addition, Digest, Fetched, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write, overlay_scan,
+    table::Table,
+};
 
 /// Where a workspace gets the rows that it has not seen. `None` means that they must be fetched.
 pub(crate) trait RowSource {
@@ -61,29 +65,48 @@ impl RowState {
 
     /// Returns true if the value of the cell depends on the source.
     fn is_inherited(&self, column: &[u8]) -> bool {
-        let is_put = self.work.get_cell(column).is_some_and(|cell| matches!(cell.write, Write::Put(_)));
-        self.work.base == RowBase::Existing && !is_put
+        let is_put = || self.work.get_cell(column).is_some_and(|cell| matches!(cell.write, Write::Put(_)));
+        self.work.base == RowBase::Existing && !is_put()
     }
 
-    fn mark_read(&mut self, column: &[u8]) {
-        if self.is_inherited(column) {
-            self.work.get_or_insert_cell(column).is_read = true;
+    /// Returns the write of the cell.
+    fn mark_read(&mut self, column: &[u8]) -> Option<&Write> {
+        if self.work.base != RowBase::Existing {
+            return self.work.get_cell(column).map(|cell| &cell.write);
         }
+        let cell = self.work.get_or_insert_cell(column);
+        cell.is_read |= !matches!(cell.write, Write::Put(_));
+        Some(&cell.write)
     }
 
     /// Requires `original` if the cell is inherited.
+    fn read_value(&mut self, column: &[u8]) -> Option<CellValue> {
+        match self.mark_read(column) {
+            Some(Write::None) => self.get_original(column).map(CellValue::from),
+            _ => self.get_value(column),
+        }
+    }
+
+    /// Like [`Self::read_value`], but the cell does not count as read.
     fn get_value(&self, column: &[u8]) -> Option<CellValue> {
-        let original = self.original.as_ref().filter(|_| self.work.base == RowBase::Existing);
-        let get_original = || original.and_then(|row| row.copy_column(column));
         match self.work.get_cell(column).map(|cell| &cell.write) {
             Some(Write::Put(value)) => value.clone(),
-            Some(Write::Add(addition)) => Some(addition.apply(get_original().as_deref())),
-            _ => get_original(),
+            Some(Write::Add(addition)) => Some(addition.apply(self.get_original(column))),
+            _ => self.get_original(column).map(CellValue::from),
         }
+    }
+
+    fn get_original(&self, column: &[u8]) -> Option<&[u8]> {
+        self.original.as_ref().filter(|_| self.work.base == RowBase::Existing)?.get_column(column)
     }
 
     fn get_row(&self) -> Row {
         self.work.apply(self.original.as_ref().unwrap_or(&Row::default()))
+    }
+
+    fn into_work(mut self, is_versioned: bool) -> RowWork {
+        self.work.version = self.original.filter(|_| is_versioned).and_then(|row| self.work.compute_version(&row));
+        self.work
     }
 }
 
@@ -94,9 +117,9 @@ fn is_bounded(write: &Write) -> bool {
 
 #[derive(Debug, Default)]
 pub(crate) struct Workspace {
-    rows: BTreeMap<RowAddress, RowState>,
+    rows: Table<RowAddress, RowState>,
     /// Everything but the rows.
-    works: BTreeMap<TimelineId, Work>,
+    works: Table<TimelineId, Work>,
     source_scans: BTreeMap<(TimelineId, Scan), Vec<(Key, Row)>>,
     /// For each replica count, the index of the next spare vat to consider.
     vat_cursors: BTreeMap<Option<u8>, usize>,
@@ -105,7 +128,7 @@ pub(crate) struct Workspace {
 
 impl Workspace {
     pub fn get_work(&mut self, timeline: TimelineId) -> &mut Work {
-        self.works.entry(timeline).or_default()
+        self.works.get_or_insert(&timeline)
     }
 
     pub fn write_cell(&mut self, address: &RowAddress, column: &[u8], write: Write) {
@@ -116,14 +139,31 @@ impl Workspace {
         self.get_state(address).work.base = RowBase::New;
     }
 
+    /// Iterates over the rows that are read or written, in ascending order.
     pub fn iter_addresses(&self) -> impl Iterator<Item = &RowAddress> {
+        let mut addresses: SmallVec<[_; 16]> = self.iter_used_rows().collect();
+        addresses.sort_unstable();
+        addresses.into_iter()
+    }
+
+    fn iter_used_rows(&self) -> impl Iterator<Item = &RowAddress> {
         self.rows.iter().filter(|(_, state)| !state.work.is_empty()).map(|(address, _)| address)
     }
 
+    /// Iterates over the timelines that are read or written, with repetitions.
+    fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> {
+        let row_timelines = self.iter_used_rows().map(|address| address.timeline);
+        row_timelines.chain(self.works.iter().map(|(timeline, _)| *timeline))
+    }
+
     /// Returns the timelines that are read or written, in ascending order.
-    pub fn list_timelines(&self) -> smallvec::SmallVec<[TimelineId; 8]> {
-        let row_timelines = self.iter_addresses().map(|address| address.timeline);
-        let mut timelines: smallvec::SmallVec<_> = row_timelines.chain(self.works.keys().copied()).collect();
+    pub fn list_timelines(&self) -> SmallVec<[TimelineId; 8]> {
+        let mut timelines = SmallVec::new();
+        self.iter_timelines().for_each(|timeline| {
+            if timelines.last() != Some(&timeline) {
+                timelines.push(timeline);
+            }
+        });
         timelines.sort_unstable();
         timelines.dedup();
         timelines
@@ -138,7 +178,7 @@ impl Workspace {
     /// Returns the changed rows whose result is known. Outside the timelines that are `is_local`, it leaves out new rows
     /// and those with only commuting additions, which the next batch is unlikely to read.
     pub fn predict_rows(&self, is_local: impl Fn(TimelineId) -> bool) -> BTreeMap<RowAddress, Row> {
-        let is_predicted = |(address, state): &(&RowAddress, &RowState)| {
+        let is_predicted = |(address, state): &&(RowAddress, RowState)| {
             let is_rewritten = || {
                 state.work.base == RowBase::Cleared || state.work.cells.iter().any(|cell| cell.is_self_conflicting())
             };
@@ -153,19 +193,18 @@ impl Workspace {
     pub fn get_written_byte_count(&self) -> usize {
         let get_cell_bytes =
             |cell: &super::CellWork| if let Write::Put(Some(value)) = &cell.write { value.len() } else { 0 };
-        let cells = self.rows.values().flat_map(|state| &state.work.cells).map(get_cell_bytes);
-        let sends = self.works.values().flat_map(|work| &work.sends).map(|sending| sending.message.arguments.len());
+        let cells = self.rows.iter().flat_map(|(_, state)| &state.work.cells).map(get_cell_bytes);
+        let sends = self.works.iter().flat_map(|(_, work)| &work.sends).map(|sending| sending.message.arguments.len());
         cells.chain(sends).map(|byte_count| byte_count + size_of::<Key>()).sum()
     }
 
     pub fn is_confined_to(&self, timeline: TimelineId) -> bool {
-        self.works.keys().all(|&other| other == timeline)
-            && self.iter_addresses().all(|address| address.timeline == timeline)
+        self.iter_timelines().all(|other| other == timeline)
     }
 
     /// Returns true if the execution used the row or asked for it.
     pub fn has_seen(&self, address: &RowAddress) -> bool {
-        self.rows.contains_key(address) || self.needs.rows.contains_key(address)
+        self.rows.get(address).is_some() || self.needs.rows.contains_key(address)
     }
 
     /// Keeps only what a failure depends on: the reads, and that earlier additions stayed within their bounds.
@@ -179,22 +218,28 @@ impl Workspace {
                 cell.is_read || cell.write != Write::None
             });
         }
-        self.works.retain(|_, work| {
-            work.sends.clear();
-            !work.scans.is_empty()
-        });
+        for (timeline, work) in mem::take(&mut self.works).into_iter().filter(|(_, work)| !work.scans.is_empty()) {
+            *self.get_work(timeline) = Work { sends: Vec::new(), ..work };
+        }
     }
 
     /// Adds `member`, which executed with this workspace as its source. Its scans are already recorded here.
     pub fn merge_member(&mut self, member: Self) {
         for (address, RowState { original, work }) in member.rows {
-            let state = self.rows.entry(address).or_default();
+            let state = self.get_state(&address);
             if state.original.is_none() && state.work.base == RowBase::Existing {
                 // The member assumed the row without asking, as it does for a spare vat.
                 state.original = original;
             }
+            if state.work.is_empty() && work.base == RowBase::Existing {
+                // Most rows are used by one member only.
+                state.work = work;
+                continue;
+            }
             state.work.is_read_whole |= work.is_read_whole && state.work.base == RowBase::Existing;
-            work.cells.iter().filter(|cell| cell.is_read).for_each(|cell| state.mark_read(&cell.column));
+            for cell in work.cells.iter().filter(|cell| cell.is_read) {
+                state.mark_read(&cell.column);
+            }
             match work.base {
                 RowBase::Existing => {}
                 RowBase::Cleared => state.clear(),
@@ -214,33 +259,42 @@ impl Workspace {
 
     /// Removes and returns the work of every timeline but `kept`.
     pub fn extract_other_works(&mut self, kept: TimelineId) -> BTreeMap<TimelineId, Work> {
-        let rows = self.rows.extract_if(.., |address, _| address.timeline != kept).collect();
-        let works = self.works.extract_if(.., |&timeline, _| timeline != kept).collect();
-        Self { rows, works, ..Self::default() }.split_by_timeline(true)
+        let rows = self.rows.extract_entries(|address| address.timeline != kept);
+        let works = self.works.extract_entries(|&timeline| timeline != kept);
+        Self { rows, works, ..Self::default() }.split_by_timeline().into_iter().collect()
     }
 
     pub fn into_works(self) -> Works {
-        self.split_by_timeline(true).into_iter().map(|(timeline, work)| (timeline, Arc::new(work))).collect()
+        self.split_by_timeline().into_iter().map(|(timeline, work)| (timeline, Arc::new(work))).collect()
+    }
+
+    fn split_by_timeline(mut self) -> Table<TimelineId, Work> {
+        let mut rows = self.rows.into_sorted();
+        rows.retain(|(_, state)| !state.work.is_empty());
+        for rows in rows.chunk_by_mut(|(first, _), (second, _)| first.timeline == second.timeline) {
+            let work = self.works.get_or_insert(&rows[0].0.timeline);
+            let take_row = |(address, state): &mut (RowAddress, RowState)| {
+                (mem::take(&mut address.key), mem::take(state).into_work(true))
+            };
+            work.rows = rows.iter_mut().map(take_row).collect();
+        }
+        self.works
     }
 
     /// Returns the work of a workspace that is confined to one timeline. `is_versioned` may be false if the work is
     /// applied before anything else can change the source.
     pub fn into_work(self, is_versioned: bool) -> Work {
-        self.split_by_timeline(is_versioned).into_values().next().unwrap_or_default()
-    }
-
-    fn split_by_timeline(mut self, is_versioned: bool) -> BTreeMap<TimelineId, Work> {
-        for (address, RowState { original, mut work }) in self.rows {
-            if !work.is_empty() {
-                work.version = original.filter(|_| is_versioned).and_then(|row| work.compute_version(&row));
-                self.works.entry(address.timeline).or_default().rows.push((address.key, work));
-            }
+        let mut work = self.works.into_iter().next().map(|(_, work)| work).unwrap_or_default();
+        work.rows = Vec::with_capacity(self.rows.len());
+        for (address, state) in self.rows.into_iter().filter(|(_, state)| !state.work.is_empty()) {
+            work.rows.push((address.key, state.into_work(is_versioned)));
         }
-        self.works
+        work.rows.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
+        work
     }
 
     fn get_state(&mut self, address: &RowAddress) -> &mut RowState {
-        self.rows.entry(address.clone()).or_default()
+        self.rows.get_or_insert(address)
     }
 }
 
@@ -254,7 +308,7 @@ pub(crate) struct WorkspaceTurn<'a> {
 impl WorkspaceTurn<'_> {
     /// Returns the state of a row with its original, unless no read of `column` (`None` is all) depends on that.
     fn load_state(&mut self, address: &RowAddress, column: Option<&[u8]>) -> Result<&mut RowState, NotFetched> {
-        let state = self.workspace.rows.entry(address.clone()).or_default();
+        let state = self.workspace.rows.get_or_insert(address);
         if state.original.is_none()
             && column.map_or(state.work.base == RowBase::Existing, |column| state.is_inherited(column))
         {
@@ -270,9 +324,7 @@ impl WorkspaceTurn<'_> {
 
 impl Turn for WorkspaceTurn<'_> {
     fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<CellValue>, NotFetched> {
-        let state = self.load_state(row, Some(column))?;
-        state.mark_read(column);
-        Ok(state.get_value(column))
+        Ok(self.load_state(row, Some(column))?.read_value(column))
     }
 
     fn read_row(&mut self, row: &RowAddress) -> Result<Row, NotFetched> {
@@ -296,7 +348,7 @@ impl Turn for WorkspaceTurn<'_> {
         }
         let workspace = &mut *self.workspace;
         let locate = |key: &Key| RowAddress { timeline, key: key.clone() };
-        let states = workspace.rows.range(locate(&scan.range.start)..locate(&scan.range.end));
+        let states = workspace.rows.iter_range(locate(&scan.range.start)..locate(&scan.range.end));
         let changed_keys: Vec<Key> =
             states.filter(|(_, state)| state.work.is_changed()).map(|(address, _)| address.key.clone()).collect();
         // Rounding the margin lets a loop that writes and scans reuse one fetch.
@@ -306,7 +358,8 @@ impl Turn for WorkspaceTurn<'_> {
             workspace.needs.scans.insert((timeline, base_scan));
             return Err(NotFetched);
         };
-        let rows = overlay_scan(scan, &base, changed_keys, |key, row| workspace.rows[&locate(key)].work.apply(&row));
+        let rows =
+            overlay_scan(scan, &base, changed_keys, |key, row| workspace.get_state(&locate(key)).work.apply(&row));
 
         let KeyRange { start, end } = scan.range.clone();
         let range = match rows.last().filter(|_| rows.len() == scan.limit as usize) {
@@ -344,15 +397,18 @@ impl Turn for WorkspaceTurn<'_> {
         bounds: Option<Bounds>,
     ) -> Result<(), AddError> {
         let addition = Addition::new(delta, bounds);
-        if bounds.is_some() {
+        let state = if bounds.is_some() {
             let state = self.load_state(row, Some(column)).map_err(|NotFetched| AddError::NotFetched)?;
             let value = decode_counter(state.get_value(column).as_deref());
             if !addition.fits(value, value) {
                 state.mark_read(column);
                 return Err(AddError::OutOfBounds { value });
             }
-        }
-        self.workspace.write_cell(row, column, Write::Add(addition));
+            state
+        } else {
+            self.workspace.get_state(row)
+        };
+        state.write(column, Write::Add(addition));
         Ok(())
     }
 

@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use vatline_model::{
     Failure, Key, KeyRange, KeySpace, Reference, Row, Scan, SessionId, TimelineId, Timelines, TransactionId,
 };
@@ -91,16 +92,25 @@ struct Run {
     is_committed: bool,
 }
 
+/// Sorted and disjoint. A session without aborts has one run, and more only while its calls overtake each other.
+type Runs = SmallVec<[Run; 4]>;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct SessionHead {
-    /// Sorted and disjoint.
-    runs: Vec<Run>,
+    runs: Runs,
     highest_archived: Option<u64>,
     /// The highest number whose result was deleted without an acknowledgement.
     highest_expired: Option<u64>,
 }
 
-fn insert_run(runs: &mut Vec<Run>, run: Run) {
+fn insert_run(runs: &mut Runs, run: Run) {
+    if let Some(newest) = runs.last_mut()
+        && run.first.checked_sub(1) == Some(newest.last)
+        && run.is_committed == newest.is_committed
+    {
+        newest.last = run.last;
+        return;
+    }
     let index = runs.partition_point(|other| other.last < run.first);
     assert!(runs.get(index).is_none_or(|other| other.first > run.last), "second outcome for a number of run={run:?}");
     runs.insert(index, run);
@@ -188,7 +198,7 @@ impl Outcomes<'_> {
     }
 
     /// Returns the runs of the archive row that `number` belongs to.
-    fn find_archive_row(&mut self, head_key: &Key, number: u64) -> Option<Vec<Run>> {
+    fn find_archive_row(&mut self, head_key: &Key, number: u64) -> Option<Runs> {
         let range =
             KeyRange { start: head_key.clone().with_suffix(&number.to_be_bytes()), ..KeyRange::from_prefix(head_key) };
         decode_row(&self.timelines.scan_rows(self.timeline, &Scan::forward(range, 1)).pop()?.1)
