@@ -1,8 +1,8 @@
 //! Generates the JavaScript of each module.
 //!
 //! Besides removing types, it rewrites import specifiers to module names, turns `#x` into an ordinary property, adds a
-//! method for each field initializer, exports the persistent classes, and passes every other top-level value to the
-//! engine's `__harden`, which freezes it deeply.
+//! method for each field initializer and each [`blocking`] variant, exports the persistent classes, and passes every
+//! other top-level value to the engine's `__harden`, which freezes it deeply.
 
 use std::{fmt::Write, path::Path};
 
@@ -19,14 +19,14 @@ use oxc::{
 use vatline_bundle::{Module, Position, SourceMap};
 
 use crate::{
-    CompileError,
+    CompileError, blocking,
     classes::{
         ClassTable, format_initializer_name, format_private_name, get_class_name, get_literal_default, get_member_name,
         is_stored_field,
     },
     diagnostics::Report,
     graph::{Definition, Graph, Meaning, SourceModule},
-    syntax::{list_fields, list_methods},
+    syntax::{SpanEraser, list_fields, list_methods},
 };
 
 /// Returns the modules that have code, in the order of `graph`. Without `class_table`, they are not for the engine.
@@ -62,6 +62,8 @@ fn emit_module<'a>(
         builder: AstBuilder::new(&allocator),
         persistent_spans: classes.map(|class| class.declaration.span).collect(),
         enclosing_classes: Vec::new(),
+        allows_variants: blocking::allows_variants(module),
+        has_variants: false,
     };
     rewriter.visit_program(&mut program);
     rewrite_imports(&allocator, graph, module, &mut program);
@@ -83,7 +85,9 @@ fn emit_module<'a>(
         (to_position(token.get_dst_line(), token.get_dst_col()), to_position(token.get_src_line(), token.get_src_col()))
     });
     let source_map = SourceMap { mappings: mappings.collect() };
-    Module { name: module.file.name.clone(), code: generated.code, source_map }
+    let mut code = generated.code;
+    code.extend(rewriter.has_variants.then(blocking::format_import));
+    Module { name: module.file.name.clone(), code, source_map }
 }
 
 /// Replaces specifiers with module names, and marks exports of types, which a transformer of one file cannot identify.
@@ -184,6 +188,8 @@ struct ClassRewriter<'a> {
     persistent_spans: Vec<Span>,
     /// The name and the private names of each class around the current node, the innermost last.
     enclosing_classes: Vec<(&'a str, Vec<&'a str>)>,
+    allows_variants: bool,
+    has_variants: bool,
 }
 
 impl<'a> ClassRewriter<'a> {
@@ -249,6 +255,7 @@ impl<'a> ClassRewriter<'a> {
 impl<'a> VisitMut<'a> for ClassRewriter<'a> {
     fn visit_class(&mut self, class: &mut Class<'a>) {
         if self.persistent_spans.contains(&class.span) {
+            self.has_variants |= self.allows_variants && blocking::add_variants(self.allocator, class);
             self.add_initializers(class);
         }
         let private_names = class.body.body.iter().filter_map(|element| element.property_key()?.private_name());
@@ -275,14 +282,5 @@ impl<'a> VisitMut<'a> for ClassRewriter<'a> {
             *expression = Expression::new_binary_expression(test.span, name, BinaryOperator::In, object, &self.builder);
         }
         walk_mut::walk_expression(self, expression);
-    }
-}
-
-/// Removes the positions of generated code, so that it gets no source mapping.
-struct SpanEraser;
-
-impl VisitMut<'_> for SpanEraser {
-    fn visit_span(&mut self, span: &mut Span) {
-        *span = Span::default();
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! The compiler does not check types, and it never runs application code.
 
+mod blocking;
 mod classes;
 mod diagnostics;
 mod emit;

@@ -1,6 +1,6 @@
-//! Accessors for the parts of a syntax tree that several passes read.
+//! Operations on syntax trees that several passes use.
 
-use oxc::ast::ast::*;
+use oxc::{ast::ast::*, ast_visit::VisitMut, span::Span};
 
 pub(crate) fn get_annotation<'a>(
     annotation: &'a Option<oxc::allocator::Box<'a, TSTypeAnnotation<'a>>>,
@@ -28,4 +28,13 @@ pub(crate) fn list_methods<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item =
 pub(crate) fn list_parameter_properties<'a>(class: &'a Class<'a>) -> impl Iterator<Item = &'a FormalParameter<'a>> {
     let constructors = list_methods(class).filter(|method| method.kind == MethodDefinitionKind::Constructor);
     constructors.flat_map(|constructor| &constructor.value.params.items).filter(|parameter| parameter.has_modifier())
+}
+
+/// Removes the positions of generated code, so that it gets no source mapping.
+pub(crate) struct SpanEraser;
+
+impl VisitMut<'_> for SpanEraser {
+    fn visit_span(&mut self, span: &mut Span) {
+        *span = Span::default();
+    }
 }

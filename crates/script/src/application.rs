@@ -19,6 +19,7 @@ const LOADING_STACK_BYTES: usize = 1 << 20;
 /// The sandbox's own modules. The compiler resolves no import to a name with a colon.
 const SANDBOX_MODULES: &[(&str, &str)] = &[
     (RUNTIME_MODULE, include_str!("js/api.js")),
+    ("vatline:blocking", include_str!("js/blocking.js")),
     ("vatline:builtins", include_str!("js/builtins.js")),
     ("vatline:console", include_str!("js/console.js")),
     ("vatline:date", include_str!("js/date.js")),
@@ -32,16 +33,47 @@ pub struct Application {
     pub bundle: Rc<Bundle>,
     pub context: Context,
     pub helpers: Helpers,
+    pub atoms: Atoms,
     /// In the order of [`Bundle::classes`].
     pub classes: Vec<Class>,
     class_indexes: FxHashMap<ClassId, usize>,
     /// The properties of a reference, by atom: a function for each method of any class, or `None` for a name that
     /// must not look like a method.
     reference_members: FxHashMap<u32, (OwnedAtom, Option<Value>)>,
+    async_natives: AsyncNatives,
     _pinned_shapes: Value,
     /// Whether the source can create a `bigint`.
     pub has_bigints: bool,
     pub initial_heap_bytes: usize,
+}
+
+/// Property names that executions look up.
+pub struct Atoms {
+    pub constructor: OwnedAtom,
+    pub map: OwnedAtom,
+    pub then: OwnedAtom,
+}
+
+/// A native function that can return a promise.
+pub struct AsyncNative {
+    pub native: Native,
+    pub data: Value,
+    _function: Value,
+}
+
+/// By the identity of the function.
+#[derive(Default)]
+struct AsyncNatives(FxHashMap<Option<usize>, AsyncNative>);
+
+impl AsyncNatives {
+    /// Creates a native function, and registers it if it can return a promise.
+    fn create_function(&mut self, context: &Context, native: Native, data: Value) -> JsResult<Value> {
+        let function = context.new_function(native as u16, &data)?;
+        if native.is_async() {
+            self.0.insert(function.get_identity(), AsyncNative { native, data, _function: function.clone() });
+        }
+        Ok(function)
+    }
 }
 
 macro_rules! define_helpers {
@@ -68,6 +100,7 @@ define_helpers! {
     pin_shapes = "pinShapes",
     list_inherited_keys = "listInheritedKeys",
     set_inherited = "setInherited",
+    set_through_object = "setThroughObject",
     list_contents = "listContents",
     create_map = "createMap",
     create_set = "createSet",
@@ -76,6 +109,11 @@ define_helpers! {
     parse_bigint = "parseBigInt",
     describe_type = "describeType",
     format_value = "formatValue",
+    find_variant = "findVariant",
+    forward_settlement = "forwardSettlement",
+    join_promises = "joinPromises",
+    run_scheduler = "runScheduler",
+    ticket = "ticket",
 }
 
 pub struct Class {
@@ -119,6 +157,8 @@ impl FieldName {
 pub struct Method {
     pub signature: bundle::Method,
     pub function: Value,
+    /// The equivalent of an async `function` that waits without promises.
+    pub blocking_variant: Option<Value>,
 }
 
 impl Class {
@@ -145,7 +185,8 @@ impl Application {
     }
 
     fn evaluate(context: &Context, deploy: DeployNumber, bundle: &Rc<Bundle>) -> JsResult<Self> {
-        let helpers = load_sandbox(context)?;
+        let mut async_natives = AsyncNatives::default();
+        let helpers = load_sandbox(context, &mut async_natives)?;
         let classes = load_classes(context, &helpers, bundle, deploy)?;
         let prototypes = context.new_array(classes.iter().map(|class| class.prototype.clone()))?;
         Ok(Self {
@@ -154,7 +195,13 @@ impl Application {
             context: context.clone(),
             class_indexes: classes.iter().enumerate().map(|(index, class)| (class.id, index)).collect(),
             classes,
-            reference_members: create_reference_members(context, &helpers, bundle)?,
+            reference_members: create_reference_members(context, &helpers, bundle, &mut async_natives)?,
+            async_natives,
+            atoms: Atoms {
+                constructor: context.new_atom("constructor")?,
+                map: context.new_atom("map")?,
+                then: context.new_atom("then")?,
+            },
             _pinned_shapes: helpers.pin_shapes.apply(&[prototypes])?,
             helpers,
             has_bigints: bundle.modules.iter().any(|module| mentions_bigints(&module.code)),
@@ -168,6 +215,10 @@ impl Application {
 
     pub fn get_class(&self, id: ClassId) -> Option<&Class> {
         self.find_class_index(id).map(|index| &self.classes[index])
+    }
+
+    pub fn find_async_native(&self, function: &Value) -> Option<&AsyncNative> {
+        self.async_natives.0.get(&function.get_identity())
     }
 
     /// Returns the property `key` of a reference. A method that no class has is still callable, so that the call
@@ -218,10 +269,10 @@ fn describe_load_failure(context: &Context, bundle: &Bundle) -> Failure {
     }
 }
 
-fn load_sandbox(context: &Context) -> JsResult<Helpers> {
+fn load_sandbox(context: &Context, async_natives: &mut AsyncNatives) -> JsResult<Helpers> {
     let host = context.new_object()?;
     for &(native, name) in Native::ALL {
-        host.define_named(name, context.new_function(native as u16, &context.new_undefined())?)?;
+        host.define_named(name, async_natives.create_function(context, native, context.new_undefined())?)?;
     }
     context.get_global().define_named("host", host)?;
     for &(name, source) in SANDBOX_MODULES {
@@ -271,7 +322,9 @@ fn index_class(
         let key = context.new_atom(&signature.name)?;
         if members.contains_key(&key.as_atom().get_id()) {
             let function = prototype.get(key.as_atom())?;
-            methods.insert(key.as_atom().get_id(), Method { signature: signature.clone(), function });
+            let blocking_variant =
+                Some(helpers.find_variant.apply(std::slice::from_ref(&function))?).filter(Value::is_object);
+            methods.insert(key.as_atom().get_id(), Method { signature: signature.clone(), function, blocking_variant });
         }
     }
     let mut fields = Vec::new();
@@ -309,11 +362,12 @@ fn create_reference_members(
     context: &Context,
     helpers: &Helpers,
     bundle: &Bundle,
+    async_natives: &mut AsyncNatives,
 ) -> JsResult<FxHashMap<u32, (OwnedAtom, Option<Value>)>> {
     let mut members = FxHashMap::default();
     for method in bundle.classes.iter().flat_map(|class| &class.methods) {
         let key = context.new_atom(&method.name)?;
-        let function = context.new_function(Native::InvokeMethod as u16, &context.new_key(key.as_atom())?)?;
+        let function = async_natives.create_function(context, Native::InvokeMethod, context.new_key(key.as_atom())?)?;
         members.insert(key.as_atom().get_id(), (key, Some(helpers.harden.apply(&[function])?)));
     }
     // `await` and `JSON.stringify` call these if they exist.

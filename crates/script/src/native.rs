@@ -47,10 +47,24 @@ define_natives! {
     HasConsole = "hasConsole",
     WriteConsole = "writeConsole",
     ChargeSteps = "chargeSteps",
+    AwaitAll = "awaitAll",
+    AwaitCall = "awaitCall",
+    AwaitValue = "awaitValue",
+    IsPlainArray = "isPlainArray",
+    Resume = "resume",
+    RunScheduler = "runScheduler",
+    SubmitCall = "submitCall",
 }
 
 impl Native {
     pub fn from_id(function_id: u16) -> Self {
         Self::ALL[usize::from(function_id)].0
+    }
+
+    /// Returns true if the function can return a promise.
+    pub fn is_async(self) -> bool {
+        use Native::*;
+        matches!(self, InvokeMethod | Create | Facet | Revoke | CounterGet | CounterSet | ListAppend | ListGetLength)
+            || matches!(self, MapGet | MapHas | MapGetSize | MapScan | ListSlice)
     }
 }

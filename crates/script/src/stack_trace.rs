@@ -9,6 +9,8 @@ use crate::{
 };
 
 const TOKEN_PREFIX: &str = "vt1_";
+/// The frames beneath it belong to a blocking variant that waits, which is another call.
+const SCHEDULER_FRAME: &str = "at #scheduler (native)";
 /// The messages with which QuickJS reports limits of its own.
 const LIMIT_MESSAGES: &[&str] = &[
     "Maximum call stack size exceeded",
@@ -41,6 +43,7 @@ pub fn describe_exception(bundle: &Bundle, exception: &Value, format_value: &Val
 
 /// Returns the frames of `stack` that are in application code, with source positions.
 pub fn map_stack_trace(bundle: &Bundle, stack: &str) -> Option<String> {
+    let stack = stack.split_once(SCHEDULER_FRAME).map_or(stack, |(own_frames, _)| own_frames);
     let mapped = vatline_bundle::map_stack_trace(&bundle.modules, stack);
     (!mapped.is_empty()).then(|| sanitize_text(mapped))
 }

@@ -6,6 +6,7 @@ use vatline_model::{ErrorCode, Execution, InvocationKind, Message, Reference};
 
 use super::{
     Runner, Step, Stop,
+    host::NativeResult,
     objects::{Instance, Placement},
     scheduler::{Arguments, Operation, Task},
     tables::Handle,
@@ -35,22 +36,22 @@ impl<'a> Runner<'a> {
             },
             InvocationKind::Inspect => Operation::Inspect { target },
         };
-        Ok(Task { operation, caller: None, resolve: None })
+        Ok(Task { operation, caller: None, resolver: None })
     }
 
     /// Implements `ref.method(...)` and `send(ref).method(...)`.
-    pub(super) fn invoke_method(&self, receiver: &Value, name: &Value, arguments: &[Value]) -> JsResult<Value> {
+    pub(super) fn invoke_method(&self, receiver: &Value, name: &Value, arguments: &[Value]) -> JsResult<NativeResult> {
         let method = name.to_atom()?;
         match self.tables.get_handle(receiver) {
             Some(Handle::Reference(index)) => {
                 let target = self.tables.references.borrow()[index].reference;
                 let arguments = self.copy_arguments(arguments, &|| self.describe_key(method.as_atom()))?;
-                self.submit_operation(Operation::Call { target, method, arguments })
+                Ok(NativeResult::Operation(Operation::Call { target, method, arguments }))
             }
             Some(Handle::Sender(index)) => {
                 let (target, delay_ms) = self.tables.senders.borrow()[index];
                 self.send_message(target, delay_ms, method.as_atom(), arguments)?;
-                Ok(self.context.new_undefined())
+                Ok(NativeResult::Value(self.context.new_undefined()))
             }
             _ => {
                 let name = self.describe_key(method.as_atom());
@@ -72,13 +73,13 @@ impl<'a> Runner<'a> {
         Ok(copies)
     }
 
-    /// Checks that the call is allowed, and returns its receiver and function.
+    /// Checks that the call is allowed, and returns its receiver and method.
     pub(super) fn resolve_call(
         &self,
         target: &Reference,
         name: Atom,
         arguments: &[Value],
-    ) -> Step<(Rc<Instance>, &'a Value)> {
+    ) -> Step<(Rc<Instance>, &'a Method)> {
         let instance = self.load_object(target)?;
         let class = self.get_class(&instance);
         if target.facet.is_some() {
@@ -90,7 +91,7 @@ impl<'a> Runner<'a> {
         if instance.must_wait_for_upgrade(is_within_upgrade) {
             return Err(Stop::Upgrade(instance));
         }
-        Ok((instance, &method.function))
+        Ok((instance, method))
     }
 
     pub(super) fn find_method(&self, class: &'a Class, name: Atom) -> JsResult<&'a Method> {

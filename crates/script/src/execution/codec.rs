@@ -165,16 +165,21 @@ impl Runner<'_> {
 
     /// Reads the contents of a container at `depth`.
     fn read_values(&self, reader: &mut Reader, count: usize, depth: usize) -> JsResult<Arguments> {
-        // The values are collected outside the JavaScript heap, so the limit on its blocks is checked in advance.
-        if count * size_of::<Value>() > self.settings.limits.block_bytes {
-            self.context.budget().exhaust(Resource::Heap);
-            return Err(Thrown);
-        }
+        self.check_value_count(count)?;
         let mut values = Arguments::with_capacity(count);
         for _ in 0..count {
             values.push(self.read_value(reader, depth + 1)?);
         }
         Ok(values)
+    }
+
+    /// Applies the limit on blocks of the JavaScript heap to values that are collected outside it.
+    pub(super) fn check_value_count(&self, count: usize) -> JsResult<()> {
+        if count * size_of::<Value>() > self.settings.limits.block_bytes {
+            self.context.budget().exhaust(Resource::Heap);
+            return Err(Thrown);
+        }
+        Ok(())
     }
 
     #[cold]

@@ -68,17 +68,17 @@ impl Runner<'_> {
     }
 
     /// Implements `get` and `has`.
-    pub(super) fn submit_lookup(
+    pub(super) fn prepare_lookup(
         &self,
         receiver: &Value,
         key: &Value,
         lookup: fn(Key) -> CollectionOperation,
-    ) -> JsResult<Value> {
+    ) -> JsResult<Operation> {
         let collection = self.require_attachment(receiver, MAP)?;
         let key = self.encode_map_key(&collection, key)?;
         self.charge_read_key(key.len())?;
         let operation = lookup(key);
-        self.submit_operation(Operation::Collection { collection, operation })
+        Ok(Operation::Collection { collection, operation })
     }
 
     /// Implements `set`, and `delete` if `value` is `None`.
@@ -91,16 +91,16 @@ impl Runner<'_> {
         self.post_operation(Operation::Collection { collection, operation: CollectionOperation::Write(key, cell) })
     }
 
-    pub(super) fn submit_size_read(&self, receiver: &Value) -> JsResult<Value> {
+    pub(super) fn prepare_size_read(&self, receiver: &Value) -> JsResult<Operation> {
         let collection = self.require_attachment(receiver, MAP)?;
-        self.submit_operation(Operation::Collection { collection, operation: CollectionOperation::GetSize })
+        Ok(Operation::Collection { collection, operation: CollectionOperation::GetSize })
     }
 
-    pub(super) fn submit_map_scan(
+    pub(super) fn prepare_map_scan(
         &self,
         receiver: &Value,
         [start, end, limit, reverse]: [&Value; 4],
-    ) -> JsResult<Value> {
+    ) -> JsResult<Operation> {
         let collection = self.require_attachment(receiver, MAP)?;
         let mut range = KeyRange::from_prefix(&collection.get_entry_prefix().key);
         for (bound, key) in [(&mut range.start, start), (&mut range.end, end)] {
@@ -117,7 +117,7 @@ impl Runner<'_> {
                 );
             }
         };
-        self.submit_scan(collection, range, limit, reverse.get_kind() == Kind::Boolean(true))
+        self.prepare_scan(collection, range, limit, reverse.get_kind() == Kind::Boolean(true))
     }
 
     /// Implements `append`.
@@ -128,11 +128,11 @@ impl Runner<'_> {
         let index = self.get_count(&list);
         self.write_cell(&self.declare_entry_row(&list, &list.get_index_key(index)), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
-        self.context.new_resolved_promise(&self.context.new_undefined())
+        Ok(self.context.new_undefined())
     }
 
     /// Implements `slice`, with the index rules of `Array.prototype.slice`.
-    pub(super) fn submit_list_slice(&self, receiver: &Value, start: &Value, end: &Value) -> JsResult<Value> {
+    pub(super) fn prepare_list_slice(&self, receiver: &Value, start: &Value, end: &Value) -> JsResult<Operation> {
         let list = self.require_attachment(receiver, LIST)?;
         // The length is read only if an index needs it, so that a slice of old elements does not conflict with appends.
         let resolve_index = |index: &Value, default: f64| match index.get_kind() {
@@ -146,18 +146,18 @@ impl Runner<'_> {
             end = self.get_count(&list);
         }
         let range = KeyRange { start: list.get_index_key(start), end: list.get_index_key(end) };
-        self.submit_scan(list, range, usize::MAX, false)
+        self.prepare_scan(list, range, usize::MAX, false)
     }
 
-    fn submit_scan(
+    fn prepare_scan(
         &self,
         collection: Rc<Attachment>,
         range: KeyRange,
         limit: usize,
         is_reverse: bool,
-    ) -> JsResult<Value> {
+    ) -> JsResult<Operation> {
         let progress = Box::new(ScanProgress { range, limit, is_reverse, results: Vec::new() });
-        self.submit_operation(Operation::Collection { collection, operation: CollectionOperation::Scan(progress) })
+        Ok(Operation::Collection { collection, operation: CollectionOperation::Scan(progress) })
     }
 
     fn encode_entry(&self, collection: &Attachment, value: &Value) -> JsResult<CellValue> {

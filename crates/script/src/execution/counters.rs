@@ -198,12 +198,12 @@ impl Runner<'_> {
         let value = self.require_integer(value, "Counter.set: value")?;
         self.check_bounds(&counter, value)?;
         self.set_count(&counter, value)?;
-        self.context.new_resolved_promise(&self.context.new_undefined())
+        Ok(self.context.new_undefined())
     }
 
     /// Implements `Counter.get` and `PersistentList.getLength`.
     pub(super) fn read_count(&self, receiver: &Value, type_name: &str) -> JsResult<Value> {
         let count = self.get_count(&*self.require_attachment(receiver, type_name)?);
-        self.context.new_resolved_promise(&self.new_integer(count))
+        Ok(self.new_integer(count))
     }
 }

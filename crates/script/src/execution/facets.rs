@@ -48,7 +48,7 @@ impl Runner<'_> {
     }
 
     /// Implements `facet(target, methodNames)`.
-    pub(super) fn submit_facet(&self, target: &Value, method_names: &Value) -> JsResult<Value> {
+    pub(super) fn prepare_facet(&self, target: &Value, method_names: &Value) -> JsResult<Operation> {
         self.require_writable(|| "create a facet".into())?;
         let target = self.require_target(target, "facet")?;
         let get_name = |name: &Value| match name.get_kind() {
@@ -59,7 +59,7 @@ impl Runner<'_> {
         let mut methods = names.iter().map(get_name).collect::<JsResult<Vec<_>>>()?;
         methods.sort_unstable();
         methods.dedup();
-        self.submit_operation(Operation::Facet { target, methods })
+        Ok(Operation::Facet { target, methods })
     }
 
     pub(super) fn create_facet(&self, target: &Reference, methods: &[String]) -> Step<Value> {
@@ -86,9 +86,9 @@ impl Runner<'_> {
     }
 
     /// Implements `revoke(facet)`.
-    pub(super) fn submit_revocation(&self, facet: &Value) -> JsResult<Value> {
+    pub(super) fn prepare_revocation(&self, facet: &Value) -> JsResult<Operation> {
         self.require_writable(|| "revoke a facet".into())?;
-        self.submit_operation(Operation::Revoke { facet: self.require_target(facet, "revoke")? })
+        Ok(Operation::Revoke { facet: self.require_target(facet, "revoke")? })
     }
 
     /// Revoking a facet again has no effect.

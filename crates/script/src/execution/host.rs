@@ -9,7 +9,7 @@ use super::{
     Runner,
     collections::{CollectionOperation, LIST},
     objects::Instance,
-    scheduler::Arguments,
+    scheduler::{Arguments, Operation},
     tables::Handle,
 };
 use crate::{
@@ -21,42 +21,38 @@ use crate::{
     stack_trace::sanitize_text,
 };
 
+/// What a native function returns, before it is wrapped in a promise.
+pub enum NativeResult {
+    Value(Value),
+    /// A promise of this primitive value.
+    Settled(Value),
+    /// A promise of the operation's result.
+    Operation(Operation),
+}
+
 impl Host for Runner<'_> {
     fn call_function(&self, function_id: u16, data: &Value, this: &Value, arguments: &[Value]) -> JsResult<Value> {
         let context = self.context;
         context.check_interrupt()?;
         let undefined = context.new_undefined();
-        let [first, second, third, fourth] = std::array::from_fn(|index| arguments.get(index).unwrap_or(&undefined));
+        let [first, second, third] = std::array::from_fn(|index| arguments.get(index).unwrap_or(&undefined));
         let return_undefined = |()| undefined.clone();
         match Native::from_id(function_id) {
-            Native::InvokeMethod => self.invoke_method(this, data, arguments),
             Native::DescribeReference => {
                 let reference = self.tables.get_reference(this);
                 context.new_string(reference.map_or("Ref".into(), |reference| self.describe_reference(&reference)))
             }
             Native::AdoptInstance => self.adopt_instance(first),
-            Native::Create => self.submit_creation(first, second, third),
             Native::Destroy => self.destroy_object(first).map(return_undefined),
             Native::GetRef => self.new_reference(self.require_instance(first, "getRef")?.reference),
             Native::IsSameObject => Ok(context.new_boolean(self.compare_targets(first, second)?)),
-            Native::Facet => self.submit_facet(first, second),
-            Native::Revoke => self.submit_revocation(first),
             Native::Send => self.create_sender(first, second),
             Native::NewCounter => self.create_counter(first, second, third),
             Native::CounterAdd => self.add_to_counter(this, first).map(return_undefined),
-            Native::CounterGet => self.read_count(this, "Counter"),
-            Native::CounterSet => self.set_counter(this, first),
             Native::NewMap => self.create_collection(Descriptor::Map),
-            Native::MapGet => self.submit_lookup(this, first, CollectionOperation::Get),
-            Native::MapHas => self.submit_lookup(this, first, CollectionOperation::Has),
             Native::MapSet => self.post_map_write(this, first, Some(second)).map(return_undefined),
             Native::MapDelete => self.post_map_write(this, first, None).map(return_undefined),
-            Native::MapGetSize => self.submit_size_read(this),
-            Native::MapScan => self.submit_map_scan(this, [first, second, third, fourth]),
             Native::NewList => self.create_collection(Descriptor::List),
-            Native::ListAppend => self.append_to_list(this, first),
-            Native::ListGetLength => self.read_count(this, LIST),
-            Native::ListSlice => self.submit_list_slice(this, first, second),
             Native::StructuredClone => self.copy_value(first, &|| "structuredClone: value".into()),
             Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
             Native::GetRandom => Ok(context.new_number(self.math_generator.generate_fraction())),
@@ -71,6 +67,17 @@ impl Host for Runner<'_> {
                 }
                 context.check_interrupt().map(return_undefined)
             }
+            Native::AwaitAll => self.await_all(first),
+            Native::AwaitCall => self.await_call(arguments),
+            Native::AwaitValue => self.await_value(first),
+            Native::IsPlainArray => Ok(context.new_boolean(self.is_plain_array(first)?)),
+            Native::Resume => {
+                self.blocking.store_result(0, first.clone(), second.get_kind() == Kind::Boolean(true));
+                Ok(undefined)
+            }
+            Native::RunScheduler => self.run_until_resumable().map(return_undefined),
+            Native::SubmitCall => self.submit_call(arguments),
+            native => self.convert_result(self.call_async_native(native, data, this, arguments)?),
         }
     }
 
@@ -84,6 +91,11 @@ impl Host for Runner<'_> {
 
     fn set_property(&self, handle: u64, key: Atom, value: Value) -> JsResult<()> {
         self.set_field(&self.require_assignable(handle, key)?, key, value)
+    }
+
+    fn set_through_object(&self, object: &Value, key: Atom, value: Value, receiver: &Value) -> JsResult<()> {
+        let arguments = [object.clone(), self.context.new_key(key)?, value, receiver.clone()];
+        self.application.helpers.set_through_object.apply(&arguments).map(drop)
     }
 
     fn define_property(&self, handle: u64, key: Atom, value: Option<Value>) -> JsResult<()> {
@@ -103,6 +115,43 @@ impl Host for Runner<'_> {
 }
 
 impl Runner<'_> {
+    /// Requires [`Native::is_async`].
+    pub(super) fn call_async_native(
+        &self,
+        native: Native,
+        data: &Value,
+        this: &Value,
+        arguments: &[Value],
+    ) -> JsResult<NativeResult> {
+        let undefined = self.context.new_undefined();
+        let [first, second, third, fourth] = std::array::from_fn(|index| arguments.get(index).unwrap_or(&undefined));
+        let operation = match native {
+            Native::InvokeMethod => return self.invoke_method(this, data, arguments),
+            Native::CounterGet => return self.read_count(this, "Counter").map(NativeResult::Settled),
+            Native::CounterSet => return self.set_counter(this, first).map(NativeResult::Settled),
+            Native::ListAppend => return self.append_to_list(this, first).map(NativeResult::Settled),
+            Native::ListGetLength => return self.read_count(this, LIST).map(NativeResult::Settled),
+            Native::Create => self.prepare_creation(first, second, third),
+            Native::Facet => self.prepare_facet(first, second),
+            Native::Revoke => self.prepare_revocation(first),
+            Native::MapGet => self.prepare_lookup(this, first, CollectionOperation::Get),
+            Native::MapHas => self.prepare_lookup(this, first, CollectionOperation::Has),
+            Native::MapGetSize => self.prepare_size_read(this),
+            Native::MapScan => self.prepare_map_scan(this, [first, second, third, fourth]),
+            Native::ListSlice => self.prepare_list_slice(this, first, second),
+            _ => unreachable!("native={native:?} returns no promise"),
+        };
+        operation.map(NativeResult::Operation)
+    }
+
+    pub(super) fn convert_result(&self, result: NativeResult) -> JsResult<Value> {
+        match result {
+            NativeResult::Value(value) => Ok(value),
+            NativeResult::Settled(value) => self.context.new_resolved_promise(&value),
+            NativeResult::Operation(operation) => self.submit_operation(operation),
+        }
+    }
+
     fn require_assignable(&self, handle: u64, key: Atom) -> JsResult<Rc<Instance>> {
         let Some(Handle::Instance(index)) = self.tables.decode_handle(handle) else {
             let name = self.describe_key(key);

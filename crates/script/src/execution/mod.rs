@@ -6,6 +6,7 @@
 //! A failure is recorded in the runner, interrupts the context, and unwinds as `Err(Thrown)`. Promises are never
 //! rejected by the host, so application code has no failure to catch.
 
+mod blocking;
 mod calls;
 mod codec;
 mod collections;
@@ -34,7 +35,7 @@ use vatline_model::{
 };
 
 pub use self::tables::Tables;
-use self::{objects::Instance, scheduler::Frame};
+use self::{blocking::Blocking, objects::Instance, scheduler::Frame};
 use crate::{
     Limits,
     application::{Application, Class},
@@ -65,6 +66,7 @@ pub struct Runner<'a> {
     turn: RefCell<&'a mut dyn Turn>,
     /// The call on whose behalf JavaScript is running.
     current_frame: RefCell<Option<Rc<Frame>>>,
+    blocking: Blocking,
     /// The new object that the next call of `Persistent`'s constructor returns.
     unconstructed: Cell<Option<Rc<Instance>>>,
     /// Set when the invoked method returns.
@@ -116,6 +118,7 @@ impl<'a> Runner<'a> {
             invocation,
             turn: RefCell::new(turn),
             current_frame: RefCell::new(None),
+            blocking: Blocking::default(),
             unconstructed: Cell::new(None),
             result: Cell::new(None),
             early_end: Cell::new(None),
@@ -138,19 +141,28 @@ impl<'a> Runner<'a> {
             self.context.budget().expect_bigints();
         }
         self.run_tasks(self.create_first_task()?)?;
-        if let Some(reason) = self.tables.take_unhandled_rejection() {
-            return Err(self.context.throw(reason));
-        }
-        let result = self.result.take().ok_or_else(|| {
-            self.fail(ErrorCode::ApplicationError, "the method awaits a promise that nothing can settle")
-        })?;
+        let result = self.result.take().ok_or_else(|| self.fail_without_result())?;
+        self.check_rejections()?;
         self.current_frame.take();
         self.flush_objects()?;
         self.context.check_interrupt()?;
         Ok(result)
     }
 
-    fn describe_early_end(&self) -> Execution {
+    fn check_rejections(&self) -> JsResult<()> {
+        self.tables.take_unhandled_rejection().map_or(Ok(()), |reason| Err(self.context.throw(reason)))
+    }
+
+    /// Ends an execution in which nothing is left to run, although the method has not returned.
+    #[cold]
+    fn fail_without_result(&self) -> Thrown {
+        self.check_rejections().err().unwrap_or_else(|| {
+            self.fail(ErrorCode::ApplicationError, "the method awaits a promise that nothing can settle")
+        })
+    }
+
+    /// Makes the pending exception the result of the execution, unless it has one already.
+    fn record_exception(&self) {
         let exception = self.context.take_exception();
         if let Some(exception) = exception.as_ref().filter(|_| !self.context.budget().is_interrupted()) {
             let (bundle, format_value) = (&self.application.bundle, &self.application.helpers.format_value);
@@ -162,6 +174,10 @@ impl<'a> Runner<'a> {
                 _ => Execution::Failed(self.add_call_trace(failure)),
             });
         }
+    }
+
+    fn describe_early_end(&self) -> Execution {
+        self.record_exception();
         match (self.early_end.take(), self.context.budget().get_exhausted(), self.settings.lane) {
             (Some(execution), _, _) => *execution,
             (None, Some(_), Lane::Inline) => Execution::OverBudget,

@@ -155,7 +155,12 @@ impl Runner<'_> {
     }
 
     /// Implements `create(constructor, arguments, placement)`.
-    pub(super) fn submit_creation(&self, constructor: &Value, arguments: &Value, placement: &Value) -> JsResult<Value> {
+    pub(super) fn prepare_creation(
+        &self,
+        constructor: &Value,
+        arguments: &Value,
+        placement: &Value,
+    ) -> JsResult<Operation> {
         self.require_writable(|| "create an object".into())?;
         let classes = &self.application.classes;
         let class_index = classes.iter().position(|class| class.constructor.is_same(constructor)).ok_or_else(|| {
@@ -166,7 +171,7 @@ impl Runner<'_> {
             _ => self.require_array(arguments, "create: the second argument")?,
         };
         let arguments = self.copy_arguments(&arguments, &|| format!("{}.constructor", classes[class_index].name))?;
-        self.submit_operation(Operation::Create { class_index, arguments, placement: self.parse_placement(placement)? })
+        Ok(Operation::Create { class_index, arguments, placement: self.parse_placement(placement)? })
     }
 
     fn parse_placement(&self, options: &Value) -> JsResult<Placement> {

@@ -41,8 +41,24 @@ pub struct Task {
     pub operation: Operation,
     /// `None` for the invocation itself.
     pub caller: Option<Rc<Frame>>,
-    /// Resolves the promise that the caller holds, if the operation returns one.
-    pub resolve: Option<Value>,
+    /// `None` if the operation has no result, or no caller.
+    pub resolver: Option<Resolver>,
+}
+
+/// Where the result of an operation goes.
+pub enum Resolver {
+    /// The function that resolves the promise that the caller holds.
+    Promise(Value),
+    /// The blocking variant waits for it, as one of several results.
+    Variant { position: usize },
+    /// The blocking variant is about to wait for it, or has left it behind after an exception.
+    Ticket,
+}
+
+impl Resolver {
+    pub fn is_ticket(&self) -> bool {
+        matches!(self, Self::Ticket)
+    }
 }
 
 pub enum Purpose {
@@ -57,10 +73,10 @@ pub struct Frame {
     pub instance: Rc<Instance>,
     purpose: Purpose,
     caller: Option<Rc<Frame>>,
-    resolve: Cell<Option<Value>>,
+    resolver: Cell<Option<Resolver>>,
     /// What the method returned, until the frame finishes.
     completion: RefCell<Option<Value>>,
-    /// The number of promises that the host has yet to resolve for this frame.
+    /// The number of results that the host has yet to pass to this frame.
     outstanding_count: Cell<u32>,
     depth: u32,
     pub is_within_upgrade: bool,
@@ -70,21 +86,28 @@ impl Frame {
     pub fn get_caller(&self) -> Option<&Self> {
         self.caller.as_deref()
     }
+
+    pub fn set_completion(&self, completion: Value) {
+        self.completion.replace(Some(completion));
+    }
 }
 
 impl Runner<'_> {
     /// Queues `operation` for the current frame, and returns the promise of its result.
     pub(super) fn submit_operation(&self, operation: Operation) -> JsResult<Value> {
-        let caller = self.get_current_frame()?;
         let (promise, resolve) = self.context.new_promise()?;
+        self.queue_operation(operation, Resolver::Promise(resolve)).map(|()| promise)
+    }
+
+    pub(super) fn queue_operation(&self, operation: Operation, resolver: Resolver) -> JsResult<()> {
+        let caller = self.get_current_frame()?;
         caller.outstanding_count.set(caller.outstanding_count.get() + 1);
-        self.push_task(Task { operation, caller: Some(caller), resolve: Some(resolve) })?;
-        Ok(promise)
+        self.push_task(Task { operation, caller: Some(caller), resolver: Some(resolver) })
     }
 
     /// Queues an operation without a result.
     pub(super) fn post_operation(&self, operation: Operation) -> JsResult<()> {
-        self.push_task(Task { operation, caller: Some(self.get_current_frame()?), resolve: None })
+        self.push_task(Task { operation, caller: Some(self.get_current_frame()?), resolver: None })
     }
 
     fn push_task(&self, task: Task) -> JsResult<()> {
@@ -100,17 +123,21 @@ impl Runner<'_> {
 
     pub(super) fn run_tasks(&self, first_task: Task) -> JsResult<()> {
         self.run_task(first_task)?;
-        loop {
-            let task = self.tables.queue.borrow_mut().pop_front();
-            match task {
-                Some(task) => {
-                    self.tables.probed_task_count.set(self.tables.probed_task_count.get().saturating_sub(1));
-                    self.run_task(task)?;
-                }
-                None if self.finish_suspended_frames()? => {}
-                None => return Ok(()),
-            }
+        while self.run_next_step()? {}
+        Ok(())
+    }
+
+    /// Finishes a frame or runs a task. Returns false if there is none.
+    pub(super) fn run_next_step(&self) -> JsResult<bool> {
+        let frame = self.tables.settled_frames.borrow_mut().pop_front();
+        if let Some(frame) = frame {
+            self.current_frame.replace(Some(frame.clone()));
+            return self.advance_frame(frame).map(|()| true);
         }
+        let task = self.tables.queue.borrow_mut().pop_front();
+        let Some(task) = task else { return Ok(self.collect_settled_frames()) };
+        self.tables.probed_task_count.set(self.tables.probed_task_count.get().saturating_sub(1));
+        self.run_task(task).map(|()| true)
     }
 
     fn run_task(&self, mut task: Task) -> JsResult<()> {
@@ -137,13 +164,16 @@ impl Runner<'_> {
     }
 
     fn attempt_task(&self, task: &mut Task) -> Step<()> {
-        let Task { operation, caller, resolve } = task;
+        let Task { operation, caller, resolver } = task;
         let result = match operation {
             Operation::Call { target, method, arguments } => {
-                let (instance, function) = self.resolve_call(target, method.as_atom(), arguments)?;
                 let purpose = Purpose::Method(self.context.share_atom(method.as_atom()));
-                let frame = self.enter_frame(instance, purpose, caller.take(), resolve.take())?;
-                let completion = function.call(&frame.instance.value, arguments)?;
+                let (instance, method) = self.resolve_call(target, method.as_atom(), arguments)?;
+                let frame = self.enter_frame(instance, purpose, caller.take(), resolver.take())?;
+                if let Some(variant) = method.blocking_variant.as_ref().filter(|_| self.blocking.is_available()) {
+                    return Ok(self.run_variant(frame, variant, arguments)?);
+                }
+                let completion = method.function.call(&frame.instance.value, arguments)?;
                 return Ok(self.await_completion(frame, completion)?);
             }
             Operation::Create { class_index, arguments, placement } => {
@@ -151,7 +181,7 @@ impl Runner<'_> {
                     self.return_undefined();
                     return Ok(());
                 };
-                let frame = self.enter_frame(instance.clone(), Purpose::Constructor, caller.take(), resolve.take())?;
+                let frame = self.enter_frame(instance.clone(), Purpose::Constructor, caller.take(), resolver.take())?;
                 self.construct_object(instance, arguments)?;
                 return Ok(self.await_completion(frame, self.context.new_undefined())?);
             }
@@ -163,8 +193,8 @@ impl Runner<'_> {
                 return Ok(());
             }
         };
-        if let (Some(caller), Some(resolve)) = (caller.take(), resolve.take()) {
-            self.resolve_promise(&caller, &resolve, result)?;
+        if let (Some(caller), Some(resolver)) = (caller.take(), resolver.take()) {
+            self.pass_result(&caller, resolver, result)?;
             self.advance_frame(caller)?;
         }
         Ok(())
@@ -176,7 +206,7 @@ impl Runner<'_> {
         instance: Rc<Instance>,
         purpose: Purpose,
         caller: Option<Rc<Frame>>,
-        resolve: Option<Value>,
+        resolver: Option<Resolver>,
     ) -> JsResult<Rc<Frame>> {
         let depth = caller.as_ref().map_or(0, |caller| caller.depth + 1);
         if depth > MAX_CALL_DEPTH {
@@ -190,7 +220,7 @@ impl Runner<'_> {
             instance,
             purpose,
             caller,
-            resolve: Cell::new(resolve),
+            resolver: Cell::new(resolver),
             completion: RefCell::new(None),
             outstanding_count: Cell::new(0),
             depth,
@@ -201,25 +231,36 @@ impl Runner<'_> {
 
     /// Continues the current frame, whose method has returned `completion`: a value or a promise.
     pub(super) fn await_completion(&self, frame: Rc<Frame>, completion: Value) -> JsResult<()> {
-        frame.completion.replace(Some(completion));
+        frame.set_completion(completion);
         self.advance_frame(frame.clone())?;
-        if frame.completion.borrow().is_some() {
-            self.tables.suspended_frames.borrow_mut().push(frame);
-            self.charge_heap(0)?;
+        let is_pending = frame.completion.borrow().is_some();
+        if is_pending { self.suspend_frame(frame) } else { Ok(()) }
+    }
+
+    pub(super) fn suspend_frame(&self, frame: Rc<Frame>) -> JsResult<()> {
+        self.tables.suspended_frames.borrow_mut().push(frame);
+        self.charge_heap(0)
+    }
+
+    fn pass_result(&self, frame: &Rc<Frame>, resolver: Resolver, result: Value) -> JsResult<()> {
+        frame.outstanding_count.set(frame.outstanding_count.get() - 1);
+        self.current_frame.replace(Some(frame.clone()));
+        match resolver {
+            Resolver::Promise(resolve) => drop(resolve.apply(&[result])?),
+            Resolver::Variant { position } => self.blocking.store_result(position, result, false),
+            Resolver::Ticket => {}
         }
         Ok(())
     }
 
-    fn resolve_promise(&self, frame: &Rc<Frame>, resolve: &Value, result: Value) -> JsResult<()> {
-        frame.outstanding_count.set(frame.outstanding_count.get() - 1);
-        self.current_frame.replace(Some(frame.clone()));
-        resolve.apply(&[result]).map(drop)
-    }
-
     /// Runs the jobs of the current frame. If it finishes, passes its result to its caller, and continues with that.
-    fn advance_frame(&self, mut frame: Rc<Frame>) -> JsResult<()> {
+    /// It returns early to resume the blocking variant, which calls it again when it waits or ends.
+    pub(super) fn advance_frame(&self, mut frame: Rc<Frame>) -> JsResult<()> {
         loop {
-            self.context.run_jobs()?;
+            self.context.run_jobs(|| self.blocking.is_resumable())?;
+            if self.blocking.is_resumable() {
+                return Ok(());
+            }
             let settlement = frame.completion.borrow().as_ref().map_or(Settlement::Pending, Value::get_settlement);
             let value = match settlement {
                 Settlement::Pending => return Ok(()),
@@ -228,8 +269,8 @@ impl Runner<'_> {
             };
             frame.completion.take();
             let Some(result) = self.finish_frame(&frame, &value)? else { return Ok(()) };
-            let (Some(caller), Some(resolve)) = (frame.caller.clone(), frame.resolve.take()) else { return Ok(()) };
-            self.resolve_promise(&caller, &resolve, result)?;
+            let (Some(caller), Some(resolver)) = (frame.caller.clone(), frame.resolver.take()) else { return Ok(()) };
+            self.pass_result(&caller, resolver, result)?;
             frame = caller;
         }
     }
@@ -268,9 +309,9 @@ impl Runner<'_> {
         Ok(None)
     }
 
-    /// Finishes the frames whose promises were settled by the jobs of another call of the same object. Returns whether
-    /// there was one.
-    fn finish_suspended_frames(&self) -> JsResult<bool> {
+    /// Queues the frames whose promises were settled by the jobs of another call of the same object. Returns whether
+    /// there is one.
+    fn collect_settled_frames(&self) -> bool {
         let is_settled = |frame: &&Rc<Frame>| {
             frame
                 .completion
@@ -278,12 +319,9 @@ impl Runner<'_> {
                 .as_ref()
                 .is_some_and(|value| !matches!(value.get_settlement(), Settlement::Pending))
         };
-        let frames: Vec<_> = self.tables.suspended_frames.borrow().iter().filter(is_settled).cloned().collect();
-        for frame in &frames {
-            self.current_frame.replace(Some(frame.clone()));
-            self.advance_frame(frame.clone())?;
-        }
-        Ok(!frames.is_empty())
+        let mut settled_frames = self.tables.settled_frames.borrow_mut();
+        settled_frames.extend(self.tables.suspended_frames.borrow().iter().filter(is_settled).cloned());
+        !settled_frames.is_empty()
     }
 
     /// Returns a name such as `Account.deposit`.

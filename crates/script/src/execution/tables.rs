@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     ConsoleLine,
-    quickjs::{JsResult, Kind, Settlement, Value},
+    quickjs::{JsResult, Settlement, Value},
 };
 
 /// After an execution with more entries than this, the tables are freed instead of cleared.
@@ -40,6 +40,8 @@ pub struct Tables {
     pub(super) parked_tasks: RefCell<FxHashMap<usize, Vec<Task>>>,
     /// The frames whose method has returned a pending promise. Some have finished since.
     pub(super) suspended_frames: RefCell<Vec<Rc<Frame>>>,
+    /// The suspended frames that are about to finish.
+    pub(super) settled_frames: RefCell<VecDeque<Rc<Frame>>>,
     /// Promises without a handler, by identity, each with its position in the order of rejection.
     rejections: RefCell<FxHashMap<Option<usize>, (u64, Value)>>,
     rejection_count: Cell<u64>,
@@ -95,6 +97,7 @@ impl Tables {
         self.queue.get_mut().clear();
         self.parked_tasks.get_mut().clear();
         self.suspended_frames.get_mut().clear();
+        self.settled_frames.get_mut().clear();
         self.rejections.get_mut().clear();
         self.probed_task_count.set(0);
         self.searched_instance_count.set(0);
@@ -121,8 +124,7 @@ impl Tables {
     }
 
     pub(super) fn get_handle(&self, value: &Value) -> Option<Handle> {
-        let Kind::Host(bits) = value.get_kind() else { return None };
-        self.decode_handle(bits)
+        self.decode_handle(value.get_host_handle()?)
     }
 
     /// Returns the reference that `value` is.

@@ -1,12 +1,14 @@
 // Removes I/O, nondeterminism and mutable state from the global object, and exports what the host calls.
 
 import * as api from "vatline";
+import * as blocking from "vatline:blocking";
 import "vatline:builtins";
 import { referencePrototype } from "vatline:console";
 import "vatline:date";
 import { allowOverrides, harden, hardenIntrinsics } from "vatline:harden";
 import { host } from "vatline:host";
 
+export { findVariant, forwardSettlement, joinPromises, runScheduler, ticket } from "vatline:blocking";
 export { describeType, formatValue, referencePrototype } from "vatline:console";
 export { harden };
 
@@ -38,6 +40,13 @@ export function setInherited(object, key, value) {
     if (descriptor) break;
   }
   throw new TypeError(`cannot assign to "${String(key)}", which is a method or has no setter`);
+}
+
+/** Fields are writable, so an assignment to an object that inherits one passes it by. */
+export function setThroughObject(object, key, value, receiver) {
+  if (!Reflect.set(Object.getPrototypeOf(object) ?? {}, key, value, receiver)) {
+    throw new TypeError(`cannot assign to "${String(key)}"`);
+  }
 }
 
 /** Returns the elements of a `Set`, or the alternating keys and values of a `Map`. */
@@ -95,6 +104,7 @@ hardenIntrinsics([
   errorPrototypes.map((prototype) => allowOverrides(prototype, ["name", "message", "toString"])),
   globalThis,
   api,
+  blocking,
   host,
   referencePrototype,
   functionPrototypes,

@@ -14,6 +14,8 @@ use rquickjs_sys as qjs;
 use super::Budget;
 
 const HEADER_BYTES: usize = 16;
+/// Whatever the limits are, the size with its header must form a [`Layout`].
+const MAX_BLOCK_BYTES: usize = isize::MAX as usize / 2;
 
 /// The opaque pointer of these functions is a [`Budget`] that outlives the runtime.
 pub const FUNCTIONS: qjs::JSMallocFunctions = qjs::JSMallocFunctions {
@@ -25,7 +27,7 @@ pub const FUNCTIONS: qjs::JSMallocFunctions = qjs::JSMallocFunctions {
 };
 
 fn get_layout(size: usize) -> Layout {
-    Layout::from_size_align(size + HEADER_BYTES, HEADER_BYTES).expect("the budget refuses sizes near isize::MAX")
+    Layout::from_size_align(size + HEADER_BYTES, HEADER_BYTES).expect("size is at most MAX_BLOCK_BYTES")
 }
 
 unsafe extern "C" fn allocate(budget: *mut c_void, size: qjs::size_t) -> *mut c_void {
@@ -52,7 +54,7 @@ unsafe extern "C" fn reallocate(budget: *mut c_void, block: *mut c_void, size: q
     unsafe {
         let budget = &*budget.cast::<Budget>();
         let old_size = get_size(block) as usize;
-        if size > old_size && !budget.admit_allocation(size, size - old_size) {
+        if size > old_size && (!budget.admit_allocation(size, size - old_size) || size > MAX_BLOCK_BYTES) {
             return ptr::null_mut();
         }
         let header = if block.is_null() {

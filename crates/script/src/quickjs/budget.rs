@@ -184,7 +184,7 @@ impl Budget {
     /// Returns whether a block may grow by `added_bytes` to `block_bytes`.
     pub(super) fn admit_allocation(&self, block_bytes: usize, added_bytes: usize) -> bool {
         if !self.is_running.get() {
-            return block_bytes < isize::MAX as usize / 2;
+            return true;
         }
         let is_below_ceiling = || self.allocated_bytes.get().saturating_add(added_bytes) <= self.heap_ceiling.get();
         if block_bytes > self.max_block_bytes.get() || !is_below_ceiling() {

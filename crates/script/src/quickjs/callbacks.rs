@@ -5,7 +5,7 @@
 
 use std::{
     ffi::{CStr, c_char, c_int, c_void},
-    ptr,
+    ptr, slice,
 };
 
 use rquickjs_sys as qjs;
@@ -25,6 +25,11 @@ pub trait Host {
 
     /// Assigns a property, which may call an inherited setter.
     fn set_property(&self, _handle: u64, _key: Atom, _value: Value) -> JsResult<()> {
+        Err(Thrown)
+    }
+
+    /// Assigns a property of `receiver`, for which QuickJS has reached the host `object` in the prototype chain.
+    fn set_through_object(&self, _object: &Value, _key: Atom, _value: Value, _receiver: &Value) -> JsResult<()> {
         Err(Thrown)
     }
 
@@ -89,12 +94,14 @@ pub(super) unsafe extern "C" fn call_function(
     function_id: c_int,
     data: *mut qjs::JSValue,
 ) -> qjs::JSValue {
-    // SAFETY: see the module. `arguments` has `argument_count` elements, and `data` has one.
+    // SAFETY: see the module. `arguments` has `argument_count` elements, and `data` has one. The caller owns all of them
+    // until this returns. `ManuallyDrop<Value>` has the layout of `Value`.
     unsafe {
         let result = call_host(raw_context, |context, host| {
-            let arguments: SmallVec<[Value; 4]> =
-                (0..argument_count as usize).map(|index| context.share(*arguments.add(index))).collect();
-            host.call_function(function_id as u16, &context.share(*data), &context.share(this), &arguments)
+            let mut borrowed = SmallVec::<[_; 4]>::new();
+            (0..argument_count as usize).for_each(|index| borrowed.push(context.borrow(*arguments.add(index))));
+            let arguments = slice::from_raw_parts(borrowed.as_ptr().cast::<Value>(), borrowed.len());
+            host.call_function(function_id as u16, &context.borrow(*data), &context.borrow(this), arguments)
         });
         result.map_or(qjs::JS_EXCEPTION, Value::into_raw)
     }
@@ -131,13 +138,17 @@ unsafe extern "C" fn set_property(
     object: qjs::JSValue,
     key: qjs::JSAtom,
     value: qjs::JSValue,
-    _receiver: qjs::JSValue,
+    receiver: qjs::JSValue,
     _flags: c_int,
 ) -> c_int {
     // SAFETY: see the module.
     let result = unsafe {
         call_host(raw_context, |context, host| {
-            host.set_property(get_handle(object), Atom::from_raw(key), context.share(value))
+            let (key, value, receiver) = (Atom::from_raw(key), context.share(value), context.borrow(receiver));
+            match context.borrow(object) {
+                holder if holder.is_same(&receiver) => host.set_property(get_handle(object), key, value),
+                holder => host.set_through_object(&holder, key, value, &receiver),
+            }
         })
     };
     result.map_or(-1, |()| 1)

@@ -18,6 +18,8 @@ use crate::Limits;
 
 /// The value to which QuickJS sets its interrupt counter before it calls the handler.
 const QUICKJS_POLL_INTERVAL: c_int = 10_000;
+/// `JS_ARENA_MAX_SMALL_SIZE`.
+const MAX_ARENA_BLOCK_BYTES: usize = 512;
 /// The distance between the budget's stack limit and QuickJS's own, whose error the application could catch. It holds
 /// the frames that are pushed between two polls.
 const STACK_MARGIN_BYTES: usize = 128 << 10;
@@ -41,6 +43,8 @@ struct Runtime {
     host: Cell<Option<NonNull<dyn Host>>>,
     /// Modules that have not been imported yet.
     module_sources: RefCell<BTreeMap<String, String>>,
+    /// An owned error that no `catch` or `finally` sees. Creating one for each use would cost a stack trace.
+    uncatchable_error: qjs::JSValue,
     live_bytes_after_collection: Cell<usize>,
 }
 
@@ -68,6 +72,9 @@ impl Context {
             let plain_class = qjs::JS_GetClassID(plain_object);
             qjs::JS_FreeValue(raw_context, plain_object);
             budget.set_interrupt_counter(Some(find_interrupt_counter(raw_runtime, raw_context)));
+            let uncatchable_error = qjs::JS_NewError(raw_context);
+            assert!(!qjs::JS_IsException(uncatchable_error), "cannot allocate a QuickJS error");
+            qjs::JS_SetUncatchableError(raw_context, uncatchable_error);
 
             let runtime = Rc::new(Runtime {
                 raw_runtime,
@@ -77,9 +84,13 @@ impl Context {
                 plain_class,
                 host: Cell::new(None),
                 module_sources: RefCell::default(),
+                uncatchable_error,
                 live_bytes_after_collection: Cell::new(0),
             });
-            qjs::JS_SetContextOpaque(raw_context, Rc::as_ptr(&runtime).cast_mut().cast());
+            // `borrow_raw` needs a pointer from `into_raw`. The context must not own a count, or it would never be freed.
+            let opaque = Rc::into_raw(runtime);
+            let runtime = Rc::from_raw(opaque);
+            qjs::JS_SetContextOpaque(raw_context, opaque.cast_mut().cast());
             qjs::JS_SetInterruptHandler(raw_runtime, Some(callbacks::poll_interrupt), ptr::null_mut());
             qjs::JS_SetHostPromiseRejectionTracker(raw_runtime, Some(callbacks::track_rejection), ptr::null_mut());
             let (normalize, load) = (callbacks::normalize_module_name, callbacks::load_module);
@@ -91,7 +102,7 @@ impl Context {
     /// # Safety
     /// `raw_context` must belong to a context that outlives the result.
     pub(super) unsafe fn borrow_raw(raw_context: *mut qjs::JSContext) -> ManuallyDrop<Self> {
-        // SAFETY: the opaque pointer came from `Rc::as_ptr`, and `ManuallyDrop` leaves the count unchanged.
+        // SAFETY: the opaque pointer came from `Rc::into_raw`, and `ManuallyDrop` leaves the count unchanged.
         ManuallyDrop::new(Self(unsafe { Rc::from_raw(qjs::JS_GetContextOpaque(raw_context).cast()) }))
     }
 
@@ -148,9 +159,9 @@ impl Context {
         action(unsafe { self.0.host.get().ok_or(Thrown)?.as_ref() })
     }
 
-    /// Runs promise jobs until there are none.
-    pub fn run_jobs(&self) -> JsResult<()> {
-        while self.has_pending_job() {
+    /// Runs promise jobs until there are none, or until `is_done` returns true.
+    pub fn run_jobs(&self, is_done: impl Fn() -> bool) -> JsResult<()> {
+        while !is_done() && self.has_pending_job() {
             self.run_job()?;
             self.check_interrupt()?;
         }
@@ -161,7 +172,7 @@ impl Context {
         if self.budget().is_interrupted() { Err(Thrown) } else { Ok(()) }
     }
 
-    fn has_pending_job(&self) -> bool {
+    pub fn has_pending_job(&self) -> bool {
         // SAFETY: the runtime is live.
         unsafe { qjs::JS_IsJobPending(self.0.raw_runtime) }
     }
@@ -208,7 +219,7 @@ impl Context {
         unsafe {
             let definition = qjs::JS_VALUE_GET_PTR(module.as_raw()).cast();
             let completion = self.adopt(qjs::JS_EvalFunction(self.as_raw(), module.into_raw()))?;
-            self.run_jobs()?;
+            self.run_jobs(|| false)?;
             match completion.get_settlement() {
                 Settlement::Fulfilled(_) => self.adopt(qjs::JS_GetModuleNamespace(self.as_raw(), definition)),
                 Settlement::Rejected(reason) => Err(self.throw(reason)),
@@ -221,6 +232,11 @@ impl Context {
         // SAFETY: the context takes ownership of the value.
         unsafe { qjs::JS_Throw(self.as_raw(), exception.into_raw()) };
         Thrown
+    }
+
+    pub fn throw_uncatchable(&self) -> Thrown {
+        // SAFETY: the runtime owns the error.
+        self.throw(unsafe { self.share(self.0.uncatchable_error) })
     }
 
     pub fn throw_type_error(&self, message: &str) -> Thrown {
@@ -331,6 +347,11 @@ impl Context {
         unsafe { self.adopt(qjs::JS_NewSettledPromise(self.as_raw(), false, value.as_raw())) }
     }
 
+    pub fn new_rejected_promise(&self, reason: &Value) -> JsResult<Value> {
+        // SAFETY: the reason is borrowed, and the result is owned.
+        unsafe { self.adopt(qjs::JS_NewSettledPromise(self.as_raw(), true, reason.as_raw())) }
+    }
+
     pub fn new_atom(&self, text: impl AsRef<[u8]>) -> JsResult<OwnedAtom> {
         let text = text.as_ref();
         if !text.is_ascii() {
@@ -347,6 +368,7 @@ impl Drop for Runtime {
         // SAFETY: no value is left, because each one holds a handle. Freeing runs no JavaScript.
         unsafe {
             self.budget.set_interrupt_counter(None);
+            qjs::JS_FreeValue(self.raw_context, self.uncatchable_error);
             qjs::JS_FreeContext(self.raw_context);
             qjs::JS_FreeRuntime(self.raw_runtime);
         }
@@ -366,10 +388,12 @@ pub(super) fn check_status(status: c_int) -> JsResult<bool> {
 /// # Safety
 /// The context must be live, and have no interrupt handler.
 unsafe fn find_interrupt_counter(runtime: *mut qjs::JSRuntime, context: *mut qjs::JSContext) -> NonNull<c_int> {
-    // SAFETY: the context is one zero-initialized allocation of the runtime, and only words within it are read.
+    // SAFETY: the context is one zero-initialized allocation of the runtime, and only words within it are read. It is too
+    // large for an arena, so its usable size is the requested one, and includes no uninitialized padding.
     // `Function.prototype` is a native function without side effects.
     unsafe {
         let word_count = qjs::js_malloc_usable_size_rt(runtime, context.cast::<c_void>()) as usize / size_of::<c_int>();
+        assert!(word_count * size_of::<c_int>() > MAX_ARENA_BLOCK_BYTES, "the context has word_count={word_count}");
         let function = qjs::JS_GetFunctionProto(context);
         let call_and_read = || -> Vec<c_int> {
             qjs::JS_Call(context, function, qjs::JS_UNDEFINED, 0, ptr::null_mut());

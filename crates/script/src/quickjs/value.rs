@@ -72,6 +72,16 @@ impl Context {
         unsafe { self.wrap(if qjs::JS_VALUE_HAS_REF_COUNT(raw) { qjs::JS_DupValue(self.as_raw(), raw) } else { raw }) }
     }
 
+    /// Returns a value that owns neither a reference nor a handle.
+    ///
+    /// # Safety
+    /// `raw` must be a value of this context, and both must outlive the result.
+    #[inline]
+    pub(super) unsafe fn borrow(&self, raw: qjs::JSValue) -> ManuallyDrop<Value> {
+        // SAFETY: the copy of the handle is never dropped, so it does not change the count.
+        ManuallyDrop::new(Value { raw, context: unsafe { ptr::read(self) } })
+    }
+
     /// # Safety
     /// `raw` must be null, or an atom of this context that the caller owns.
     pub(super) unsafe fn adopt_atom(&self, raw: qjs::JSAtom) -> JsResult<OwnedAtom> {
@@ -129,7 +139,7 @@ impl Value {
             let class = qjs::JS_GetClassID(raw);
             let kind = match class {
                 _ if class == context.get_host_class() => {
-                    return Kind::Host(qjs::JS_GetOpaque(raw, class).addr() as u64);
+                    return self.get_host_handle().map_or(Kind::Other, Kind::Host);
                 }
                 _ if class == context.get_plain_class() => Kind::Plain,
                 _ if qjs::JS_IsArray(raw) => Kind::Array,
@@ -145,6 +155,15 @@ impl Value {
             let is_standard = prototype.is_same(&context.wrap(qjs::JS_GetClassProto(context.as_raw(), class)));
             if is_standard || (kind == Kind::Plain && !prototype.is_object()) { kind } else { Kind::Other }
         }
+    }
+
+    /// Returns the handle of a host object.
+    #[inline]
+    pub fn get_host_handle(&self) -> Option<u64> {
+        let mut class = 0;
+        // SAFETY: the value is live. For another class, the pointer is an arbitrary word, which is discarded.
+        let opaque = self.is_object().then(|| unsafe { qjs::JS_GetAnyOpaque(self.raw, &raw mut class) })?;
+        (class == self.context.get_host_class()).then(|| opaque.addr() as u64)
     }
 
     pub fn is_undefined(&self) -> bool {
@@ -282,6 +301,11 @@ impl Value {
         self.get_own_or(key, None)
     }
 
+    pub fn has_own(&self, key: Atom) -> JsResult<bool> {
+        // SAFETY: the operands are live, and the descriptor is optional.
+        check_status(unsafe { qjs::JS_GetOwnProperty(self.context.as_raw(), ptr::null_mut(), self.raw, key.0) })
+    }
+
     fn get_own_or(&self, key: Atom, absent: Option<Self>) -> JsResult<Option<Self>> {
         let (undefined, context) = (qjs::JS_UNDEFINED, &self.context);
         let mut descriptor =
@@ -338,8 +362,11 @@ impl Value {
     }
 }
 
+#[inline]
 fn to_raw_arguments(arguments: &[Value]) -> SmallVec<[qjs::JSValue; 4]> {
-    arguments.iter().map(Value::as_raw).collect()
+    let mut raw_arguments = SmallVec::new();
+    arguments.iter().for_each(|argument| raw_arguments.push(argument.raw));
+    raw_arguments
 }
 
 impl Clone for Value {

@@ -172,3 +172,20 @@ fn inspect_describes_stored_fields_and_root_is_created_once() {
             "map": {"type": "PersistentMap", "size": 1}, "name": "b"}}"#,
     );
 }
+
+#[test]
+fn assignment_to_a_derived_object_leaves_the_field() {
+    let mut harness = Harness::new(
+        "export default class Root extends Persistent {
+           count = 1;
+           set doubled(value: number) { this.count = 2 * value; }
+           preview() {
+             const [first, second] = [Object.create(this), Object.create(this)];
+             first.count += 1;
+             second.doubled = 5;
+             return [this.count, first.count, second.count];
+           }
+         }",
+    );
+    harness.expect_result("preview", "[1, 2, 10]");
+}

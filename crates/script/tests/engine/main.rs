@@ -1,5 +1,6 @@
 //! Tests of the application API, from TypeScript source to rows.
 
+mod blocking;
 mod calls;
 mod collections;
 mod facets;
