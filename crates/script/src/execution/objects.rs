@@ -19,6 +19,8 @@ use crate::{
     quickjs::{JsResult, Kind, Thrown, Value},
 };
 
+const MAX_INITIAL_FIELD_CAPACITY: usize = 8;
+
 /// An object that this execution has loaded or created. Its row is fetched.
 pub struct Instance {
     /// The position in [`super::Tables::instances`].
@@ -30,7 +32,7 @@ pub struct Instance {
     /// `this`.
     pub value: Value,
     /// The fields that have been touched.
-    pub fields: RefCell<SmallVec<[Field; 2]>>,
+    pub fields: RefCell<Vec<Field>>,
     pub is_new: bool,
     is_destroyed: Cell<bool>,
     upgrade: Cell<Upgrade>,
@@ -112,14 +114,14 @@ impl Runner<'_> {
     ) -> JsResult<Rc<Instance>> {
         let class = &self.application.classes[class_index];
         let index = self.tables.instances.borrow().len();
-        self.charge_heap(size_of::<Instance>())?;
+        self.charge_heap(size_of::<Instance>() + 2 * size_of::<Field>())?;
         let instance = Rc::new(Instance {
             index,
             class_index,
             reference: Reference { timeline: row.timeline, object, class: class.id, facet: None },
             value: self.new_host_object(&class.prototype, Handle::Instance(index))?,
             row,
-            fields: RefCell::default(),
+            fields: RefCell::new(Vec::with_capacity(class.fields.len().min(MAX_INITIAL_FIELD_CAPACITY))),
             is_new,
             is_destroyed: Cell::new(false),
             upgrade: Cell::new(Upgrade::Done),
