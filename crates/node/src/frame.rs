@@ -126,7 +126,7 @@ impl Outbox {
         if buffer.frame.is_empty() {
             buffer.frame.push(FORMAT_VERSION);
         }
-        postcard::to_io(message, &mut buffer.frame).expect("a message is serializable, and a Vec accepts every write");
+        vatline_model::append_encoded(&mut buffer.frame, message);
         buffer
     }
 }

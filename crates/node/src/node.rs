@@ -175,12 +175,30 @@ impl Node {
     /// It makes one pass. Work that the pass leaves puts [`Self::get_deadline`] in the past, so that the driver reads
     /// its sockets in between.
     pub fn flush(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) {
+        self.run_turns(now, &mut perform);
+        self.flush_outputs(now, perform);
+    }
+
+    /// The first half of [`Self::flush`]: handles the queued inputs, and runs a few turns. Returns true if more turns
+    /// are ready and no output is urgent, so that the driver may read its sockets and repeat it before the second half.
+    pub fn run_turns(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) -> bool {
         self.replicator.handle_queued_messages(now);
         self.deliver_timeline_events(now);
         let is_busy = |timeline| self.transactions.is_timeline_busy(timeline);
         self.directory.flush(now, &mut self.replicator, || self.transactions.get_report(now), is_busy);
         self.drain_directory(now, &mut perform);
-        self.call_transactions(now, Transactions::run);
+        self.call_transactions(now, Transactions::run)
+    }
+
+    /// Passes the log records so far to `perform`, so that their sync overlaps with further turns.
+    pub fn flush_log(&mut self, mut perform: impl FnMut(Effect<'_>)) {
+        while let Some(batch) = self.replicator.poll_log_batch() {
+            perform(Effect::AppendLog(batch));
+        }
+    }
+
+    /// The second half of [`Self::flush`]: proposes the open batches, and passes all resulting work to `perform`.
+    pub fn flush_outputs(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) {
         self.replicator.flush(now);
         self.deliver_timeline_events(now);
 
@@ -227,9 +245,9 @@ impl Node {
         }
     }
 
-    fn call_transactions(&mut self, now: Now, call: impl FnOnce(&mut Transactions, &mut Host)) {
+    fn call_transactions<T>(&mut self, now: Now, call: impl FnOnce(&mut Transactions, &mut Host) -> T) -> T {
         let (timelines, placement) = (&mut self.replicator, &mut self.directory);
-        call(&mut self.transactions, &mut Host { now, timelines, placement, engine: self.engine.as_mut() });
+        call(&mut self.transactions, &mut Host { now, timelines, placement, engine: self.engine.as_mut() })
     }
 
     fn deliver_timeline_events(&mut self, now: Now) {
@@ -250,9 +268,7 @@ impl Node {
     }
 
     fn drain_replicator(&mut self, perform: &mut impl FnMut(Effect<'_>)) {
-        while let Some(batch) = self.replicator.poll_log_batch() {
-            perform(Effect::AppendLog(batch));
-        }
+        self.flush_log(&mut *perform);
         if let Some(job) = self.replicator.poll_checkpoint_job() {
             perform(Effect::ApplyCheckpoint(job));
         }

@@ -49,7 +49,8 @@ use crate::{
 
 /// The execution time after which [`Transactions::run`] returns, so that the node reads and writes its sockets.
 const MAX_RUN_TIME: Duration = Duration::from_millis(2);
-const MAX_RUN_STEPS: usize = 1024;
+/// About a millisecond of ordinary turns. Messages that have arrived by then overtake the turns that are still queued.
+const MAX_RUN_STEPS: usize = 64;
 
 pub struct Transactions {
     shared: Shared,
@@ -129,8 +130,8 @@ impl Transactions {
     }
 
     /// Fires timeouts and executes queued turns, for a bounded time. Call it before each flush of replication, and
-    /// again after events were delivered.
-    pub fn run(&mut self, host: &mut Host) {
+    /// again after events were delivered. Returns true if more turns are ready, and the outputs can wait for them.
+    pub fn run(&mut self, host: &mut Host) -> bool {
         self.shared.node_count = host.placement.get_node_count();
         if self.expiry.is_none() {
             self.expire_results(host);
@@ -154,7 +155,9 @@ impl Transactions {
         if std::mem::take(&mut self.shared.is_relaying) || self.shared.aggregation.is_announcing(host, self.shared.node)
         {
             self.shared.relay_outputs();
+            return false;
         }
+        self.executor.has_ready_work()
     }
 
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.
