@@ -7,7 +7,7 @@
 //! The announcement is repeated, and doubles as a heartbeat: nobody probes a leader that keeps announcing. Its successor
 //! announces itself as soon as it is elected, which makes every node repeat its outstanding requests.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
@@ -35,8 +35,8 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(3);
 const MAX_LINKED_RATE_PER_NODE: f64 = 50.0;
 const LINK_SUSPENSION_TIME: Duration = Duration::from_secs(10);
 const AGGREGATOR_COUNT: usize = 4;
-/// An aggregator is replaced when the others have sent this many frames since its last.
-const MAX_MISSED_FRAMES: u32 = 48;
+/// An aggregator is replaced when this many checks in a row have found no frame from it.
+const MAX_MISSED_CHECKS: u32 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Announcement {
@@ -55,9 +55,11 @@ struct Arrivals {
     counts: FxHashMap<TimelineId, u32>,
     /// The counts of the window before.
     previous_counts: FxHashMap<TimelineId, u32>,
-    /// The number of frames from other aggregators since each aggregator's last.
-    missed_frame_counts: BTreeMap<(TimelineId, NodeId), u32>,
-    /// The time until which each timeline announces no acceptors for linked members.
+    /// The number of checks since the last frame of each aggregator.
+    missed_check_counts: BTreeMap<(TimelineId, NodeId), u32>,
+    /// Those that have a [`Timer::CheckAggregators`].
+checked_timelines: BTreeSet<TimelineId>,
+/// The time until which each timeline announces no acceptors for linked members.
     link_suspensions: BTreeMap<TimelineId, Duration>,
 }
 
@@ -128,28 +130,46 @@ impl Shared {
         }
     }
 
-    /// Notes that `aggregator` works, and replaces another that does not.
-    pub fn record_aggregate(&mut self, host: &Host, timeline: TimelineId, epoch: Epoch, aggregator: NodeId) {
-        let counts = &mut self.aggregation.arrivals.missed_frame_counts;
-        let mut has_failure = false;
-        for (&(_, node), count) in counts.range_mut((timeline, NodeId(0))..=(timeline, NodeId(u32::MAX))) {
-            *count = if node == aggregator { 0 } else { *count + 1 };
-            has_failure |= *count > MAX_MISSED_FRAMES;
-        }
-        if has_failure {
-            self.announce_aggregators(host, timeline, epoch);
-        }
-    }
+pub fn record_aggregate(&mut self, aggregator: NodeId) {
+ let counts = self.aggregation.arrivals.missed_check_counts.iter_mut();
+ counts.filter(|((_, node), _)| *node == aggregator).for_each(|(_, count)| *count = 0);
+}
+
+/// Asks the aggregators that have been quiet for a frame, and replaces those that stay so. `epoch` is `None` if this
+/// node no longer leads `timeline`.
+pub fn check_aggregators(&mut self, host: &Host, timeline: TimelineId, epoch: Option<Epoch>) {
+ let announcement = self.aggregation.get_announcement(host, timeline).filter(|last| Some(last.epoch) == epoch).cloned();
+ let counts = &mut self.aggregation.arrivals.missed_check_counts;
+ let Some(announcement) = announcement else {
+    self.aggregation.arrivals.checked_timelines.remove(&timeline);
+    return counts.retain(|(other, _), _| *other != timeline);
+ };
+ let (mut quiet_nodes, mut has_failure) = (Vec::new(), false);
+ for (&(_, node), count) in counts.iter_mut().filter(|((other, _), _)| *other == timeline) {
+    *count += 1;
+    quiet_nodes.extend((*count > 1).then_some(node));
+    has_failure |= *count >= MAX_MISSED_CHECKS;
+ }
+ self.schedule(host.now, self.settings.probe_delay * 2 / 3, Timer::CheckAggregators(timeline));
+ if has_failure {
+    return self.announce_aggregators(host, timeline, announcement.epoch);
+ }
+ quiet_nodes.into_iter().for_each(|node| self.send(node, Body::AggregatorCheck { leader: self.node }, false));
+}
+
+pub fn answer_aggregator_check(&mut self, leader: NodeId) {
+  self.send(leader, Body::Aggregated { aggregator: self.node, requests: Vec::new() }, false);
+}
 
     /// Keeps the aggregators that work, also those of an earlier leader, so that their requests are not repeated.
     pub fn announce_aggregators(&mut self, host: &Host, timeline: TimelineId, epoch: Epoch) {
         let (nodes, replicas) = (host.placement.list_nodes(), host.placement.get_replicas(timeline));
-        let counts = &self.aggregation.arrivals.missed_frame_counts;
+        let counts = &self.aggregation.arrivals.missed_check_counts;
         let is_usable = |node: &NodeId| {
             *node != self.node
                 && !replicas.contains(node)
-                && !self.router.is_silent(*node)
-                && counts.get(&(timeline, *node)).is_none_or(|&count| count <= MAX_MISSED_FRAMES)
+                && !self.router.is_silent(*node) && !host.timelines.is_suspected(*node)
+                && counts.get(&(timeline, *node)).is_none_or(|&count| count < MAX_MISSED_CHECKS)
         };
         let previous = self.aggregation.get_announcement(host, timeline).into_iter().flat_map(|last| &last.aggregators);
         let mut aggregators: Vec<NodeId> = previous.copied().filter(is_usable).collect();
@@ -157,7 +177,7 @@ impl Shared {
             nodes.iter().copied().filter(|node| is_usable(node) && !aggregators.contains(node)).collect();
         aggregators.extend(candidates.choose_multiple(&mut self.random, AGGREGATOR_COUNT - aggregators.len()));
 
-        let counts = &mut self.aggregation.arrivals.missed_frame_counts;
+        let counts = &mut self.aggregation.arrivals.missed_check_counts;
         counts.retain(|(other, node), _| *other != timeline || aggregators.contains(node));
         aggregators.iter().for_each(|&node| _ = counts.entry((timeline, node)).or_default());
         let arrival_count = self.aggregation.arrivals.previous_counts.get(&timeline).copied().unwrap_or(0);
@@ -178,6 +198,9 @@ impl Shared {
             self.reply(node, Reply::Announcement(announcement.clone()));
         }
         self.is_relaying = true;
+if self.aggregation.arrivals.checked_timelines.insert(timeline) {
+ self.schedule(host.now, Duration::ZERO, Timer::CheckAggregators(timeline));
+}
         self.aggregation.announcements.insert(timeline, (announcement, host.now.monotonic));
     }
 

@@ -213,7 +213,8 @@ impl Transactions {
             Body::Reply(Reply::Announcement(announcement)) => self.shared.handle_announcement(host, announcement),
             Body::Aggregate { leader, routed } => self.shared.aggregate_request(host, leader, routed),
             Body::Aggregated { aggregator, requests } => self.serve_aggregate(host, aggregator, requests),
-            Body::Gather(votes) => self.shared.gather_votes(host, *votes),
+            Body::AggregatorCheck { leader } => self.shared.answer_aggregator_check(leader),
+Body::Gather(votes) => self.shared.gather_votes(host, *votes),
             Body::Bounce(routed) => self.shared.park_request(host, routed),
             Body::Probe { timeline, origin } => {
                 self.shared.handle_probe(host, timeline, origin, self.leaders.contains_key(&timeline))
@@ -227,15 +228,11 @@ impl Transactions {
 
     /// Drops the requests for a timeline that has left. Its next leader's announcement has them repeated.
     fn serve_aggregate(&mut self, host: &mut Host, aggregator: NodeId, requests: Vec<Routed>) {
-        let mut last_timeline = None;
-        for routed in requests {
-            let Some(leader) = self.leaders.get(&routed.timeline) else { continue };
-            if last_timeline.replace(routed.timeline) != Some(routed.timeline) {
-                self.shared.record_aggregate(host, routed.timeline, leader.epoch, aggregator);
-            }
-            self.serve_request(host, routed);
-        }
-    }
+self.shared.record_aggregate(aggregator);
+for routed in requests {
+  if self.leaders.contains_key(&routed.timeline) { self.serve_request(host, routed); }
+}
+}
 
     fn serve_request(&mut self, host: &mut Host, routed: Routed) {
         let shared = &mut self.shared;
@@ -271,7 +268,8 @@ impl Transactions {
                 }
             }
             Timer::ForwardAggregates => self.shared.forward_aggregates(host),
-            Timer::ExpireResults => self.expire_results(host),
+            Timer::CheckAggregators(timeline) => self.shared.check_aggregators(host, timeline, self.leaders.get(&timeline).map(|leader| leader.epoch)),
+Timer::ExpireResults => self.expire_results(host),
         }
     }
 }

@@ -156,7 +156,7 @@ impl Shared {
             && !is_deferrable
             && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
             && let Some(&aggregator) =
-                aggregators.iter().filter(|&&node| !self.router.is_silent(node)).choose(&mut self.random)
+                aggregators.iter().filter(|&&node| !self.router.is_silent(node) && !host.timelines.is_suspected(node)).choose(&mut self.random)
         {
             self.send(aggregator, Body::Aggregate { leader, routed }, false);
             return Some(Route::Aggregated { aggregator, epoch });

@@ -22,7 +22,7 @@ pub(crate) enum Timer {
         timer: LeaderTimer,
     },
     ExpireResults,
-    ForwardAggregates,
+    ForwardAggregates, CheckAggregators(TimelineId),
 }
 
 #[derive(Clone, Copy, Debug)]

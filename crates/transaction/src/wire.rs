@@ -57,7 +57,9 @@ pub(crate) enum Body {
         aggregator: NodeId,
         requests: Vec<Routed>,
     },
-    Gather(Box<Votes>),
+    /// Asks an aggregator for an [`Self::Aggregated`], even an empty one.
+AggregatorCheck { leader: NodeId },
+Gather(Box<Votes>),
 }
 
 /// The kinds of [`Body`] that can be relayed. It is a separate type so that messages cannot nest.

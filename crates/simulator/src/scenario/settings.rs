@@ -69,10 +69,10 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(transaction.max_queued_members, [2, 8]);
     vary!(transaction.max_contention_delay, to_durations([5, 50]));
     vary!(transaction.min_relay_destinations, [1, 3]);
-    // Relays and aggregators both serve large clusters, so a small one gets them together.
-    if transaction.min_relay_destinations <= 3 {
+    // Relays, aggregators and linked members all serve large clusters, so a small one gets them together.
+    if transaction.min_relay_destinations <= 3 || transaction.hot_conflict_count <= 2 {
         transaction.min_aggregation_nodes = 1;
-        transaction.min_aggregation_arrivals = transaction.min_relay_destinations as u32;
+        transaction.min_aggregation_arrivals = transaction.min_relay_destinations.min(2) as u32;
     }
     vary!(transaction.result_retention, to_durations([1000, 3_600_000]));
     vary!(transaction.max_inline_rounds, [1, 2]);
