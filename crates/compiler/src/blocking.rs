@@ -3,13 +3,14 @@
 //!
 //! | Operand of `await` | In the variant, without the prefix `__blocking_` |
 //! |---|---|
-//! | `f(x)` | `awaitCall(void 0, f, x)` |
+//! | `create(x)`, and likewise `facet` and `revoke` | `awaitCall(void 0, create, x)` |
 //! | `a.m(x)` | `awaitCall(value = a, value.m, x)` |
 //! | `a?.m(x)` | `(value = a) == null ? awaitValue(void 0) : awaitCall(value, value.m, x)` |
 //! | `Promise.all([a.m(x)])` | `awaitAll([submitCall(value = a, value.m, x)])` |
 //! | `Promise.all(list.map((a) => a.m(x)))` | Likewise, if `list` is a plain array at run time |
 //!
-//! A method with any other `await` gets no variant, since that would be slower than the original.
+//! A variant is correct whatever these names turn out to be, but it is slower than its original at awaiting anything
+//! other than an operation of the engine. So a method with any other `await` gets none.
 
 use oxc::{
     allocator::{Allocator, CloneIn, TakeIn},
@@ -64,6 +65,11 @@ pub(crate) fn add_variants<'a>(allocator: &'a Allocator, class: &mut Class<'a>) 
     };
     class.body.body.insert(0, template.body.body.remove(0));
     true
+}
+
+/// Returns false if `receiver` is evidently not a reference, a `Counter` or a collection.
+fn may_be_host_object(receiver: &Expression) -> bool {
+    !matches!(receiver, Expression::ThisExpression(_) | Expression::Super(_)) && !receiver.is_specific_id("Promise")
 }
 
 struct AwaitRewriter<'a> {
@@ -132,11 +138,10 @@ impl<'a> AwaitRewriter<'a> {
     fn translate_call(&self, template: &'a str, call: &mut CallExpression<'a>) -> Option<Expression<'a>> {
         let (receiver, name_span) = match &mut call.callee {
             _ if call.optional => return None,
-            Expression::Identifier(function) => (self.instantiate("void 0", []), function.span),
-            // A method of the object itself is never an operation of the engine.
-            Expression::StaticMemberExpression(member)
-                if !matches!(member.object, Expression::ThisExpression(_) | Expression::Super(_)) =>
-            {
+            Expression::Identifier(function) if matches!(function.name.as_str(), "create" | "facet" | "revoke") => {
+                (self.instantiate("void 0", []), function.span)
+            }
+            Expression::StaticMemberExpression(member) if may_be_host_object(&member.object) => {
                 let receiver = self.extract_object(member);
                 member.span = member.property.span;
                 (self.instantiate("__blocking_value = $", [receiver]), member.property.span)

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `engine` | The entry point |
 //! | `application` | Loads a bundle into a frozen sandbox (`js/`) and indexes its classes |
-//! | `execution` | One run of one invocation: calls, fields, collections, facets, fetches |
+//! | `execution` | One run of one invocation: calls, awaits, fields, collections, facets, fetches |
 //! | `layout` | The rows and cells in which objects are stored |
 //! | [`memory`] | An in-memory turn for tests and benchmarks |
 //! | `quickjs` | The safe interface to QuickJS, and the enforcement of [`Limits`] |

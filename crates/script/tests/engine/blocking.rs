@@ -27,22 +27,22 @@ const STATEMENTS: &[&str] = &[
     "log(await Promise.all([].map((peer: any) => peer.add(5))));",
     "log(await Promise.all(observeMapping([this.left]).map((peer: any) => peer.add(6))));",
     "try { await Promise.all([this.left, null].map((peer: any) => peer.add(7))); } catch (error) { log(`${error}`); }",
-    "log(await LOCAL.add(1), await countTicks(3));",
-    "log(await forwardCall(this.right));",
-    "try { await rejectLater(); } catch (error) { log(error); } finally { log('finally'); }",
-    "log(await createThenable());",
+    "log(await LOCAL.add(1), await HELPERS.countTicks(3));",
+    "log(await HELPERS.forwardCall(this.right));",
+    "try { await HELPERS.rejectLater(); } catch (error) { log(error); } finally { log('finally'); }",
+    "log(await HELPERS.createThenable());",
     "countTicks(4);",
     "countTicks(3); log(await LOCAL.add(1)); log(await this.counter.get());",
     "pending.push(this.right.NEXT().then(log));",
     "pending.push(this.left.add(8).then(() => countTicks(2)));",
-    "log(await joinAll(pending));",
+    "log(await HELPERS.joinAll(pending));",
     "this.counter.add(1); log(await this.counter.get());",
     "this.entries.set('key', this.total); log(await this.entries.get('key'), await this.entries.scan());",
     "const narrow = await facet(this.left, ['add']); log(await narrow.add(9)); await revoke(narrow);",
     "log(await (await create(Peer, [])).add(1));",
     "send(this.left).add(this.total); await send(this.right).add(1);",
     "const own = getRef(this); log(await Promise.all([own.awaitGate(), own.awaitGate(), own.openGate()]));",
-    "pending.push(getRef(this).openGate()); log(await enterGate(this));",
+    "pending.push(getRef(this).openGate()); log(await HELPERS.enterGate(this));",
     "if (this.total % 3 === 1) return this.right.NEXT();",
     "if (this.total % 3 === 0) return createThenable();",
 ];
@@ -50,9 +50,9 @@ const STATEMENTS: &[&str] = &[
 const FAILING_STATEMENTS: &[&str] = &[
     "try { await this.left.fail(); } catch { this.total = -1; } finally { log('unreachable'); }",
     "countTicks(2); throw new Error('thrown');",
-    "await rejectLater();",
+    "await HELPERS.rejectLater();",
     "rejectLater();",
-    "await enterGate(this);",
+    "await HELPERS.enterGate(this);",
     "await this.left.add('text' as any);",
     "await this.left.add((() => 1) as any);",
     "await (this.left as any).unknown();",
@@ -73,6 +73,7 @@ function observeMapping(list: any): any {
   list.map = (callback: any) => { const result = callback(list[0]); log(result instanceof Promise); return [result]; };
   return list;
 }
+const HELPERS = { countTicks, createThenable, enterGate, forwardCall, joinAll, rejectLater };
 export default class Root extends Persistent {
   first: any;
   async link() {
@@ -88,7 +89,7 @@ class Peer extends Persistent {
   link(left: Ref<Peer>, right: Ref<Peer>) { this.left = left; this.right = right; }
   add(amount: number) { log('add', amount); return this.total = (this.total * 2 + amount) % 1000; }
   fail() { throw new Error('refused'); }
-  async awaitGate() { log('gate', await enterGate(this)); return await this.left.add(1); }
+  async awaitGate() { log('gate', await HELPERS.enterGate(this)); return await this.left.add(1); }
   openGate() { for (const resolve of this.gates.splice(0)) resolve(this.total); countTicks(2); }
   async level3() { return [this.total]; }
 ";
@@ -100,7 +101,7 @@ fn format_source(levels: &[Vec<&str>]) -> String {
         for statement in statements {
             writeln!(source, "{{ {} }}", statement.replace("NEXT", &format!("level{}", level + 1))).unwrap();
         }
-        source.push_str("if (pending.length > 0) await joinAll(pending); return { total: this.total }; }\n");
+        source.push_str("if (pending.length > 0) await HELPERS.joinAll(pending); return { total: this.total }; }\n");
     }
     source + "}"
 }
@@ -163,6 +164,30 @@ proptest! {
         fetch_mode in select(&[FetchMode::Local, FetchMode::Blocking, FetchMode::Repeating][..]),
     ) {
         compare_builds(&levels, fetch_mode);
+    }
+}
+
+#[test]
+fn methods_that_await_other_things_have_no_variant() {
+    let has_variant = |body: &str| {
+        let source = format!(
+            "async function helper() {{}} export default class Root extends Persistent {{ async run(peer: any) {{ {body} }} }}"
+        );
+        compile_source(&source).modules[0].code.contains("#blocking run")
+    };
+    assert!(has_variant("await peer.get(async () => await helper());"));
+    for body in [
+        "await helper();",
+        "await peer;",
+        "await this.run(peer);",
+        "await peer?.next.get();",
+        "await Promise.race([peer.get()]);",
+        "await Promise.all([peer.get(), peer.get(await peer.get())]);",
+        "await Promise.all(peer.map(async (other: any) => other.get()));",
+        "for await (const other of peer) await other.get();",
+        "const Promise = peer; await Promise.all([peer.get()]);",
+    ] {
+        assert!(!has_variant(body), "body={body}");
     }
 }
 
