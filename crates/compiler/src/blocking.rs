@@ -186,7 +186,8 @@ impl<'a> AwaitRewriter<'a> {
                 self.translate_element(callback.body.as_expression_mut()?)?;
                 let original = oxc::allocator::Box::new_in(call.take_in(&self.builder), &self.builder);
                 Some(self.instantiate(
-                    "(__blocking_isPlainArray(__blocking_value = $) ? __blocking_awaitAll($) : __blocking_awaitValue($))",
+                    "(__blocking_isPlainArray(__blocking_value = $) \
+                      ? __blocking_awaitAll($) : __blocking_awaitValue($))",
                     [list, Expression::CallExpression(submission), Expression::CallExpression(original)],
                 ))
             }

@@ -7,7 +7,10 @@
 //! The announcement is repeated, and doubles as a heartbeat: nobody probes a leader that keeps announcing. Its successor
 //! announces itself as soon as it is elected, which makes every node repeat its outstanding requests.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
@@ -58,8 +61,8 @@ struct Arrivals {
     /// The number of checks since the last frame of each aggregator.
     missed_check_counts: BTreeMap<(TimelineId, NodeId), u32>,
     /// Those that have a [`Timer::CheckAggregators`].
-checked_timelines: BTreeSet<TimelineId>,
-/// The time until which each timeline announces no acceptors for linked members.
+    checked_timelines: BTreeSet<TimelineId>,
+    /// The time until which each timeline announces no acceptors for linked members.
     link_suspensions: BTreeMap<TimelineId, Duration>,
 }
 
@@ -130,36 +133,37 @@ impl Shared {
         }
     }
 
-pub fn record_aggregate(&mut self, aggregator: NodeId) {
- let counts = self.aggregation.arrivals.missed_check_counts.iter_mut();
- counts.filter(|((_, node), _)| *node == aggregator).for_each(|(_, count)| *count = 0);
-}
+    pub fn record_aggregate(&mut self, aggregator: NodeId) {
+        let counts = self.aggregation.arrivals.missed_check_counts.iter_mut();
+        counts.filter(|((_, node), _)| *node == aggregator).for_each(|(_, count)| *count = 0);
+    }
 
-/// Asks the aggregators that have been quiet for a frame, and replaces those that stay so. `epoch` is `None` if this
-/// node no longer leads `timeline`.
-pub fn check_aggregators(&mut self, host: &Host, timeline: TimelineId, epoch: Option<Epoch>) {
- let announcement = self.aggregation.get_announcement(host, timeline).filter(|last| Some(last.epoch) == epoch).cloned();
- let counts = &mut self.aggregation.arrivals.missed_check_counts;
- let Some(announcement) = announcement else {
-    self.aggregation.arrivals.checked_timelines.remove(&timeline);
-    return counts.retain(|(other, _), _| *other != timeline);
- };
- let (mut quiet_nodes, mut has_failure) = (Vec::new(), false);
- for (&(_, node), count) in counts.iter_mut().filter(|((other, _), _)| *other == timeline) {
-    *count += 1;
-    quiet_nodes.extend((*count > 1).then_some(node));
-    has_failure |= *count >= MAX_MISSED_CHECKS;
- }
- self.schedule(host.now, self.settings.probe_delay * 2 / 3, Timer::CheckAggregators(timeline));
- if has_failure {
-    return self.announce_aggregators(host, timeline, announcement.epoch);
- }
- quiet_nodes.into_iter().for_each(|node| self.send(node, Body::AggregatorCheck { leader: self.node }, false));
-}
+    /// Asks the aggregators that have been quiet for a frame, and replaces those that stay so. `epoch` is `None` if this
+    /// node no longer leads `timeline`.
+    pub fn check_aggregators(&mut self, host: &Host, timeline: TimelineId, epoch: Option<Epoch>) {
+        let announcement =
+            self.aggregation.get_announcement(host, timeline).filter(|last| Some(last.epoch) == epoch).cloned();
+        let counts = &mut self.aggregation.arrivals.missed_check_counts;
+        let Some(announcement) = announcement else {
+            self.aggregation.arrivals.checked_timelines.remove(&timeline);
+            return counts.retain(|(other, _), _| *other != timeline);
+        };
+        let (mut quiet_nodes, mut has_failure) = (Vec::new(), false);
+        for (&(_, node), count) in counts.iter_mut().filter(|((other, _), _)| *other == timeline) {
+            *count += 1;
+            quiet_nodes.extend((*count > 1).then_some(node));
+            has_failure |= *count >= MAX_MISSED_CHECKS;
+        }
+        self.schedule(host.now, self.settings.probe_delay * 2 / 3, Timer::CheckAggregators(timeline));
+        if has_failure {
+            return self.announce_aggregators(host, timeline, announcement.epoch);
+        }
+        quiet_nodes.into_iter().for_each(|node| self.send(node, Body::AggregatorCheck { leader: self.node }, false));
+    }
 
-pub fn answer_aggregator_check(&mut self, leader: NodeId) {
-  self.send(leader, Body::Aggregated { aggregator: self.node, requests: Vec::new() }, false);
-}
+    pub fn answer_aggregator_check(&mut self, leader: NodeId) {
+        self.send(leader, Body::Aggregated { aggregator: self.node, requests: Vec::new() }, false);
+    }
 
     /// Keeps the aggregators that work, also those of an earlier leader, so that their requests are not repeated.
     pub fn announce_aggregators(&mut self, host: &Host, timeline: TimelineId, epoch: Epoch) {
@@ -168,7 +172,8 @@ pub fn answer_aggregator_check(&mut self, leader: NodeId) {
         let is_usable = |node: &NodeId| {
             *node != self.node
                 && !replicas.contains(node)
-                && !self.router.is_silent(*node) && !host.timelines.is_suspected(*node)
+                && !self.router.is_silent(*node)
+                && !host.timelines.is_suspected(*node)
                 && counts.get(&(timeline, *node)).is_none_or(|&count| count < MAX_MISSED_CHECKS)
         };
         let previous = self.aggregation.get_announcement(host, timeline).into_iter().flat_map(|last| &last.aggregators);
@@ -198,9 +203,9 @@ pub fn answer_aggregator_check(&mut self, leader: NodeId) {
             self.reply(node, Reply::Announcement(announcement.clone()));
         }
         self.is_relaying = true;
-if self.aggregation.arrivals.checked_timelines.insert(timeline) {
- self.schedule(host.now, Duration::ZERO, Timer::CheckAggregators(timeline));
-}
+        if self.aggregation.arrivals.checked_timelines.insert(timeline) {
+            self.schedule(host.now, Duration::ZERO, Timer::CheckAggregators(timeline));
+        }
         self.aggregation.announcements.insert(timeline, (announcement, host.now.monotonic));
     }
 

@@ -214,7 +214,7 @@ impl Transactions {
             Body::Aggregate { leader, routed } => self.shared.aggregate_request(host, leader, routed),
             Body::Aggregated { aggregator, requests } => self.serve_aggregate(host, aggregator, requests),
             Body::AggregatorCheck { leader } => self.shared.answer_aggregator_check(leader),
-Body::Gather(votes) => self.shared.gather_votes(host, *votes),
+            Body::Gather(votes) => self.shared.gather_votes(host, *votes),
             Body::Bounce(routed) => self.shared.park_request(host, routed),
             Body::Probe { timeline, origin } => {
                 self.shared.handle_probe(host, timeline, origin, self.leaders.contains_key(&timeline))
@@ -228,11 +228,13 @@ Body::Gather(votes) => self.shared.gather_votes(host, *votes),
 
     /// Drops the requests for a timeline that has left. Its next leader's announcement has them repeated.
     fn serve_aggregate(&mut self, host: &mut Host, aggregator: NodeId, requests: Vec<Routed>) {
-self.shared.record_aggregate(aggregator);
-for routed in requests {
-  if self.leaders.contains_key(&routed.timeline) { self.serve_request(host, routed); }
-}
-}
+        self.shared.record_aggregate(aggregator);
+        for routed in requests {
+            if self.leaders.contains_key(&routed.timeline) {
+                self.serve_request(host, routed);
+            }
+        }
+    }
 
     fn serve_request(&mut self, host: &mut Host, routed: Routed) {
         let shared = &mut self.shared;
@@ -268,8 +270,10 @@ for routed in requests {
                 }
             }
             Timer::ForwardAggregates => self.shared.forward_aggregates(host),
-            Timer::CheckAggregators(timeline) => self.shared.check_aggregators(host, timeline, self.leaders.get(&timeline).map(|leader| leader.epoch)),
-Timer::ExpireResults => self.expire_results(host),
+            Timer::CheckAggregators(timeline) => {
+                self.shared.check_aggregators(host, timeline, self.leaders.get(&timeline).map(|leader| leader.epoch))
+            }
+            Timer::ExpireResults => self.expire_results(host),
         }
     }
 }

@@ -155,8 +155,10 @@ impl Shared {
             self.aggregation.get_announcement(host, timeline)
             && !is_deferrable
             && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
-            && let Some(&aggregator) =
-                aggregators.iter().filter(|&&node| !self.router.is_silent(node) && !host.timelines.is_suspected(node)).choose(&mut self.random)
+            && let Some(&aggregator) = aggregators
+                .iter()
+                .filter(|&&node| !self.router.is_silent(node) && !host.timelines.is_suspected(node))
+                .choose(&mut self.random)
         {
             self.send(aggregator, Body::Aggregate { leader, routed }, false);
             return Some(Route::Aggregated { aggregator, epoch });

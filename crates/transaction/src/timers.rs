@@ -22,7 +22,8 @@ pub(crate) enum Timer {
         timer: LeaderTimer,
     },
     ExpireResults,
-    ForwardAggregates, CheckAggregators(TimelineId),
+    ForwardAggregates,
+    CheckAggregators(TimelineId),
 }
 
 #[derive(Clone, Copy, Debug)]

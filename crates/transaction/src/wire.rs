@@ -58,8 +58,10 @@ pub(crate) enum Body {
         requests: Vec<Routed>,
     },
     /// Asks an aggregator for an [`Self::Aggregated`], even an empty one.
-AggregatorCheck { leader: NodeId },
-Gather(Box<Votes>),
+    AggregatorCheck {
+        leader: NodeId,
+    },
+    Gather(Box<Votes>),
 }
 
 /// The kinds of [`Body`] that can be relayed. It is a separate type so that messages cannot nest.

@@ -94,7 +94,7 @@ pub(super) unsafe extern "C" fn call_function(
     function_id: c_int,
     data: *mut qjs::JSValue,
 ) -> qjs::JSValue {
-    // SAFETY: see the module. `arguments` has `argument_count` elements, and `data` has one. The caller owns all of them
+    // SAFETY: see the module. `arguments` has `argument_count` elements, and `data` has one. The caller owns them
     // until this returns. `ManuallyDrop<Value>` has the layout of `Value`.
     unsafe {
         let result = call_host(raw_context, |context, host| {

@@ -87,7 +87,7 @@ impl Context {
                 uncatchable_error,
                 live_bytes_after_collection: Cell::new(0),
             });
-            // `borrow_raw` needs a pointer from `into_raw`. The context must not own a count, or it would never be freed.
+            // `borrow_raw` needs a pointer from `into_raw`. A count owned by the context would make a cycle.
             let opaque = Rc::into_raw(runtime);
             let runtime = Rc::from_raw(opaque);
             qjs::JS_SetContextOpaque(raw_context, opaque.cast_mut().cast());
@@ -388,8 +388,8 @@ pub(super) fn check_status(status: c_int) -> JsResult<bool> {
 /// # Safety
 /// The context must be live, and have no interrupt handler.
 unsafe fn find_interrupt_counter(runtime: *mut qjs::JSRuntime, context: *mut qjs::JSContext) -> NonNull<c_int> {
-    // SAFETY: the context is one zero-initialized allocation of the runtime, and only words within it are read. It is too
-    // large for an arena, so its usable size is the requested one, and includes no uninitialized padding.
+    // SAFETY: the context is one zero-initialized allocation of the runtime, and only words within it are read.
+    // It is too large for an arena, so its usable size is the requested one, without uninitialized padding.
     // `Function.prototype` is a native function without side effects.
     unsafe {
         let word_count = qjs::js_malloc_usable_size_rt(runtime, context.cast::<c_void>()) as usize / size_of::<c_int>();

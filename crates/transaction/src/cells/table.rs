@@ -128,7 +128,8 @@ mod tests {
                     prop_assert!(table.iter_range(key..key + 9).copied().eq(range));
                 } else if selector == 1 {
                     let extracted = table.extract_entries(|other| other % 7 == key % 7).into_sorted();
-                    prop_assert_eq!(extracted, Vec::from_iter(expected.extract_if(.., |other, _| other % 7 == key % 7)));
+                    let selected = expected.extract_if(.., |other, _| other % 7 == key % 7);
+                    prop_assert_eq!(extracted, Vec::from_iter(selected));
                 } else {
                     *table.get_or_insert(&key) += u32::from(selector);
                     *expected.entry(key).or_default() += u32::from(selector);
