@@ -61,7 +61,19 @@ a review found that, not the simulator.
 
 ## Regression tests
 
-The scenarios for seeds 1890, 3115, 4599, 15459 and 2947, and the replication test for 578, were each seen to fail with the fix removed. The scenario of a
-long queue passes without its fix, because the livelock also needs stale copies from clients. That bug, and those of seeds
-2822, 847, 48934, 13325, 82258, 6164, 12285 and 4463, are guarded only by random seeds, which hit them between once in 1,300 and
-once in 100,000.
+Random seeds hit these bugs between once in 1,300 and once in 100,000, and any change of the code alters what a seed does. So
+each has a scripted test, which was seen to fail with its fix reverted.
+
+| Seeds | Test |
+|---|---|
+| 1890, 3115, 4599, 15459, 2947, 9626, 6164, 4560, 4463 | `crates/simulator/tests/scenarios` |
+| 578 | `crates/replication/tests/cluster/membership.rs` |
+| 2822, 847, 48934, 13325, 82258, 299358 | `crates/replication/tests/cluster/stalled_changes.rs` |
+| 12285, 251598 | Unit tests in `crates/directory/src`: `exchanges.rs`, `leader/spares.rs` |
+
+Three first attempts passed without their fix:
+
+- **4560.** The long queue drains either way in a short run. The test now counts batches: 79 for 200 calls, against 301.
+- **4463.** 24 bursts on two hot cells, and a sweep of the arrival of an older call, never deadlocked, because a member does not
+  reserve rows that are already hot. The row must become hot while the member's frame is on its way, so the test delays that frame.
+- **6164.** The retries ran in the background lane, which the test did not count.

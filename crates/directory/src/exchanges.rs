@@ -222,3 +222,43 @@ fn choose_recipient(context: &mut Context, timelines: &impl Timelines, hint: Opt
     let rotated = hosts[first_index..].iter().chain(&hosts[..first_index]).copied();
     hint.into_iter().chain(rotated).min_by_key(|&node| timelines.is_suspected(node))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{SeedableRng, rngs::SmallRng};
+    use vatline_model::Now;
+    use vatline_replication::{Config, Replicator};
+    use vatline_storage::{LogOptions, LogSequence, MemoryStore, SimulatedDisk, open_log};
+
+    use super::*;
+
+    #[test]
+    fn expired_exchange_that_is_not_polled_does_not_wake_the_node() {
+        let (node_id, now) = (NodeId(1), Now { monotonic: Duration::ZERO, wall: Duration::ZERO });
+        let log = open_log(SimulatedDisk::new(1).share(), LogOptions::for_simulation(1), LogSequence::default().next())
+            .unwrap();
+        let store = Arc::new(MemoryStore::new());
+        let replicator = Replicator::open(now, Config::new(node_id, 1), store, &log.get_handle()).unwrap();
+        let mut context = Context {
+            node_id,
+            settings: Default::default(),
+            now: Duration::ZERO,
+            map: Default::default(),
+            led_timelines: Default::default(),
+            rng: SmallRng::seed_from_u64(1),
+            messages: Default::default(),
+            events: Default::default(),
+            next_tick: Duration::MAX,
+        };
+        let mut exchanges = Exchanges::new(&mut context);
+        exchanges.start_call(&context, Command::Synchronize, CALL_TIMEOUT);
+        exchanges.start_survey(&context, [NodeId(2)], Question::Status, CALL_TIMEOUT);
+        for (now, expected_tick) in [(Duration::ZERO, RESEND_INTERVAL), (CALL_TIMEOUT, Duration::MAX)] {
+            (context.now, context.next_tick) = (now, Duration::MAX);
+            exchanges.send_requests(&mut context, &replicator);
+            assert_eq!(context.next_tick, expected_tick);
+        }
+    }
+}

@@ -40,11 +40,3 @@ fn large_cluster_keeps_every_promise_and_idles_cheaply() {
     let statistics = run_scale_scenario(1, 50).unwrap();
     assert!(statistics.counters["scale.timelines"] >= 6000);
 }
-
-/// A change of the code can alter what a seed executes, so these guard their bugs only for as long as they reach them.
-#[test]
-fn seeds_that_once_failed_pass() {
-    for seed in [251_598, 299_358] {
-        run_seed(seed).unwrap_or_else(|violation| panic!("seed={seed} {violation}"));
-    }
-}

@@ -193,3 +193,34 @@ fn set_abandoned(map: &mut ClusterMap, timeline: TimelineId, is_abandoned: bool)
     map.set_assignment(timeline, assignment);
     is_changed
 }
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::admin::directory::{Member, Membership};
+
+    use super::*;
+    use crate::planning::build_founding_map;
+
+    fn build_member(id: NodeId) -> Member {
+        Member { id, peer_address: String::new(), client_address: String::new(), failure_domain: String::new() }
+    }
+
+    #[test]
+    fn spare_that_has_left_its_founders_is_abandoned_only_if_its_destinations_lack_it_too() {
+        let nodes: Vec<_> = (1..=6).map(NodeId).collect();
+        let mut map = build_founding_map(&nodes.iter().copied().map(build_member).collect::<Vec<_>>());
+        let timeline = TimelineId(2);
+        let founders = map.get_hosts(timeline).to_vec();
+        let destinations: Vec<_> = nodes.into_iter().filter(|node| !founders.contains(node)).collect();
+        map.set_assignment(timeline, map.get_assignment(timeline).unwrap().with_goal(&destinations));
+        map.set_member(Membership { member: build_member(founders[0]), state: MemberState::Draining });
+
+        let mut spares = Spares::default();
+        spares.granted.insert(timeline, Grant::new(Duration::ZERO, true));
+        let claims = Claims { absent: vec![timeline], ..Claims::default() };
+        for (senders, is_abandoned) in [(founders, false), (destinations, true)] {
+            senders.into_iter().for_each(|sender| spares.handle_claims(&mut map, sender, &claims));
+            assert_eq!(map.get_assignment(timeline).unwrap().is_abandoned, is_abandoned);
+        }
+    }
+}

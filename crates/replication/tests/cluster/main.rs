@@ -5,6 +5,7 @@ mod failover;
 mod harness;
 mod membership;
 mod random_faults;
+mod stalled_changes;
 mod steady_state;
 mod workload;
 

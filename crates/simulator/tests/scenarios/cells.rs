@@ -152,3 +152,33 @@ fn opposite_lock_orders_and_lock_upgrades_finish_without_a_timeout() -> TestResu
     tasks.into_iter().try_for_each(|task| expect_commit_within(&mut simulation, task, Duration::ZERO))?;
     simulation.verify()
 }
+
+/// A reservation in commuting mode would be granted at once, and escrow would refuse the addition again.
+#[test]
+fn addition_that_cannot_join_a_batch_waits_for_the_escrow_of_a_hot_counter() -> TestResult {
+    let mut simulation = start_cluster_with(|settings| {
+        settings.transaction.hot_conflict_count = 1;
+        settings.transaction.recovery_timeout = Duration::from_secs(5);
+    })?;
+    simulation.generator.accounts.push(get_field(C, 0));
+    let stalled_nodes = simulation.move_to_exclusive_majority(C)?;
+    simulation.run_for(Duration::from_secs(3))?;
+    stalled_nodes.into_iter().for_each(|node| simulation.cluster.set_disk_stalled(node, true));
+    let withdraw = |to| Step::TransferCounters { from: get_field(B, 0), to, amount: 15 };
+    let (_, prepared) = simulation.submit_call(B, vec![withdraw(get_field(C, 0))]);
+    simulation.run_for(Duration::from_millis(20))?;
+    // A background execution cannot join a batch.
+    let (_, waiting) = simulation.submit_call(B, vec![Step::ExceedBudget, withdraw(get_field(B, 1))]);
+    simulation.run_for(Duration::from_millis(300))?;
+    let count_executions =
+        |simulation: &Simulation| sum_reports(simulation, None, |report| report.background_executions_total);
+    let execution_count = count_executions(&simulation);
+    simulation.run_for(Duration::from_millis(400))?;
+    assert_eq!(
+        (simulation.clients.get_task(waiting).result.clone(), count_executions(&simulation)),
+        (None, execution_count)
+    );
+    simulation.end_faults();
+    assert_eq!(wait_for_errors(&mut simulation, &[prepared, waiting])?, [None, Some(ErrorCode::CounterOutOfBounds)]);
+    simulation.verify()
+}

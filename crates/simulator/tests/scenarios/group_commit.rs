@@ -126,9 +126,40 @@ fn queue_that_outgrows_the_timeout_of_its_members_drains() -> TestResult {
         settings.transaction.max_batch_members = 1;
         settings.transaction.recovery_timeout = Duration::from_millis(20);
     })?;
-    let tasks = submit_burst(&mut simulation, |index| vec![append(C, 0), append(B, index % 4)]);
+    let tasks = submit_burst(&mut simulation, |index| vec![append(C, 0), append(B, index)]);
     assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; CALL_COUNT as usize]);
+    // Batches of copies that their roots have abandoned would keep the queue too long for every later member.
+    let batch_count = sum_reports(&simulation, None, |report| report.batches_total);
+    assert!(batch_count <= CALL_COUNT.into(), "batch_count={batch_count}");
     simulation.verify()
+}
+
+/// The older call reserves a row at its root. Its frame to the queue is late, and the queue begins to wait for that row.
+#[test]
+fn queue_does_not_wait_for_the_reservation_of_an_older_member() -> TestResult {
+    for late_frame_index in 0..6 {
+        let mut simulation = start_cluster_with(|settings| settings.transaction.hot_conflict_count = 1)?;
+        let submit = |root| simulation.submit_call(root, vec![append(B, 0), append(root, 1)]).1;
+        let tasks = [A, C, A, C].map(submit);
+        wait_for_errors(&mut simulation, &tasks)?;
+        simulation.run_for(Duration::from_millis(10))?;
+
+        let steps = vec![append(B, 0), append(C, 0)];
+        simulation.cluster.captured_frames = Some(Vec::new());
+        simulation.cluster.network.late_frame_number =
+            Some(simulation.cluster.network.frame_count() + 1 + late_frame_index);
+        let (_, older) = simulation.submit_call(C, steps.clone());
+        simulation.run_for(Duration::from_millis(5))?;
+        let (_, younger) = simulation.submit_call(A, steps);
+        simulation.run_for(Duration::from_millis(30))?;
+        let late_frame = simulation.cluster.captured_frames.take().unwrap().swap_remove(late_frame_index as usize);
+        simulation.cluster.inject_frame(Duration::ZERO, late_frame);
+        for task in [older, younger] {
+            expect_commit_within(&mut simulation, task, Duration::from_millis(100))?;
+        }
+        simulation.verify()?;
+    }
+    Ok(())
 }
 
 #[test]

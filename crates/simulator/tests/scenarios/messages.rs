@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use vatline_model::TimelineId;
-use vatline_simulator::{Simulation, cluster::Crash, workload::Step};
+use vatline_simulator::{
+    Simulation,
+    cluster::{Crash, WALL_CLOCK_ORIGIN},
+    workload::Step,
+};
 
 use crate::support::*;
 
@@ -135,4 +139,20 @@ fn large_timers_that_are_due_together_fire_in_bounded_entries() -> TestResult {
     let max_frame_bytes = simulation.cluster.captured_frames.iter().flatten().map(|frame| frame.bytes.len()).max();
     assert!(max_frame_bytes < Some(3 << 20), "max_frame_bytes={max_frame_bytes:?}");
     Ok(())
+}
+
+#[test]
+fn distant_timer_fires_soon_after_a_clock_step_makes_it_due() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let send = create_send(&mut simulation, B, 3_600_000, &[]);
+    let (_, task) = simulation.submit_call(A, vec![send]);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!(get_length(&mut simulation, B, 1)?, 0);
+    for node in simulation.cluster.list_nodes() {
+        simulation.set_wall_clock_origin(node, WALL_CLOCK_ORIGIN + Duration::from_secs(3600));
+    }
+    simulation.run_for(Duration::from_secs(12))?;
+    assert_eq!(get_length(&mut simulation, B, 1)?, 1);
+    simulation.verify()
 }
