@@ -1,18 +1,20 @@
 //! `vatline dead-letters`.
 
+use anyhow::ensure;
 use serde_json::json;
 use vatline_client::Destination;
 use vatline_model::{
     TimelineId,
     admin::{
         AdminRequest,
+        directory::{ClusterStatus, DirectoryRequest, NodeStatus},
         transaction::{DeadLetter, TransactionRequest},
     },
 };
 
 use crate::{
-    options::{ClusterOptions, ask_nodes, explain_error, list_node_ids},
-    output::{format_wall_time, print_json, print_line, print_table},
+    options::{ClusterOptions, ask_directory, ask_nodes, explain_error, list_node_ids},
+    output::{format_list, format_wall_time, print_json, print_line, print_table},
 };
 
 #[derive(clap::Subcommand)]
@@ -63,11 +65,23 @@ async fn list_dead_letters(ListArguments { timeline, limit, cluster }: ListArgum
         letters = client.send_admin_request(Destination::Leader(timeline), &request).await.map_err(explain_error)?;
     } else {
         let requests = list_node_ids(&client).await?.into_iter().map(|node| (node, request.clone()));
+        let mut silent_nodes = Vec::new();
         for (node, reply) in ask_nodes::<Vec<DeadLetter>>(&client, requests).await {
             match reply {
                 Ok(reply) => letters.extend(reply),
-                Err(error) => eprintln!("warning: the list omits any timeline that node {node} leads: {error}"),
+                Err(_) => silent_nodes.push(node),
             }
+        }
+        if !silent_nodes.is_empty() {
+            let status: ClusterStatus = ask_directory(&client, DirectoryRequest::GetStatus).await?;
+            let may_lead = |node: &NodeStatus| silent_nodes.contains(&node.member.id) && node.is_reachable;
+            ensure!(
+                status.leaderless_timeline_count == 0 && !status.nodes.iter().any(may_lead),
+                "the list would be incomplete: nodes {} did not answer, and leaderless_timeline_count={}; \
+                 try again, or pass --timeline",
+                format_list(&silent_nodes, 20),
+                status.leaderless_timeline_count
+            );
         }
     }
     DeadLetter::sort_and_deduplicate(&mut letters);

@@ -93,6 +93,16 @@ fn dead_letters_are_listed_retried_and_discarded() {
 }
 
 #[test]
+fn dead_letters_are_not_listed_in_part() {
+    let cluster = TestCluster::start(3);
+    cluster.run(&["cluster", "stop", "--node", "3"]);
+    wait_until(|| cluster.try_run(&["dead-letters", "list"]).status.success());
+    cluster.run(&["cluster", "stop", "--node", "2"]);
+    wait_until(|| cluster.run_json(&["status"])["leaderless_timeline_count"] != 0);
+    cluster.assert_failure(&["dead-letters", "list"], "the list would be incomplete");
+}
+
+#[test]
 fn bad_input_gets_an_error_that_names_the_cause() {
     let cluster = TestCluster::new();
     cluster.assert_failure(&["status"], "vatline cluster start");
