@@ -10,7 +10,7 @@ use vatline_faults::{
 async fn assert_promises_hold(faults: &[FaultKind]) {
     let directory = tempfile::tempdir().unwrap().keep();
     let local = LocalOptions { node_count: 7, base_port: None };
-    let load = LoadOptions { rate: 80, vat_count: 8, accounts_per_vat: 12, seed: 0 };
+    let load = LoadOptions { rate: 400, vat_count: 8, accounts_per_vat: 4, seed: 0 };
     let cluster_directory = directory.join("cluster");
     let run = run_local_test(env!("CARGO_BIN_EXE_vatline").into(), &cluster_directory, local, load, faults);
     let history = run.await.unwrap();
@@ -23,8 +23,12 @@ async fn assert_promises_hold(faults: &[FaultKind]) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_under_process_faults() {
-    assert_promises_hold(&[KillLeader, PauseLeader, KillAll, LoseMajority, RollingRestart, Move, Deploy, Overload])
-        .await;
+    assert_promises_hold(&[KillLeader, PauseLeader, KillAll, LoseMajority, LoseDirectory, Overload]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_under_cluster_management() {
+    assert_promises_hold(&[RollingRestart, Deploy, Backup, LoseNode, AddAndDrain, Move]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -5,7 +5,7 @@ import { REVISION } from "./revision.js";
 
 type Change = [account: Ref<Account>, delta: number];
 type Entry = { transaction: number; balance: number };
-type Message = { receiver: Ref<Account>; relay: Ref<Account> | null; delayMs: number | null };
+type Message = { receiver: Ref<Account>; relay: Ref<Account> | null; delayMs: number | null; isFailing: boolean };
 type Observation = { account: number; version: number; balance: number; credit?: number };
 type Result = { observations: Observation[]; license?: Ref<Account> };
 
@@ -45,7 +45,7 @@ export class Account extends Persistent {
   async transfer(transaction: number, changes: Change[], message: Message | null): Promise<Result> {
     if (message) {
       const options = message.delayMs === null ? {} : { delayMs: message.delayMs };
-      send(message.receiver, options).receive(-transaction, message.relay);
+      send(message.receiver, options).receive(-transaction, message.relay, message.isFailing);
     }
     const record = ([account, delta]: Change) => account.record(transaction, delta);
     const ordered = changes.toSorted((first, second) => second[1] - first[1]);
@@ -71,9 +71,10 @@ export class Account extends Persistent {
     return { observations: [this.observe()] };
   }
 
-  async receive(transaction: number, relay: Ref<Account> | null) {
+  async receive(transaction: number, relay: Ref<Account> | null, isFailing: boolean) {
     this.record(transaction, 0);
     await relay?.record(transaction, 0);
+    if (isFailing) throw new Error(String(-transaction));
   }
 
   async moveCredit(transaction: number, receiver: Ref<Account>, amount: number): Promise<Result> {
@@ -91,14 +92,20 @@ export class Account extends Persistent {
     return { account: this.index, version: this.entryCount, balance: this.balance };
   }
 
+  /** Like `observe`, but a concurrent transaction conflicts with it only as a phantom. */
+  async observeLog(): Promise<Observation> {
+    const [last] = await this.log.scan({ reverse: true, limit: 1 });
+    return last ? { account: this.index, version: last[0], balance: last[1].balance } : this.observe();
+  }
+
   async observeCredit(): Promise<Observation> {
     return { ...this.observe(), credit: await this.credit.get() };
   }
 
   /** Reads one account after the other, which leaves the most time for a commit in between. */
-  async read(accounts: Ref<Account>[]): Promise<Result> {
+  async read(accounts: Ref<Account>[], isScanning: boolean): Promise<Result> {
     const observations: Observation[] = [];
-    for (const account of accounts) observations.push(await account.observe());
+    for (const account of accounts) observations.push(await (isScanning ? account.observeLog() : account.observe()));
     return { observations };
   }
 

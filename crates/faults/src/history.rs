@@ -30,11 +30,25 @@ pub fn get_time() -> Time {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     pub accounts: Vec<Account>,
+    /// The operations whose messages are dead letters at the end of the run, once per letter.
+    pub dead_letters: Vec<Transaction>,
     pub operations: Vec<Operation>,
+    pub backups: Vec<Backup>,
     pub faults: Vec<Fault>,
     pub turn_samples: Vec<TurnSample>,
     /// Failures to make progress: a node that crashed, a command that failed, a cluster that did not recover.
     pub incidents: Vec<String>,
+}
+
+/// A backup that was taken under load, as a cluster that was restored from it ends up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Backup {
+    /// When the command began.
+    pub start: Time,
+    pub accounts: Vec<Account>,
+    pub dead_letters: Vec<Transaction>,
+    /// For some operations, whether the restored cluster reports them as committed.
+    pub outcomes: Vec<(Transaction, bool)>,
 }
 
 /// An account at the end of the run.
@@ -96,6 +110,8 @@ pub struct Message {
     pub relay: Option<AccountIndex>,
     /// Set for a timer.
     pub delay_ms: Option<u64>,
+    /// The handler throws after its changes.
+    pub is_failing: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,6 +162,10 @@ pub struct Fault {
     pub repair: Option<Time>,
     /// The timelines that had no majority from `start` to `end`.
     pub lost_timelines: Vec<u32>,
+    /// A planned operation, such as a move or a graceful stop, which must fail no request.
+    pub is_planned: bool,
+    /// A node's wall clock was wrong from `start` to `end`, so timers could fire early.
+    pub is_clock_step: bool,
     /// The time within which commits should resume. It is reported and never asserted.
     pub target_ms: Option<u64>,
     pub detail: String,

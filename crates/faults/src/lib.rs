@@ -44,7 +44,7 @@ const FILE_DESCRIPTOR_COUNT: u64 = 10_000;
 pub struct LocalOptions {
     #[arg(long = "nodes", default_value_t = 7, value_parser = clap::value_parser!(u16).range(5..100))]
     pub node_count: u16,
-    /// The first port. Each node takes three [default: free ports].
+    /// The first port. Each node takes three, and an added node the next two [default: free ports].
     #[arg(long, value_parser = clap::value_parser!(u16).range(1024..65_000))]
     pub base_port: Option<u16>,
 }
@@ -112,6 +112,7 @@ async fn record_history(
 ) -> anyhow::Result<History> {
     let seed = options.seed;
     let load = Arc::new(Load::set_up(operator, options).await?);
+    eprintln!("The accounts are in timelines={:?}; the first has the hot object.", load.list_timelines());
     let (stop, is_stopped) = watch::channel(false);
     let operations = tokio::spawn(load.clone().run_operations(is_stopped.clone()));
     let mut history = History::default();
@@ -122,10 +123,7 @@ async fn record_history(
     let (turn_samples, ()) = tokio::join!(load.observe_turns(is_stopped), run_nemesis);
     history.turn_samples = turn_samples;
     history.operations = operations.await??;
-    if let Err(error) = load.record_final_state(&mut history).await {
-        history.accounts.clear();
-        history.incidents.push(format!("{error:#}"));
-    }
+    load.record_final_state(&mut history).await;
     Ok(history)
 }
 

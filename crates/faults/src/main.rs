@@ -32,7 +32,7 @@ enum Command {
         /// In seconds. End your faults before it has passed.
         #[arg(long, default_value_t = 60)]
         duration: u64,
-        /// What the load does itself, in rotation: any of move, deploy and overload.
+        /// What the load does itself, in rotation: any of move, deploy, backup and overload.
         #[arg(long, value_delimiter = ',')]
         faults: Vec<FaultKind>,
         /// The seconds before each of those.
@@ -42,8 +42,8 @@ enum Command {
     /// Check a recorded history.
     Check {
         history: PathBuf,
-        /// A JSON list of the faults that you injected: {"name", "start", "end", "lost_timelines", "target_ms"}. Times
-        /// are microseconds since 1970.
+        /// A JSON list of the faults that you injected: {"name", "start", "end", "lost_timelines", "is_clock_step",
+        /// "target_ms"}. Times are microseconds since 1970.
         #[arg(long, value_name = "FILE")]
         faults: Option<PathBuf>,
     },
@@ -81,7 +81,10 @@ async fn main() -> anyhow::Result<ExitCode> {
             let [duration, interval] = [duration, fault_interval].map(Duration::from_secs);
             let test =
                 run_external_test(run.binary.clone(), &run.cluster, run.load.clone(), duration, &faults, interval);
-            run.save_history(test.await?)?
+            let mut history = run.save_history(test.await?)?;
+            // Only `check` learns of the faults from outside, which may explain a failure during a move or a deploy.
+            history.faults.iter_mut().for_each(|fault| fault.is_planned = false);
+            history
         }
         Command::Check { history, faults } => {
             let mut history = History::load(&history)?;

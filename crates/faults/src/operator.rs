@@ -1,7 +1,7 @@
 //! The `vatline` commands that a run uses.
 
 use std::{
-    fs,
+    fs::{self, OpenOptions},
     path::PathBuf,
     process::Stdio,
     sync::atomic::{AtomicU32, Ordering},
@@ -11,12 +11,12 @@ use std::{
 use anyhow::{Context, ensure};
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::{
-    process::Command,
+    process::{Child, Command},
     time::{Instant, sleep, timeout},
 };
 use vatline_client::{Token, parse_token};
 
-use crate::history::TurnSample;
+use crate::history::{Failure, Transaction, TurnSample};
 
 /// Bounds every wait for progress. It is far above any recovery target, so that a busy machine does not fail a run.
 pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -53,6 +53,7 @@ pub struct Status {
 pub struct NodeStatus {
     pub id: u32,
     pub is_reachable: bool,
+    pub replica_count: u32,
 }
 
 impl Status {
@@ -65,12 +66,19 @@ impl Status {
 }
 
 /// Repeats `attempt` until it succeeds, or returns its last error after [`LIVENESS_TIMEOUT`].
-pub async fn retry_until_timeout<T>(mut attempt: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let deadline = Instant::now() + LIVENESS_TIMEOUT;
+pub async fn retry_until_timeout<T>(attempt: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    retry_until(Instant::now() + LIVENESS_TIMEOUT, attempt).await
+}
+
+/// Repeats `attempt` until it succeeds, or returns its last error after `deadline`. It makes at least one attempt.
+pub async fn retry_until<T>(
+    deadline: Instant,
+    mut attempt: impl AsyncFnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     loop {
         match attempt().await {
             Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            result => return result.with_context(|| format!("no success within timeout={LIVENESS_TIMEOUT:?}")),
+            result => return result.context("no success before the deadline"),
         }
     }
 }
@@ -90,6 +98,19 @@ impl Operator {
             .with_context(|| format!("cannot run {}", self.binary.display()))?;
         ensure!(output.status.success(), "{arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
         Ok(String::from_utf8(output.stdout)?)
+    }
+
+    pub fn get_node_directory(&self, node: u32) -> PathBuf {
+        self.cluster_directory.join(format!("nodes/{node}"))
+    }
+
+    /// Starts `node` as a child process, which is killed when it is dropped.
+    pub fn spawn_node(&self, node: u32) -> anyhow::Result<Child> {
+        let directory = self.get_node_directory(node);
+        let log = OpenOptions::new().append(true).create(true).open(directory.join("node.log"))?;
+        let mut command = Command::new(&self.binary);
+        command.args(["node", "--config"]).arg(directory.join("node.toml"));
+        Ok(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true).spawn()?)
     }
 
     async fn run_json_command<T: DeserializeOwned>(&self, arguments: &[&str]) -> anyhow::Result<T> {
@@ -129,6 +150,31 @@ impl Operator {
     pub async fn move_timeline(&self, timeline: u32, nodes: &[u32]) -> anyhow::Result<()> {
         let nodes: Vec<_> = nodes.iter().map(u32::to_string).collect();
         self.run_command(&["timeline", "move", &timeline.to_string(), "--to", &nodes.join(",")]).await.map(drop)
+    }
+
+    /// Announces a node on loopback without starting it, and returns its id.
+    pub async fn add_node(&self, port: u16) -> anyhow::Result<u32> {
+        #[derive(Deserialize)]
+        struct Node {
+            id: u32,
+        }
+        let node: Node = self.run_json_command(&["node", "add", "--no-start", "--port", &port.to_string()]).await?;
+        Ok(node.id)
+    }
+
+    /// Returns the operation of each dead letter, which the failed handler has made its error message.
+    pub async fn list_dead_letters(&self, timeline: u32) -> anyhow::Result<Vec<Transaction>> {
+        #[derive(Deserialize)]
+        struct DeadLetter {
+            failure: Failure,
+        }
+        let (timeline, limit) = (timeline.to_string(), u32::MAX.to_string());
+        let letters: Vec<DeadLetter> =
+            self.run_json_command(&["dead-letters", "list", "--timeline", &timeline, "--limit", &limit]).await?;
+        let parse = |DeadLetter { failure }: DeadLetter| {
+            failure.message.parse().with_context(|| format!("timeline={timeline} has a dead letter with {failure:?}"))
+        };
+        letters.into_iter().map(parse).collect()
     }
 
     pub async fn sample_turns(&self, timeline: u32, node: u32) -> anyhow::Result<TurnSample> {

@@ -6,6 +6,15 @@ use super::Evidence;
 use crate::history::{Action, Answer, INITIAL_BALANCE, INITIAL_CREDIT, Observation, Operation};
 
 pub fn check_atomicity(evidence: &Evidence) -> Vec<String> {
+    let mut violations = check_final_state(evidence);
+    for operation in &evidence.history.operations {
+        let violation = find_impossible_observation(evidence, operation);
+        violations.extend(violation.map(|violation| format!("operation={}: {violation}", operation.number)));
+    }
+    violations
+}
+
+pub(super) fn check_final_state(evidence: &Evidence) -> Vec<String> {
     let mut violations = Vec::new();
     for (&transaction, writes) in &evidence.writes {
         let expected = evidence.list_expected_writes(transaction);
@@ -22,10 +31,6 @@ pub fn check_atomicity(evidence: &Evidence) -> Vec<String> {
         if actual != expected || credit < 0 || account.log.iter().any(|entry| entry.balance < 0) {
             violations.push(format!("account={index} is overdrawn or ends as {actual:?}, expected={expected:?}"));
         }
-    }
-    for operation in &evidence.history.operations {
-        let violation = find_impossible_observation(evidence, operation);
-        violations.extend(violation.map(|violation| format!("operation={}: {violation}", operation.number)));
     }
     violations
 }

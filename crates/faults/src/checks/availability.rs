@@ -1,72 +1,194 @@
 //! Progress. The bounds here are generous; the report has the measured times.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatline_client::ErrorCode;
 
 use super::Evidence;
-use crate::history::{Exchange, Fault, History};
+use crate::history::{AccountIndex, Action, Answer, Exchange, Fault, History, Operation, Request, Time};
 
 /// Covers a commit that was complete before an outage and whose answer was still on its way.
 const OUTAGE_MARGIN_MICROSECONDS: u64 = 100_000;
+/// A client whose timeout is a few milliseconds can report `timeline_unavailable` before it has a connection.
+const MIN_REFUSAL_MICROSECONDS: u64 = 100_000;
+/// A cluster that refuses more of the operations as `overloaded` is saturated.
+const MAX_SHED_PERCENT: usize = 10;
+/// How long after its end a fault without a recorded repair can still explain a failure.
+const ASSUMED_REPAIR_MICROSECONDS: u64 = 10_000_000;
 
 /// A timeline without a majority refuses work and names itself. Everything else keeps committing.
 pub fn check_availability(evidence: &Evidence) -> Vec<String> {
-    let outages = evidence.history.faults.iter().filter(|fault| !fault.lost_timelines.is_empty());
-    outages.flat_map(|outage| check_outage(evidence.history, outage)).collect()
+    let faults = evidence.history.faults.iter().filter(|fault| !fault.lost_timelines.is_empty());
+    let outages = faults.map(|fault| Outage::new(evidence.history, fault));
+    outages.flat_map(|outage| [outage.check_lost_timelines(), outage.check_other_timelines()].concat()).collect()
 }
 
-fn check_outage(history: &History, outage: &Fault) -> Vec<String> {
-    let (mut violations, lost) = (Vec::new(), &outage.lost_timelines);
-    let midpoint = outage.start.midpoint(outage.end);
-    let is_lost = |account: usize| lost.contains(&history.accounts[account].timeline);
-    let names_lost_timeline = |message: &str| {
-        message
-            .split(|character: char| !character.is_ascii_digit())
-            .any(|word| word.parse().is_ok_and(|id| lost.contains(&id)))
-    };
-    let (mut written_accounts, mut stalled_accounts, mut has_refusal) = (BTreeSet::new(), BTreeSet::new(), false);
-    for operation in &history.operations {
-        let (number, start, accounts) = (operation.number, operation.get_start(), operation.action.list_accounts());
-        if !(outage.start + OUTAGE_MARGIN_MICROSECONDS..outage.end).contains(&start) {
-            continue;
+/// The parts of an account that can be blocked separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Access {
+    Read,
+    Balance,
+    Credit,
+}
+
+/// The operations that began while some timelines had no majority.
+struct Outage<'a> {
+    lost: &'a [u32],
+    /// The start, and the ends of the four quarters.
+    times: [Time; 5],
+    has_lost_account: bool,
+    /// Those that need a lost timeline.
+    affected: Vec<&'a Operation>,
+    unaffected: Vec<&'a Operation>,
+}
+
+impl<'a> Outage<'a> {
+    fn new(history: &'a History, fault: &'a Fault) -> Self {
+        let (lost, window) = (&fault.lost_timelines, fault.start + OUTAGE_MARGIN_MICROSECONDS..fault.end);
+        let operations = history.operations.iter().filter(|operation| window.contains(&operation.get_start()));
+        let (affected, unaffected) = operations
+            .partition(|operation| history.list_timelines(&operation.action).iter().any(|id| lost.contains(id)));
+        Self {
+            lost,
+            times: [0, 1, 2, 3, 4].map(|quarter| fault.start + (fault.end - fault.start) * quarter / 4),
+            has_lost_account: history.accounts.iter().any(|account| lost.contains(&account.timeline)),
+            affected,
+            unaffected,
         }
-        let needs_lost_timeline = accounts.iter().any(|&account| is_lost(account));
-        if operation.find_commit().is_some_and(|commit| commit.end < outage.end) {
-            if needs_lost_timeline {
-                violations.push(format!("operation={number} committed while timelines={lost:?} had no majority"));
-            }
-            written_accounts.extend(operation.action.list_changes().into_iter().map(|(account, _)| account));
-        }
-        let is_served = |decision: &Exchange| {
-            decision.end - start < (outage.end - outage.start) / 4
-                && !decision.answer.has_code(ErrorCode::TimelineUnavailable)
+    }
+
+    /// Iterates over the `timeline_unavailable` messages of an operation that began in the second half.
+    fn refusals(&self, operation: &'a Operation) -> impl Iterator<Item = &'a str> {
+        let [_, _, midpoint, _, end] = self.times;
+        let exchanges = operation.exchanges.iter().filter(move |e| operation.get_start() >= midpoint && e.end < end);
+        let failures = exchanges.filter_map(|exchange| exchange.answer.get_failure());
+        failures.filter(|failure| failure.code == ErrorCode::TimelineUnavailable).map(|failure| &*failure.message)
+    }
+
+    fn check_lost_timelines(&self) -> Vec<String> {
+        let (mut violations, lost, [_, _, midpoint, last_quarter, end]) = (Vec::new(), self.lost, self.times);
+        let names_lost_timeline = |message: &str| {
+            let mut words = message.split(|character: char| !character.is_ascii_digit());
+            words.any(|word| word.parse().is_ok_and(|id| lost.contains(&id)))
         };
-        if start < midpoint && !needs_lost_timeline && !operation.find_decision().is_some_and(is_served) {
-            stalled_accounts.extend(operation.action.list_changes().into_iter().map(|(account, _)| account));
+        for operation in &self.affected {
+            if operation.find_commit().is_some_and(|commit| commit.end < end) {
+                violations.push(format!("operation={} committed without timelines={lost:?}", operation.number));
+            }
         }
-        for exchange in operation.exchanges.iter().filter(|exchange| start >= midpoint && exchange.end < outage.end) {
-            let Some(failure) = exchange.answer.get_failure().filter(|f| f.code == ErrorCode::TimelineUnavailable)
-            else {
+        for operation in self.affected.iter().chain(&self.unaffected) {
+            if let Some(message) = self.refusals(operation).find(|message| !names_lost_timeline(message)) {
+                violations.push(format!("operation={} failed with {message:?}; lost={lost:?}", operation.number));
+            }
+        }
+        if self.has_lost_account && self.affected.iter().all(|operation| self.refusals(operation).next().is_none()) {
+            violations
+                .push(format!("timelines={lost:?} had no majority, but nothing failed with timeline_unavailable"));
+        }
+        // By the third quarter every node knows of the loss. An HTTP request can go to a stopped node.
+        let is_probe = |operation: &&&Operation| {
+            (midpoint..last_quarter).contains(&operation.get_start()) && operation.exchanges.iter().all(|e| !e.is_http)
+        };
+        let is_answered = |operation: &&Operation| {
+            operation.exchanges.iter().any(|exchange| exchange.end < end && exchange.answer != Answer::Unknown)
+        };
+        let (answered, waiting): (Vec<_>, Vec<_>) =
+            self.affected.iter().filter(is_probe).copied().partition(is_answered);
+        if waiting.len() > answered.len() {
+            violations.push(format!("{} requests waited for timelines={lost:?} without a refusal", waiting.len()));
+        }
+        violations
+    }
+
+    fn check_other_timelines(&self) -> Vec<String> {
+        let (mut violations, lost, [start, first_quarter, _, last_quarter, end]) = (Vec::new(), self.lost, self.times);
+        // With several timelines lost, an attempt can stay in doubt and block others.
+        if lost.len() > 1 {
+            return violations;
+        }
+        let mut executions = BTreeMap::<_, Vec<_>>::new();
+        for operation in &self.unaffected {
+            if let Some(message) = self.refusals(operation).next() {
+                violations.push(format!("operation={} needs no lost timeline, but got {message:?}", operation.number));
+            }
+            // A failed bound is a read of the counter, and half of the credit moves end so.
+            let out_of_bounds =
+                || operation.exchanges.iter().find(|e| e.answer.has_code(ErrorCode::CounterOutOfBounds));
+            if let Some(execution) = operation.find_commit().or_else(out_of_bounds) {
+                list_accesses(operation).for_each(|access| executions.entry(access).or_default().push(execution.end));
+            }
+        }
+
+        let is_shed =
+            |operation: &Operation| operation.exchanges.iter().any(|e| e.answer.has_code(ErrorCode::Overloaded));
+        let shed_count = self.unaffected.iter().filter(|operation| is_shed(operation)).count();
+        let is_saturated = shed_count * 100 > self.unaffected.len() * MAX_SHED_PERCENT;
+        // One slow request can be bad luck. An account is blocked if, besides, nothing of that kind executes on it.
+        let (quarter, mut blocked) = (first_quarter - start, BTreeMap::new());
+        for operation in self.unaffected.iter().filter(|operation| operation.get_start() < last_quarter) {
+            let is_prompt = |exchange: &Exchange| exchange.end - operation.get_start() < quarter;
+            let is_served =
+                |decision: &Exchange| is_prompt(decision) && !decision.answer.has_code(ErrorCode::TimelineUnavailable);
+            if operation.find_decision().is_some_and(is_served) || operation.exchanges.iter().any(has_missed_its_node) {
                 continue;
+            }
+            // A cluster that lacks CPU can skip an account for seconds, but must still write it once in the outage.
+            let is_excused = is_saturated || is_shed(operation);
+            let window = if is_excused {
+                start..end
+            } else {
+                operation.get_start()..end.min(operation.get_start() + 2 * quarter)
             };
-            has_refusal = true;
-            // With several timelines lost, an attempt can stay in doubt and block others.
-            if !names_lost_timeline(&failure.message) || (!needs_lost_timeline && lost.len() == 1) {
-                violations.push(format!(
-                    "operation={number} on accounts={accounts:?} failed with {failure:?}; lost={lost:?}"
-                ));
+            for access in list_accesses(operation).filter(|(_, access)| !is_excused || *access == Access::Balance) {
+                if !executions.get(&access).is_some_and(|times| times.iter().any(|time| window.contains(time))) {
+                    blocked.entry(access).or_insert(operation.number);
+                }
+            }
+        }
+        violations.extend(blocked.into_iter().map(|((account, access), number)| {
+            format!("account={account} was blocked for access={access:?} from operation={number}; lost={lost:?}")
+        }));
+        violations
+    }
+}
+
+fn list_accesses(operation: &Operation) -> impl Iterator<Item = (AccountIndex, Access)> {
+    let access = match operation.action {
+        Action::MoveCredit { .. } => Access::Credit,
+        ref action if action.is_write() => Access::Balance,
+        _ => Access::Read,
+    };
+    operation.action.list_accounts().into_iter().map(move |account| (account, access))
+}
+
+/// Returns true if the request may have gone to a stopped node, which says nothing of the others.
+fn has_missed_its_node(exchange: &Exchange) -> bool {
+    exchange.is_http && exchange.answer == Answer::Unknown
+}
+
+/// A deploy, a move, a drain, a backup or a rolling restart makes no timeline unavailable to a native client.
+pub fn check_planned_operations(evidence: &Evidence) -> Vec<String> {
+    let (history, mut violations) = (evidence.history, Vec::new());
+    let is_explained_by_fault = |exchange: &Exchange| {
+        history.faults.iter().filter(|fault| !fault.is_planned).any(|fault| {
+            fault.start <= exchange.end
+                && exchange.start <= fault.repair.unwrap_or(fault.end + ASSUMED_REPAIR_MICROSECONDS)
+        })
+    };
+    let is_failure = |exchange: &&Exchange| {
+        exchange.answer.has_code(ErrorCode::TimelineUnavailable)
+            && !exchange.is_http
+            && exchange.request != Request::Outcome
+            && (exchange.answer.is_final() || exchange.end - exchange.start >= MIN_REFUSAL_MICROSECONDS)
+            && !is_explained_by_fault(exchange)
+    };
+    for fault in history.faults.iter().filter(|fault| fault.is_planned) {
+        for operation in history.operations.iter().filter(|o| (fault.start..fault.end).contains(&o.get_start())) {
+            if let Some(Exchange { answer, .. }) = operation.exchanges.iter().find(is_failure) {
+                violations.push(format!("operation={} got {answer:?} during {}", operation.number, fault.name));
             }
         }
     }
-    if !has_refusal {
-        violations.push(format!("timelines={lost:?} had no majority, but nothing failed with timeline_unavailable"));
-    }
-    // An account without a commit is blocked only if somebody tried to write it.
-    let blocked_accounts = stalled_accounts.difference(&written_accounts).filter(|_| lost.len() == 1);
-    violations.extend(
-        blocked_accounts.map(|index| format!("account={index} had no commit while timelines={lost:?} were lost")),
-    );
     violations
 }
 

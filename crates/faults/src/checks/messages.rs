@@ -1,9 +1,13 @@
-//! Messages and timers arrive exactly once if their transaction commits. Messages arrive in send order.
+//! Messages and timers arrive exactly once if their transaction commits, or leave one dead letter. Messages arrive in
+//! send order, and timers not before their time.
 
 use std::collections::BTreeMap;
 
 use super::Evidence;
-use crate::history::{Time, Transaction};
+use crate::history::{Operation, Time, Transaction};
+
+/// Covers the difference between the clocks of the nodes and that of the load.
+const CLOCK_MARGIN_MICROSECONDS: u64 = 200_000;
 
 pub fn check_messages(evidence: &Evidence) -> Vec<String> {
     let mut violations = Vec::new();
@@ -15,6 +19,19 @@ pub fn check_messages(evidence: &Evidence) -> Vec<String> {
         if actual != expected {
             violations.push(format!("the message of operation={number} has writes={actual:?}, expected={expected:?}"));
         }
+    }
+
+    let mut letter_counts = BTreeMap::<Transaction, (usize, usize)>::new();
+    for &number in &evidence.history.dead_letters {
+        letter_counts.entry(number).or_default().0 += 1;
+    }
+    for operation in evidence.history.operations.iter().filter(|operation| evidence.is_applied(operation.number)) {
+        if operation.action.get_message().is_some_and(|message| message.is_failing) {
+            letter_counts.entry(operation.number).or_default().1 += 1;
+        }
+    }
+    for (number, (actual, expected)) in letter_counts.into_iter().filter(|(_, counts)| counts.0 != counts.1) {
+        violations.push(format!("operation={number} has dead_letter_count={actual}, expected={expected}"));
     }
 
     // Two messages of one channel have a known order if one account sent both, or if the first was acknowledged before
@@ -44,4 +61,33 @@ pub fn check_messages(evidence: &Evidence) -> Vec<String> {
         }
     }
     violations
+}
+
+/// No client sees the effect of a timer before its delay has passed since the start of the call that set it.
+pub fn check_timers(evidence: &Evidence) -> Vec<String> {
+    let history = evidence.history;
+    // For each account and version, when a client first saw that version or a later one.
+    let mut seen_times: Vec<_> =
+        history.accounts.iter().map(|account| vec![Time::MAX; account.log.len() + 1]).collect();
+    for (exchange, observations) in history.operations.iter().filter_map(Operation::find_observations) {
+        for seen in observations {
+            if let Some(time) = seen_times.get_mut(seen.account).and_then(|times| times.get_mut(seen.version)) {
+                *time = exchange.end.min(*time);
+            }
+        }
+    }
+    for times in &mut seen_times {
+        (1..times.len()).rev().for_each(|version| times[version - 1] = times[version - 1].min(times[version]));
+    }
+    let find_violation = |operation: &Operation| {
+        let message = operation.action.get_message()?;
+        let due_time = operation.get_start() + message.delay_ms? * 1000;
+        let version = *evidence.versions.get(&(-operation.number, message.receiver))?;
+        let advance = due_time.saturating_sub(seen_times[message.receiver][version]);
+        let mut clock_steps = history.faults.iter().filter(|fault| fault.is_clock_step);
+        let is_excused = clock_steps.any(|step| step.start <= due_time && operation.get_start() <= step.end);
+        (advance > CLOCK_MARGIN_MICROSECONDS && !is_excused)
+            .then(|| format!("the timer of operation={} was seen {advance} µs before its time", operation.number))
+    };
+    history.operations.iter().filter_map(find_violation).collect()
 }

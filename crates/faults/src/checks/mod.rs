@@ -2,6 +2,7 @@
 
 mod atomicity;
 mod availability;
+mod backups;
 mod messages;
 mod objects;
 mod order;
@@ -15,17 +16,20 @@ use crate::history::{AccountIndex, Action, History, Operation, Transaction};
 
 type Check = fn(&Evidence) -> Vec<String>;
 
-const CHECKS: [(&str, Check); 11] = [
+const CHECKS: [(&str, Check); 14] = [
     ("durability", outcomes::check_durability),
     ("atomicity", atomicity::check_atomicity),
     ("strict serializability", order::check_strict_serializability),
     ("query snapshots", order::check_query_snapshots),
     ("turn order", order::check_turn_order),
     ("messages", messages::check_messages),
+    ("timers", messages::check_timers),
     ("outcomes", outcomes::check_outcomes),
     ("availability", availability::check_availability),
+    ("planned operations", availability::check_planned_operations),
     ("revocation", objects::check_revocation),
     ("migration", objects::check_migration),
+    ("backups", backups::check_backups),
     ("liveness", availability::check_liveness),
 ];
 
@@ -93,7 +97,9 @@ impl<'a> Evidence<'a> {
         let mut writes: Vec<_> = match self.operations.get(&transaction.abs()).map(|operation| &operation.action) {
             None => Vec::new(),
             Some(action) if transaction < 0 => {
-                let accounts = action.get_message().into_iter().flat_map(|m| m.relay.into_iter().chain([m.receiver]));
+                let message = action.get_message().filter(|message| !message.is_failing);
+                let accounts =
+                    message.into_iter().flat_map(|message| message.relay.into_iter().chain([message.receiver]));
                 accounts.map(|account| Write::Balance { account, delta: 0 }).collect()
             }
             Some(&Action::MoveCredit { sender, receiver, amount }) => {

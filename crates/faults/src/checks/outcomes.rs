@@ -65,8 +65,6 @@ fn is_allowed(operation: &Operation, exchange: &Exchange) -> bool {
         Answer::Refused(Failure { code, .. }) => matches!(code, ErrorCode::Overloaded | ErrorCode::TimelineUnavailable),
         Answer::Aborted(Some(Failure { code, .. })) => match (code, &operation.action) {
             (ErrorCode::TimelineUnavailable, _) => true,
-            // A full outbox refuses the sender.
-            (ErrorCode::Overloaded, action) => action.get_message().is_some(),
             (ErrorCode::Cancelled, _) => {
                 operation.exchanges.iter().any(|other| other.request == Request::Outcome && other.start <= exchange.end)
             }

@@ -64,16 +64,24 @@ impl Builder {
         self.add_operation(action, request, Answer::Committed(Some(observations.to_vec())))
     }
 
-    /// Timeline 11 is lost while `run` adds operations, all of which are in the second half of the outage. A write to
-    /// account 1 fails in the first half.
-    fn add_outage(&mut self, run: impl FnOnce(&mut Self)) {
+    /// Timeline 11 is lost while `run` adds one operation for each second of a 16 s outage. If it adds none, a write to
+    /// account 0 commits.
+    fn add_outage(&mut self, run: impl Fn(&mut Self, usize)) {
         let start = self.0.operations.len() as Time * SECOND + SECOND / 2;
-        self.abort(transfer(&[(1, 1)], None), ErrorCode::TimelineUnavailable, "timeline=11");
-        (0..9).for_each(|_| _ = self.commit(transfer(&[(0, 1)], None)));
-        run(self);
-        let end = (self.0.operations.len() as Time + 1) * SECOND - 1;
-        self.0.faults.push(Fault { start, end, lost_timelines: vec![11], ..Fault::default() });
+        for second in 0..16 {
+            let operation_count = self.0.operations.len();
+            run(self, second);
+            (self.0.operations.len() == operation_count).then(|| self.commit(transfer(&[(0, 1)], None)));
+        }
+        self.0.faults.push(Fault { start, end: start + 16 * SECOND, lost_timelines: vec![11], ..Fault::default() });
         self.commit(transfer(&[(0, -10), (2, 10)], None));
+    }
+
+    /// Adds a call that gets an `answer` that is not final, and turns out to be aborted after the run.
+    fn abandon(&mut self, action: Action, answer: Answer) {
+        let operation = self.add_operation(action, Request::Call, answer);
+        add_answer(operation, Request::Outcome, Answer::Aborted(None));
+        operation.exchanges[1].end = 100 * SECOND;
     }
 
     fn finish(mut self) -> History {
@@ -87,12 +95,16 @@ impl Builder {
 }
 
 fn transfer(changes: &[(AccountIndex, i64)], receiver: Option<AccountIndex>) -> Action {
-    let message = receiver.map(|receiver| Message { receiver, relay: None, delay_ms: None });
+    let message = receiver.map(|receiver| Message { receiver, relay: None, delay_ms: None, is_failing: false });
     Action::Transfer { changes: changes.to_vec(), message }
 }
 
 fn purchase() -> Action {
     Action::Purchase { changes: vec![(1, 0), (2, -5), (3, 5)], message: None }
+}
+
+fn create_overload_refusal() -> Answer {
+    Answer::Refused(Failure { code: ErrorCode::Overloaded, message: String::new() })
 }
 
 fn add_answer(operation: &mut Operation, request: Request, answer: Answer) {
@@ -257,7 +269,7 @@ fn detects_changed_outcome() {
 
 #[test]
 fn detects_unknown_outcome_and_refused_commit() {
-    let refusal = Answer::Refused(Failure { code: ErrorCode::Overloaded, message: String::new() });
+    let refusal = create_overload_refusal();
     for (call_answer, outcome) in [(Answer::Unknown, Answer::Unknown), (refusal, Answer::Committed(None))] {
         assert_detected("outcomes", |builder, is_corrupted| {
             let operation = builder.commit(purchase());
@@ -298,18 +310,121 @@ fn detects_cancellation_that_nobody_requested() {
 }
 
 #[test]
-fn detects_wrong_behavior_during_outage() {
-    for defect in ["commit without majority", "blocked account", "unnamed timeline", "no refusal", "unrelated failure"]
-    {
+fn detects_wrong_answers_during_outage() {
+    for defect in ["commit without majority", "unnamed timeline", "no refusal", "few refusals", "unrelated failure"] {
         assert_detected("availability", |builder, is_corrupted| {
-            let has_defect = |name| is_corrupted && name == defect;
-            builder.add_outage(|builder| {
-                let message = if has_defect("unnamed timeline") { "unavailable" } else { "timeline=11" };
-                let code = ErrorCode::TimelineUnavailable;
-                (!has_defect("no refusal")).then(|| builder.abort(purchase(), code, message));
-                (!has_defect("blocked account")).then(|| builder.commit(transfer(&[(1, 1)], None)));
-                has_defect("commit without majority").then(|| builder.commit(purchase()));
-                has_defect("unrelated failure").then(|| builder.abort(transfer(&[(1, 1)], None), code, message));
+            let (has_defect, code) = (|name| is_corrupted && name == defect, ErrorCode::TimelineUnavailable);
+            builder.add_outage(|builder, second| match second {
+                9 | 10 if has_defect("few refusals") => builder.abandon(purchase(), Answer::Unknown),
+                11 if has_defect("unnamed timeline") => _ = builder.abort(purchase(), code, "unavailable"),
+                11 if !has_defect("no refusal") => _ = builder.abort(purchase(), code, "timeline=11"),
+                12 if has_defect("commit without majority") => _ = builder.commit(purchase()),
+                13 if has_defect("unrelated failure") => {
+                    _ = builder.abort(transfer(&[(1, 1)], None), code, "timeline=11")
+                }
+                _ => {}
+            });
+        });
+    }
+}
+
+#[test]
+fn detects_blocked_account_during_outage() {
+    // The seconds of a write to account 1 that times out, of a commit that excuses it, and of one that does not.
+    for (stall, excusing_commit, other_commit) in [(1, 7, 14), (5, 7, 2), (10, 13, 3)] {
+        assert_detected("availability", |builder, is_corrupted| {
+            builder.add_outage(|builder, second| {
+                if second == stall {
+                    builder.abandon(transfer(&[(1, 1)], None), Answer::Unknown);
+                } else if second == if is_corrupted { other_commit } else { excusing_commit } {
+                    builder.commit(transfer(&[(1, 1)], None));
+                } else if second == 11 {
+                    builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11");
+                }
+            });
+        });
+    }
+}
+
+#[test]
+fn detects_account_that_a_saturated_cluster_never_writes_during_outage() {
+    assert_detected("availability", |builder, is_corrupted| {
+        builder.add_outage(|builder, second| match second {
+            1..4 => builder.abandon(transfer(&[(0, 1)], None), create_overload_refusal()),
+            4 => builder.abandon(transfer(&[(1, 1)], None), Answer::Unknown),
+            11 => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
+            14 if !is_corrupted => _ = builder.commit(transfer(&[(1, 1)], None)),
+            _ => {}
+        });
+    });
+}
+
+#[test]
+fn detects_blocked_counter_and_blocked_reads_during_outage() {
+    for action in [Action::MoveCredit { sender: 0, receiver: 1, amount: 1 }, Action::Read { accounts: vec![0] }] {
+        assert_detected("availability", |builder, is_corrupted| {
+            builder.add_outage(|builder, second| match second {
+                3 if is_corrupted => builder.abandon(action.clone(), Answer::Unknown),
+                11 => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
+                _ => {}
+            });
+        });
+    }
+}
+
+#[test]
+fn detects_failure_during_planned_operation() {
+    assert_detected("planned operations", |builder, is_corrupted| {
+        builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11");
+        let fault = Fault { start: SECOND, end: 3 * SECOND - 1, ..Fault::default() };
+        builder.0.faults.extend((!is_corrupted).then(|| fault.clone()));
+        builder.0.faults.push(Fault { is_planned: true, ..fault });
+        builder.commit(purchase());
+    });
+}
+
+#[test]
+fn detects_missing_and_repeated_dead_letters() {
+    for corrupted_letters in [&[][..], &[2, 2], &[1, 2]] {
+        assert_detected("messages", |builder, is_corrupted| {
+            let message = Some(Message { receiver: 3, relay: None, delay_ms: None, is_failing: true });
+            builder.commit(Action::Transfer { changes: vec![(0, 1)], message });
+            builder.0.dead_letters = if is_corrupted { corrupted_letters.to_vec() } else { vec![2] };
+        });
+    }
+}
+
+#[test]
+fn detects_early_timer() {
+    assert_detected("timers", |builder, is_corrupted| {
+        let delay_ms = Some(if is_corrupted { 2000 } else { 1500 });
+        let message = Some(Message { receiver: 3, relay: None, delay_ms, is_failing: false });
+        builder.commit(Action::Transfer { changes: vec![(0, 1)], message });
+        builder.append_entry(-2, 3, 0);
+        builder.commit(transfer(&[(3, 1)], None));
+    });
+}
+
+#[test]
+fn detects_defective_backup() {
+    for defect in ["partial transaction", "gap", "stale", "lost message", "false outcome"] {
+        assert_detected("backups", |builder, is_corrupted| {
+            let (mut restored, has_defect) = (Builder::new(), |name| is_corrupted && name == defect);
+            for builder in [&mut *builder, &mut restored] {
+                builder.commit(transfer(&[(1, 0)], None));
+                builder.commit(transfer(&[(0, 0), (1, 0)], Some(3)));
+                builder.append_entry(-3, 3, 0);
+            }
+            builder.commit(purchase());
+            let accounts = &mut restored.0.accounts;
+            accounts[0].log.pop_if(|_| has_defect("partial transaction"));
+            accounts[1].log.retain(|entry| entry.transaction != 2 || !has_defect("gap"));
+            accounts[3].log.pop_if(|_| has_defect("lost message"));
+            builder.0.backups.push(Backup {
+                start: if has_defect("stale") { 5 * SECOND } else { 2 * SECOND },
+                accounts: restored.finish().accounts,
+                outcomes: vec![(3, true), (4, has_defect("false outcome"))],
+                ..Backup::default()
             });
         });
     }

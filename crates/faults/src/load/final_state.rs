@@ -1,73 +1,115 @@
-//! The end of a run: every outcome once more, then the accounts and the replicas' digests.
+//! The end of a run: every outcome once more, then the accounts, the dead letters and the replicas' digests.
 
 use std::{collections::HashSet, time::Duration};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, de::DeserializeOwned};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vatline_client::{Client, Token, Value, parse_transaction_id};
 
 use super::{Load, create_client, generator::MAX_TIMER_DELAY_MS, transport::request_outcome};
 use crate::{
-    history::{Account, Exchange, History, Observation, Operation, Request, TurnSample, get_time},
-    operator::retry_until_timeout,
+    history::{Account, Exchange, History, Observation, Operation, Request, Transaction, TurnSample, get_time},
+    operator::{LIVENESS_TIMEOUT, Operator, retry_until},
 };
 
-const CONCURRENT_OUTCOME_REQUESTS: usize = 256;
+pub(super) const CONCURRENT_OUTCOME_REQUESTS: usize = 256;
 const PAGE_ENTRY_COUNT: i64 = 2000;
+/// Replaces [`LIVENESS_TIMEOUT`] in a run that has failed already, so that it reaches its verdict soon.
+const FAILED_RUN_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Load {
-    /// Completes `history` after the faults have ended. It fails only if the accounts cannot be read.
-    pub async fn record_final_state(&self, history: &mut History) -> anyhow::Result<()> {
-        let client = create_client(&self.operator)?;
-        let outcomes = stream::iter(&mut history.operations)
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_OUTCOME_REQUESTS, |operation| self.record_outcome(&client, operation));
-        let outcomes = outcomes.await.context("an outcome is not available");
-        // Lets the timers of aborted transactions fire, if they wrongly exist.
-        sleep(Duration::from_millis(MAX_TIMER_DELAY_MS)).await;
-        let deliveries = retry_until_timeout(async || {
-            history.accounts = try_join_all(self.accounts.iter().map(|&token| read_account(&client, token))).await?;
-            check_deliveries(history)
-        });
-        let deliveries = deliveries.await;
-        let quiescence = retry_until_timeout(async || {
+    /// Completes `history` after the faults have ended. Each step that fails becomes an incident.
+    pub async fn record_final_state(&self, history: &mut History) {
+        let get_deadline = |history: &History| {
+            Instant::now() + if history.incidents.is_empty() { LIVENESS_TIMEOUT } else { FAILED_RUN_TIMEOUT }
+        };
+        let outcomes = self.record_outcomes(get_deadline(history), &mut history.operations).await;
+        record_result(history, outcomes);
+
+        let state = self.read_settled_state(&self.operator, &history.operations, get_deadline(history)).await;
+        (history.accounts, history.dead_letters) = record_result(history, state).unwrap_or_default();
+        if !are_messages_handled(&history.operations, &history.accounts, &history.dead_letters) {
+            history.incidents.push("after the faults: some messages are not delivered".into());
+        }
+
+        let check_quiescence = async || {
             let prepared_count = self.operator.check_health().await?.prepared_count;
             ensure!(prepared_count == 0, "the idle cluster has prepared_count={prepared_count}");
             Ok(())
-        });
-        let quiescence = quiescence.await;
-        let samples =
-            try_join_all(self.list_timelines().into_iter().map(|id| self.sample_converged_replicas(id))).await;
-        let samples = samples.map(|samples| history.turn_samples.extend(samples.concat()));
-        let errors = [outcomes, deliveries, quiescence, samples].into_iter().filter_map(Result::err);
-        history.incidents.extend(errors.map(|error| format!("after the faults: {error:#}")));
+        };
+        let quiescence = retry_until(get_deadline(history), check_quiescence).await;
+        record_result(history, quiescence);
 
-        // The earlier reads may have overlapped the last deliveries.
-        let read_accounts =
-            async || try_join_all(self.accounts.iter().map(|&token| read_account(&client, token))).await;
-        history.accounts = retry_until_timeout(read_accounts).await.context("cannot read the accounts")?;
-        Ok(())
+        let deadline = get_deadline(history);
+        let samples = self.list_timelines().into_iter().map(|id| self.sample_converged_replicas(id, deadline));
+        let samples = record_result(history, try_join_all(samples).await);
+        history.turn_samples.extend(samples.unwrap_or_default().concat());
+
+        if history.incidents.is_empty() {
+            let backups = self.restore_backups(&history.operations).await.context("cannot restore a backup");
+            history.backups = record_result(history, backups).unwrap_or_default();
+        }
     }
 
-    async fn record_outcome(&self, client: &Client, operation: &mut Operation) -> anyhow::Result<()> {
-        let Some(id) = &operation.id else { return Ok(()) };
-        let (id, target) = (parse_transaction_id(id)?, self.get_target(&operation.action));
-        retry_until_timeout(async || {
-            let start = get_time();
-            let answer = request_outcome(client, target, &id).await.answer;
-            let exchange = Exchange { request: Request::Outcome, is_http: false, start, end: get_time(), answer };
-            operation.exchanges.push(exchange.clone());
-            ensure!(exchange.answer.is_final(), "operation={} has answer={:?}", operation.number, exchange.answer);
+    async fn record_outcomes(&self, deadline: Instant, operations: &mut [Operation]) -> anyhow::Result<()> {
+        let client = create_client(&self.operator)?;
+        let record_outcome = async |operation: &mut Operation| {
+            let exchange = self.request_final_outcome(&client, operation, deadline).await?;
+            operation.exchanges.push(exchange);
             Ok(())
+        };
+        let calls = stream::iter(operations.iter_mut().filter(|operation| !operation.is_query())).map(Ok);
+        calls.try_for_each_concurrent(CONCURRENT_OUTCOME_REQUESTS, &record_outcome).await
+    }
+
+    /// Repeats the outcome request until it has a final answer.
+    pub(super) async fn request_final_outcome(
+        &self,
+        client: &Client,
+        call: &Operation,
+        deadline: Instant,
+    ) -> anyhow::Result<Exchange> {
+        let id = parse_transaction_id(call.id.as_deref().context("a query has no outcome")?)?;
+        retry_until(deadline, async || {
+            let start = get_time();
+            let answer = request_outcome(client, self.get_target(&call.action), &id).await.answer;
+            ensure!(answer.is_final(), "the outcome of operation={} has answer={answer:?}", call.number);
+            Ok(Exchange { request: Request::Outcome, is_http: false, start, end: get_time(), answer })
         })
         .await
     }
 
+    /// Returns the accounts and the dead letters once every message is handled, or as they are at `deadline`.
+    pub(super) async fn read_settled_state(
+        &self,
+        operator: &Operator,
+        operations: &[Operation],
+        deadline: Instant,
+    ) -> anyhow::Result<(Vec<Account>, Vec<Transaction>)> {
+        let client = create_client(operator)?;
+        let read_state = async || {
+            let accounts = try_join_all(self.accounts.iter().map(|&token| read_account(&client, token))).await?;
+            let letters = try_join_all(self.list_timelines().into_iter().map(|id| operator.list_dead_letters(id)));
+            anyhow::Ok((accounts, letters.await?.concat()))
+        };
+        // Lets the timers of aborted transactions fire, if they wrongly exist.
+        sleep(Duration::from_millis(MAX_TIMER_DELAY_MS)).await;
+        let check_deliveries = async || {
+            let (accounts, dead_letters) = read_state().await?;
+            ensure!(are_messages_handled(operations, &accounts, &dead_letters));
+            Ok(())
+        };
+        // The checks name the messages that are missing.
+        retry_until(deadline, check_deliveries).await.ok();
+        // The earlier reads may have overlapped the last deliveries.
+        retry_until(deadline, &read_state).await.context("cannot read the accounts")
+    }
+
     /// Waits until the replicas of `timeline` have the same last turn. One that has just received a snapshot has none.
-    async fn sample_converged_replicas(&self, timeline: u32) -> anyhow::Result<Vec<TurnSample>> {
-        retry_until_timeout(async || {
+    async fn sample_converged_replicas(&self, timeline: u32, deadline: Instant) -> anyhow::Result<Vec<TurnSample>> {
+        retry_until(deadline, async || {
             let replicas = self.operator.locate_timeline(timeline).await?.replicas;
             let samples = try_join_all(replicas.iter().map(|&node| self.operator.sample_turns(timeline, node))).await?;
             let last_indexes: HashSet<_> = samples.iter().filter_map(|sample| Some(sample.digests.last()?.0)).collect();
@@ -78,16 +120,15 @@ impl Load {
     }
 }
 
-fn check_deliveries(history: &History) -> anyhow::Result<()> {
-    let logged: HashSet<_> = history.accounts.iter().flat_map(|a| &a.log).map(|entry| entry.transaction).collect();
-    let is_pending = |operation: &&Operation| {
-        operation.action.get_message().is_some()
-            && logged.contains(&operation.number)
-            && !logged.contains(&-operation.number)
-    };
-    let pending_count = history.operations.iter().filter(is_pending).count();
-    ensure!(pending_count == 0, "{pending_count} message(s) are not delivered");
-    Ok(())
+fn record_result<T>(history: &mut History, result: anyhow::Result<T>) -> Option<T> {
+    result.map_err(|error| history.incidents.push(format!("after the faults: {error:#}"))).ok()
+}
+
+fn are_messages_handled(operations: &[Operation], accounts: &[Account], dead_letters: &[Transaction]) -> bool {
+    let entries = accounts.iter().flat_map(|account| &account.log).map(|entry| entry.transaction);
+    let logged: HashSet<_> = entries.chain(dead_letters.iter().map(|number| -number)).collect();
+    let mut senders = operations.iter().filter(|operation| operation.action.get_message().is_some());
+    senders.all(|sender| !logged.contains(&sender.number) || logged.contains(&-sender.number))
 }
 
 async fn read_account(client: &Client, token: Token) -> anyhow::Result<Account> {

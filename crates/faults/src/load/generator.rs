@@ -6,6 +6,8 @@ use crate::history::{AccountIndex, Action, Message, Transaction};
 
 /// The plain object that most purchases change.
 pub const HOT_ACCOUNT: AccountIndex = 0;
+/// Half of the messages go here, so that transactions which are in flight together often share a channel.
+const BUSY_RECEIVER: AccountIndex = 1;
 pub const MAX_TIMER_DELAY_MS: u64 = 1500;
 
 /// Returns an action and whether it is a query. `choose_license` gives a recent license of an account, if any.
@@ -48,10 +50,11 @@ pub fn generate_action(
 }
 
 fn generate_message(rng: &mut SmallRng, account_count: usize) -> Message {
-    let accounts = sample(rng, account_count, 2);
+    let receiver = if rng.random() { BUSY_RECEIVER } else { rng.random_range(0..account_count) };
     Message {
-        receiver: accounts.index(0),
-        relay: rng.random_bool(0.25).then(|| accounts.index(1)),
+        receiver,
+        relay: rng.random_bool(0.25).then(|| (receiver + rng.random_range(1..account_count)) % account_count),
+        is_failing: rng.random_bool(0.05),
         delay_ms: rng.random_bool(0.2).then(|| rng.random_range(1..=MAX_TIMER_DELAY_MS)),
     }
 }

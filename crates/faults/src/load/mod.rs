@@ -1,5 +1,6 @@
 //! The open-loop load. It knows nothing of the faults, so they can come from anywhere.
 
+mod backup;
 mod final_state;
 mod generator;
 mod operation;
@@ -63,6 +64,7 @@ pub struct Load {
     key_prefix: u64,
     /// For each account, its licenses by the number of their purchase.
     licenses: Mutex<Vec<BTreeMap<Transaction, Token>>>,
+    backups: Mutex<Vec<backup::BackupFiles>>,
 }
 
 impl Load {
@@ -82,6 +84,7 @@ impl Load {
             http: HttpClient::new(&operator.cluster_directory)?,
             key_prefix: RandomState::new().hash_one(()),
             licenses: Mutex::new(vec![BTreeMap::new(); accounts.len()]),
+            backups: Mutex::default(),
             operator,
             accounts,
             options,
@@ -147,7 +150,7 @@ impl Load {
                 let changes: Json = changes.iter().map(|&(account, delta)| json!([refer(account), delta])).collect();
                 let message = message.map(|message| {
                     let (receiver, relay) = (refer(message.receiver), message.relay.map(refer));
-                    json!({"receiver": receiver, "relay": relay, "delayMs": message.delay_ms})
+                    json!({"receiver": receiver, "relay": relay, "delayMs": message.delay_ms, "isFailing": message.is_failing})
                 });
                 let method = if matches!(action, Action::Transfer { .. }) { "transfer" } else { "purchase" };
                 (method, vec![json!(number), changes, json!(message)])
@@ -158,7 +161,9 @@ impl Load {
             Action::Download { .. } => ("download", vec![json!(number)]),
             Action::Preview { .. } => ("preview", Vec::new()),
             Action::CallOutsideFacet { .. } => ("record", vec![json!(number), json!(0)]),
-            Action::Read { accounts } => ("read", vec![accounts.iter().copied().map(refer).collect()]),
+            Action::Read { accounts } => {
+                ("read", vec![accounts.iter().copied().map(refer).collect(), json!(number % 2 == 0)])
+            }
             Action::Audit { accounts } => ("audit", vec![accounts.iter().copied().map(refer).collect()]),
         };
         let arguments = arguments.iter().map(|json| Value::from_json(json).expect("arguments are valid")).collect();

@@ -2,21 +2,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, OpenOptions},
+    fs,
     net::Ipv4Addr,
     path::PathBuf,
-    process::Stdio,
     sync::Arc,
 };
 
 use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::{
-    net::TcpListener,
-    process::{Child, Command},
-    task::JoinSet,
-    time::timeout,
-};
+use tokio::{net::TcpListener, process::Child, task::JoinSet, time::timeout};
 
 use super::proxy::Network;
 use crate::{
@@ -26,6 +20,8 @@ use crate::{
 
 /// The proxy, HTTP, and the node itself.
 const PORTS_PER_NODE: u16 = 3;
+/// Checkpoints and repairs happen within a short run. The repair delay is still longer than any other fault.
+const SETTINGS: &str = "[storage]\ncheckpoint_interval = \"2s\"\n[placement]\nrepair_delay = \"15s\"\n";
 
 /// Dropping it kills the nodes.
 pub struct LocalCluster {
@@ -36,6 +32,8 @@ pub struct LocalCluster {
     /// Describes each exit that nobody asked for.
     pub crashes: Vec<String>,
     operator: Arc<Operator>,
+    /// For a node that is added later.
+    spare_port: u16,
     processes: BTreeMap<u32, Child>,
     _proxies: JoinSet<()>,
 }
@@ -43,7 +41,7 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Creates a cluster on the ports from `base_port`, or on free ones, and waits until it is healthy.
     pub async fn start(operator: Arc<Operator>, node_count: u16, base_port: Option<u16>) -> anyhow::Result<Self> {
-        let base_port = base_port.unwrap_or_else(|| reserve_ports(node_count * PORTS_PER_NODE));
+        let base_port = base_port.unwrap_or_else(|| reserve_ports((node_count + 1) * PORTS_PER_NODE));
         let proxy_ports: Vec<_> = (0..node_count).map(|index| base_port + index * PORTS_PER_NODE).collect();
         let hosts: Vec<_> = proxy_ports.iter().map(|port| format!("127.0.0.1:{port}")).collect();
         operator.run_command(&["cluster", "init", "--hosts", &hosts.join(",")]).await?;
@@ -51,11 +49,9 @@ impl LocalCluster {
         let (network, mut proxies) = (Arc::new(Network::default()), JoinSet::new());
         for (node, proxy_port) in (1..).zip(proxy_ports) {
             let node_port = proxy_port + 2;
-            let path = operator.cluster_directory.join(format!("nodes/{node}/node.toml"));
-            // Frequent checkpoints make restarts and repairs use the state store within a short run.
+            let path = operator.get_node_directory(node).join("node.toml");
             let config = fs::read_to_string(&path)?;
-            let storage = "[storage]\ncheckpoint_interval = \"2s\"";
-            fs::write(&path, format!("listen_address = \"127.0.0.1:{node_port}\"\n{config}\n{storage}\n"))?;
+            fs::write(&path, format!("listen_address = \"127.0.0.1:{node_port}\"\n{config}\n{SETTINGS}"))?;
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, proxy_port)).await;
             let listener = listener.with_context(|| format!("cannot listen on port={proxy_port}"))?;
             proxies.spawn(network.clone().run_proxy(listener, node, node_port));
@@ -66,6 +62,7 @@ impl LocalCluster {
             damaged_nodes: BTreeSet::new(),
             crashes: Vec::new(),
             operator,
+            spare_port: base_port + node_count * PORTS_PER_NODE,
             processes: BTreeMap::new(),
             _proxies: proxies,
         };
@@ -74,21 +71,23 @@ impl LocalCluster {
     }
 
     pub fn get_data_directory(&self, node: u32) -> PathBuf {
-        self.get_node_directory(node).join("data")
+        self.operator.get_node_directory(node).join("data")
     }
 
     pub fn start_node(&mut self, node: u32) -> anyhow::Result<()> {
         if self.processes.contains_key(&node) {
             return Ok(());
         }
-        let directory = self.get_node_directory(node);
-        let log = OpenOptions::new().append(true).create(true).open(directory.join("node.log"))?;
-        let mut command = Command::new(&self.operator.binary);
-        command.args(["node", "--config"]).arg(directory.join("node.toml"));
-        let process = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true).spawn()?;
+        let process = self.operator.spawn_node(node)?;
         self.network.process_ids.lock().extend(process.id().map(|process_id| (node, process_id)));
         self.processes.insert(node, process);
         Ok(())
+    }
+
+    /// Announces and starts a node that has no proxy and is not one of `nodes`.
+    pub async fn add_node(&mut self) -> anyhow::Result<u32> {
+        let node = self.operator.add_node(self.spare_port).await?;
+        self.start_node(node).map(|()| node)
     }
 
     pub fn signal_node(&self, node: u32, signal: Signal) -> anyhow::Result<()> {
@@ -120,12 +119,15 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Fails at once if a node has crashed, because it may crash at every start.
     pub async fn wait_until_healthy(&mut self) -> anyhow::Result<()> {
         retry_until_timeout(async || {
             self.undo_faults()?;
-            self.operator.check_health().await.map(drop)
+            if self.crashes.is_empty() { self.operator.check_health().await.map(drop) } else { Ok(()) }
         })
-        .await
+        .await?;
+        ensure!(self.crashes.is_empty(), "a node has crashed");
+        Ok(())
     }
 
     fn collect_exits(&mut self) -> anyhow::Result<()> {
@@ -135,16 +137,12 @@ impl LocalCluster {
             };
             self.processes.remove(&node);
             if !(status.code() == Some(1) && self.damaged_nodes.remove(&node)) {
-                let log = fs::read_to_string(self.get_node_directory(node).join("node.log"))?;
+                let log = fs::read_to_string(self.operator.get_node_directory(node).join("node.log"))?;
                 let lines: Vec<_> = log.lines().collect();
                 self.crashes
                     .push(format!("node={node} ended with {status}: {:?}", &lines[lines.len().saturating_sub(3)..]));
             }
         }
         Ok(())
-    }
-
-    fn get_node_directory(&self, node: u32) -> PathBuf {
-        self.operator.cluster_directory.join(format!("nodes/{node}"))
     }
 }

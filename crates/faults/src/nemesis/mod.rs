@@ -44,15 +44,22 @@ pub enum FaultKind {
     KillAll,
     /// Two replicas of one timeline are killed or paused.
     LoseMajority,
+    /// A majority of the directory is killed or paused, and of no vat.
+    LoseDirectory,
+    /// A node stays down until its replicas have been rebuilt elsewhere.
+    LoseNode,
     EmptyDisk,
     OldDisk,
     RolledBackDisk,
     DamagedDisk,
     RollingRestart,
-    /// Overlapping kills, pauses and partitions, during a move.
+    /// A node is added, receives replicas and is drained.
+    AddAndDrain,
+    /// Overlapping kills, pauses and partitions, during a move and a backup.
     Mixed,
     Move,
     Deploy,
+    Backup,
     Overload,
 }
 
@@ -68,17 +75,26 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Returns the record of the fault, and an error if it could not be injected or the cluster did not recover.
-    /// Without a `cluster`, only moves, deploys and overload are possible.
+    /// Without a `cluster`, only moves, deploys, backups and overload are possible.
     pub async fn run_fault(
         &mut self,
         kind: FaultKind,
         mut cluster: Option<&mut LocalCluster>,
     ) -> (Fault, anyhow::Result<()>) {
         let name = kind.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default();
-        self.fault = Fault { name, start: get_time(), ..Fault::default() };
+        let is_planned = matches!(
+            kind,
+            FaultKind::RollingRestart
+                | FaultKind::AddAndDrain
+                | FaultKind::Move
+                | FaultKind::Deploy
+                | FaultKind::Backup
+        );
+        self.fault = Fault { name, is_planned, start: get_time(), ..Fault::default() };
         let mut result = match (kind, &mut cluster) {
             (FaultKind::Move, _) => self.move_timeline().await,
             (FaultKind::Deploy, _) => self.load.operator.deploy_next_revision().await.map(drop),
+            (FaultKind::Backup, _) => self.load.take_backup().await,
             (FaultKind::Overload, _) => self.overload_timeline().await,
             (_, Some(cluster)) => self.inject_process_fault(kind, cluster).await,
             (_, None) => Err(anyhow::anyhow!("this fault needs a local cluster")),

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::{
     Rng,
@@ -12,10 +12,15 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 use super::{FAULT_DURATION, FaultKind, LocalCluster, Nemesis, disk, proxy::Link};
-use crate::{history::get_time, operator::Location};
+use crate::{
+    history::get_time,
+    load::HOT_ACCOUNT,
+    operator::{Location, retry_until_timeout},
+};
 
 /// Long enough for the checks of availability to ignore its first half.
 const OUTAGE_DURATION: Duration = Duration::from_secs(10);
+const DIRECTORY_TIMELINE: u32 = 0;
 const MIXED_STEP_COUNT: usize = 24;
 
 impl Nemesis<'_> {
@@ -37,13 +42,18 @@ impl Nemesis<'_> {
             FaultKind::CutOneLink => cluster.network.cut_links(list_links_between(&[leader], &[follower])),
             FaultKind::SplitCluster => self.split_cluster(cluster),
             FaultKind::KillAll => return cluster.stop_nodes(&cluster.nodes.clone(), Signal::KILL).await,
-            FaultKind::LoseMajority => return self.stop_majority(cluster, &location).await,
+            FaultKind::LoseMajority => return self.stop_vat_majority(cluster, location.timeline).await,
+            FaultKind::LoseDirectory => return self.stop_directory_majority(cluster).await,
+            FaultKind::LoseNode => return self.kill_until_repaired(cluster, leader).await,
+            FaultKind::AddAndDrain => return self.add_and_drain_node(cluster).await,
             FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::RolledBackDisk | FaultKind::DamagedDisk => {
                 return self.replace_disk(kind, cluster, &location).await;
             }
             FaultKind::RollingRestart => return restart_each_node(cluster).await,
             FaultKind::Mixed => return self.mix_faults(cluster, location.timeline).await,
-            FaultKind::Move | FaultKind::Deploy | FaultKind::Overload => unreachable!("{kind:?} needs no process"),
+            FaultKind::Move | FaultKind::Deploy | FaultKind::Backup | FaultKind::Overload => {
+                unreachable!("{kind:?} needs no process")
+            }
         }
         self.fault.target_ms = match kind {
             FaultKind::KillLeader => Some(1000),
@@ -61,49 +71,88 @@ impl Nemesis<'_> {
         cluster.network.cut_links(list_links_between(first_side, second_side));
     }
 
-    /// Moves the timeline to the two nodes that share the fewest other timelines, and stops both.
-    async fn stop_majority(&mut self, cluster: &mut LocalCluster, victim: &Location) -> anyhow::Result<()> {
-        let operator = &self.load.operator;
-        let timelines = (0..operator.get_status().await?.timeline_count).filter(|&id| id != victim.timeline);
-        let locations: Vec<_> =
-            stream::iter(timelines).map(|id| operator.locate_timeline(id)).buffered(8).try_collect().await?;
-        let list_lost_timelines = |(first, second): Link| -> Vec<u32> {
-            let is_lost = |Location { replicas, .. }: &&Location| {
-                2 * replicas.iter().filter(|&&node| node != first && node != second).count() <= replicas.len()
-            };
-            locations.iter().filter(is_lost).map(|location| location.timeline).collect()
-        };
-        let pairs =
-            list_links_between(&cluster.nodes, &cluster.nodes).into_iter().filter(|(first, second)| first < second);
-        let (first, second) = pairs.min_by_key(|&pair| list_lost_timelines(pair).len()).context("too few nodes")?;
-        let third = *cluster.nodes.iter().find(|&&node| node != first && node != second).context("too few nodes")?;
-        for timeline in list_lost_timelines((first, second)) {
-            let others: Vec<_> =
-                cluster.nodes.iter().copied().filter(|&node| node != first && node != second).collect();
-            operator
-                .move_timeline(timeline, &others.choose_multiple(&mut self.rng, 3).copied().collect::<Vec<_>>())
-                .await?;
-        }
+    /// Moves `timeline` to the two nodes that share the fewest other timelines, and stops both.
+    async fn stop_vat_majority(&mut self, cluster: &mut LocalCluster, timeline: u32) -> anyhow::Result<()> {
+        let others = self.locate_timelines(|id| id != timeline).await?;
+        let links = list_links_between(&cluster.nodes, &cluster.nodes);
+        let pairs = links.into_iter().filter(|(first, second)| first < second).map(<[u32; 2]>::from);
+        let pair = pairs.min_by_key(|pair| list_lost_timelines(&others, pair).len()).context("too few nodes")?;
+        let third = *cluster.nodes.iter().find(|node| !pair.contains(node)).context("too few nodes")?;
         // The first is the preferred leader, so the surviving replica is sometimes the leader.
-        let mut replicas = [first, second, third];
+        let mut replicas = [pair[0], pair[1], third];
         replicas.shuffle(&mut self.rng);
-        operator.move_timeline(victim.timeline, &replicas).await?;
+        self.load.operator.move_timeline(timeline, &replicas).await?;
+        self.stop_majority(cluster, timeline, &pair).await
+    }
+
+    async fn stop_directory_majority(&mut self, cluster: &mut LocalCluster) -> anyhow::Result<()> {
+        let replicas = self.load.operator.locate_timeline(DIRECTORY_TIMELINE).await?.replicas;
+        let nodes: Vec<_> = replicas.choose_multiple(&mut self.rng, replicas.len() / 2 + 1).copied().collect();
+        self.stop_majority(cluster, DIRECTORY_TIMELINE, &nodes).await
+    }
+
+    async fn locate_timelines(&self, is_included: impl Fn(u32) -> bool) -> anyhow::Result<Vec<Location>> {
+        let operator = &self.load.operator;
+        let timelines = (0..operator.get_status().await?.timeline_count).filter(|&id| is_included(id));
+        stream::iter(timelines).map(|id| operator.locate_timeline(id)).buffered(8).try_collect().await
+    }
+
+    /// Stops `nodes`, which are a majority of `timeline`, after moving away any other timeline that they would stop.
+    async fn stop_majority(&mut self, cluster: &mut LocalCluster, timeline: u32, nodes: &[u32]) -> anyhow::Result<()> {
+        let survivors: Vec<_> = cluster.nodes.iter().copied().filter(|node| !nodes.contains(node)).collect();
+        for other in list_lost_timelines(&self.locate_timelines(|id| id != timeline).await?, nodes) {
+            // With only two survivors, the third replica is on a stopped node.
+            let replicas: Vec<_> = survivors.choose_multiple(&mut self.rng, 3).chain(nodes).take(3).copied().collect();
+            self.load.operator.move_timeline(other, &replicas).await?;
+        }
         cluster.wait_until_healthy().await?;
         sleep(Duration::from_secs(1)).await;
+        // The cluster may have moved a timeline by itself meanwhile.
+        let lost_timelines = list_lost_timelines(&self.locate_timelines(|_| true).await?, nodes);
 
         let signal = if self.rng.random() { Signal::KILL } else { Signal::STOP };
         if signal == Signal::KILL {
-            cluster.stop_nodes(&[first, second], signal).await?;
+            cluster.stop_nodes(nodes, signal).await?;
         } else {
-            [first, second].into_iter().try_for_each(|node| cluster.signal_node(node, signal))?;
+            nodes.iter().try_for_each(|&node| cluster.signal_node(node, signal))?;
         }
         self.fault.start = get_time();
-        self.fault.lost_timelines = vec![victim.timeline];
         self.fault.target_ms = Some(if signal == Signal::KILL { 1000 } else { 1500 });
-        self.fault.detail =
-            format!("timeline={}, replicas={replicas:?}, {signal:?} to {first} and {second}", victim.timeline);
+        self.fault.detail = format!("timelines={lost_timelines:?}, {signal:?} to nodes={nodes:?}");
+        self.fault.lost_timelines = lost_timelines;
         sleep(OUTAGE_DURATION).await;
         Ok(())
+    }
+
+    async fn kill_until_repaired(&mut self, cluster: &mut LocalCluster, node: u32) -> anyhow::Result<()> {
+        cluster.stop_nodes(&[node], Signal::KILL).await?;
+        self.fault.target_ms = Some(1000);
+        self.wait_for_replica_count(node, |replica_count| replica_count == 0).await
+    }
+
+    async fn add_and_drain_node(&mut self, cluster: &mut LocalCluster) -> anyhow::Result<()> {
+        let node = cluster.add_node().await?;
+        self.fault.detail = format!("node={node}");
+        // Balancing leaves the timelines alone that earlier faults have moved.
+        let timeline = self.load.accounts[HOT_ACCOUNT].reference.timeline.0;
+        let replicas: Vec<_> =
+            [node].into_iter().chain(cluster.nodes.choose_multiple(&mut self.rng, 2).copied()).collect();
+        retry_until_timeout(async || self.load.operator.move_timeline(timeline, &replicas).await).await?;
+        self.wait_for_replica_count(node, |replica_count| replica_count > 0).await?;
+        self.load.operator.run_command(&["node", "drain", &node.to_string()]).await?;
+        cluster.stop_nodes(&[node], Signal::KILL).await
+    }
+
+    /// Waits until every timeline has all its replicas, and the number of those on `node` satisfies `is_expected`.
+    async fn wait_for_replica_count(&self, node: u32, is_expected: impl Fn(u32) -> bool) -> anyhow::Result<()> {
+        retry_until_timeout(async || {
+            let status = self.load.operator.get_status().await?;
+            let has_count = status.nodes.iter().any(|other| other.id == node && is_expected(other.replica_count));
+            let is_settled = status.under_replicated_timelines.is_empty() && status.moving_timeline_count == 0;
+            ensure!(has_count && is_settled, "the moves for node={node} are incomplete: {status:?}");
+            Ok(())
+        })
+        .await
     }
 
     /// Two replicas commit without the third. Both are killed, and one returns with a bad disk. If it formed a majority
@@ -129,7 +178,10 @@ impl Nemesis<'_> {
         }
         cluster.stop_nodes(&[stale], Signal::KILL).await?;
         sleep(Duration::from_secs(1)).await;
-        cluster.stop_nodes(&[intact, victim], Signal::KILL).await?;
+        // A leader of any other timeline would notice the rollback too. Without one, the stale node alone must.
+        let stopped_nodes =
+            if kind == FaultKind::RolledBackDisk { cluster.nodes.clone() } else { vec![intact, victim] };
+        cluster.stop_nodes(&stopped_nodes, Signal::KILL).await?;
         match kind {
             FaultKind::OldDisk => disk::replace_directory(&backup, &data_directory)?,
             FaultKind::RolledBackDisk => disk::roll_back_directory(&backup, &data_directory)?,
@@ -148,10 +200,10 @@ impl Nemesis<'_> {
     async fn mix_faults(&mut self, cluster: &mut LocalCluster, timeline: u32) -> anyhow::Result<()> {
         let destination: Vec<_> = cluster.nodes.choose_multiple(&mut self.rng, 3).copied().collect();
         let load = self.load;
-        // The move may fail. The wait for a healthy cluster checks that it ends up finished or undone.
-        let move_timeline = async {
+        // Both may fail. The wait for a healthy cluster checks that the move ends up finished or undone.
+        let move_and_back_up = async {
             sleep(Duration::from_secs(1)).await;
-            load.operator.move_timeline(timeline, &destination).await.ok();
+            let _ = tokio::join!(load.operator.move_timeline(timeline, &destination), load.take_backup());
             std::future::pending().await
         };
         let inject_faults = async {
@@ -172,7 +224,7 @@ impl Nemesis<'_> {
             }
             Ok(())
         };
-        tokio::select! { result = inject_faults => result, result = move_timeline => result }
+        tokio::select! { result = inject_faults => result, result = move_and_back_up => result }
     }
 }
 
@@ -182,6 +234,14 @@ async fn restart_each_node(cluster: &mut LocalCluster) -> anyhow::Result<()> {
         cluster.wait_until_healthy().await?;
     }
     Ok(())
+}
+
+/// Returns the timelines of `locations` that have no majority without `stopped_nodes`.
+fn list_lost_timelines(locations: &[Location], stopped_nodes: &[u32]) -> Vec<u32> {
+    let is_lost = |Location { replicas, .. }: &&Location| {
+        2 * replicas.iter().filter(|node| !stopped_nodes.contains(node)).count() <= replicas.len()
+    };
+    locations.iter().filter(is_lost).map(|location| location.timeline).collect()
 }
 
 /// Returns both directions of every link between the two sides.

@@ -1,0 +1,46 @@
+//! A backup is a state that the cluster passed through, with everything that was acknowledged before it began.
+
+use super::{Evidence, atomicity, messages};
+use crate::history::{Account, Backup, History};
+
+pub fn check_backups(evidence: &Evidence) -> Vec<String> {
+    let describe = |(index, backup)| {
+        check_backup(evidence, backup).into_iter().map(move |violation| format!("backup={index}: {violation}"))
+    };
+    evidence.history.backups.iter().enumerate().flat_map(describe).collect()
+}
+
+fn check_backup(live: &Evidence, backup: &Backup) -> Vec<String> {
+    let history = History {
+        accounts: backup.accounts.clone(),
+        dead_letters: backup.dead_letters.clone(),
+        operations: live.history.operations.clone(),
+        ..History::default()
+    };
+    let restored = Evidence::new(&history);
+    let mut violations = [atomicity::check_final_state(&restored), messages::check_messages(&restored)].concat();
+
+    // Pending messages are delivered after the restore, so only the calls keep their order.
+    let list_calls = |account: &Account| -> Vec<_> {
+        account.log.iter().map(|entry| entry.transaction).filter(|&transaction| transaction > 0).collect()
+    };
+    for (index, (account, live_account)) in history.accounts.iter().zip(&live.history.accounts).enumerate() {
+        if !list_calls(live_account).starts_with(&list_calls(account)) {
+            violations.push(format!("the calls of account={index} are no prefix of those in the live cluster"));
+        }
+    }
+    for operation in history.operations.iter().filter(|operation| operation.action.is_write()) {
+        let (number, is_restored) = (operation.number, restored.is_applied(operation.number));
+        if !is_restored && operation.find_commit().is_some_and(|commit| commit.end < backup.start) {
+            violations.push(format!("operation={number} was acknowledged before the backup, and is missing"));
+        } else if is_restored && !live.is_applied(number) {
+            violations.push(format!("operation={number} never committed in the live cluster"));
+        }
+    }
+    for &(number, is_committed) in &backup.outcomes {
+        if is_committed != restored.is_applied(number) {
+            violations.push(format!("operation={number} has is_committed={is_committed}, against its effect"));
+        }
+    }
+    violations
+}
