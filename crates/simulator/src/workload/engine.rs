@@ -99,9 +99,15 @@ impl Interpreter<'_> {
         }
         program.steps.iter().try_for_each(|step| self.run_step(step))?;
         if self.observations.iter().any(Observation::is_write) {
-            let row = get_entry_row(invocation.target.timeline, RECORD_TABLE, self.id.0.into());
-            self.turn.write_cell(&row, b"turn", Some(encode_cell(&self.observations)));
-            self.add_unbounded(&row, b"count", 1);
+            let copies = program.steps.iter().filter_map(|step| match *step {
+                Step::CopyRecord(timeline) => Some(timeline),
+                _ => None,
+            });
+            for timeline in copies.chain([invocation.target.timeline]) {
+                let row = get_entry_row(timeline, RECORD_TABLE, self.id.0.into());
+                self.turn.write_cell(&row, b"turn", Some(encode_cell(&self.observations)));
+                self.add_unbounded(&row, b"count", 1);
+            }
         }
         Ok(())
     }
@@ -228,7 +234,7 @@ impl Interpreter<'_> {
             Step::CallMethodOf(deploy) if deploy > self.engine.deploy => {
                 return Err(Stop::Failed(ErrorCode::MethodNotAllowed));
             }
-            Step::CallMethodOf(_) => {}
+            Step::CallMethodOf(_) | Step::CopyRecord(_) => {}
             Step::Throw => return Err(Stop::Failed(ErrorCode::ApplicationError)),
         }
         Ok(())

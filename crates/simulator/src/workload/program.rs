@@ -132,6 +132,8 @@ pub enum Step {
     Throw,
     /// Calls a method that this deploy added. An engine with older code lacks it.
     CallMethodOf(DeployNumber),
+    /// Also writes the program's [`Record`] in this timeline, whose writes thus depend on every value that it has read.
+    CopyRecord(TimelineId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

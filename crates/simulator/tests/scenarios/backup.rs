@@ -33,7 +33,7 @@ const ID: BackupId = BackupId(1);
 const PAIRS: [(TimelineId, TimelineId, bool); 6] =
     [(A, B, false), (B, C, false), (C, A, false), (B, A, true), (C, B, true), (A, C, true)];
 
-struct Backup {
+pub struct Backup {
     cut: Timestamp,
     catalog: Catalog,
     pages: BTreeMap<TimelineId, RowPage>,
@@ -74,7 +74,7 @@ fn submit_load(simulation: &mut Simulation) -> Vec<Vec<TaskId>> {
 }
 
 /// After each of the first requests, a wall clock may step, and one node may crash.
-fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Backup, Violation> {
+pub fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Backup, Violation> {
     let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
     let mut steps_until_crash = simulation.rng.random_range(0..4 * nodes.len());
     let mut disturb_cluster = |simulation: &mut Simulation| {
@@ -112,7 +112,7 @@ fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Backup, 
 }
 
 /// The new cluster's wall clocks are behind the cut.
-fn restore_backup(seed: u64, Backup { cut, catalog, pages }: Backup) -> Result<Simulation, Violation> {
+pub fn restore_backup(seed: u64, Backup { cut, catalog, pages }: Backup) -> Result<Simulation, Violation> {
     let mut simulation = Simulation::new(seed, ClusterOptions::new(1 + seed as u32 % 6));
     let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
     let members: Vec<_> = nodes.iter().copied().map(get_member).collect();

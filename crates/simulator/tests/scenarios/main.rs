@@ -12,5 +12,6 @@ mod contention;
 mod deploys;
 mod disks;
 mod group_commit;
+mod linking;
 mod messages;
 mod support;

@@ -1,0 +1,297 @@
+//! Linked members: transactions that prepare their other timelines before they join the queue of a hot cell.
+//!
+//! A purchase appends to the hot register, and to one in its root and one in a payee's timeline. Both of those store its
+//! record, which has the hot register's length, so all but the first purchase of a burst commit with two amendments.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatline_model::{
+    ErrorCode, NodeId, TimelineId,
+    admin::{
+        AdminRequest,
+        directory::DirectoryRequest,
+        transaction::{PreparedAttempt, TransactionRequest},
+    },
+    client::ResponseBody,
+};
+use vatline_simulator::{
+    Simulation,
+    checker::Violation,
+    clients::{Route, TaskId},
+    cluster::{ClusterOptions, Crash},
+    workload::{Field, Observation, ProgramId, Record, Step},
+};
+
+use crate::{
+    backup::{restore_backup, take_backup},
+    support::*,
+};
+
+const NODE_COUNT: u32 = 18;
+const HOT: TimelineId = A;
+/// The timelines that follow `HOT`. Each is the root of some purchases and the payee of others.
+const BUYER_COUNT: u8 = 6;
+/// Enough for the hot leader to announce itself.
+const WARM_UP_COUNT: u8 = 5 * BUYER_COUNT;
+const CALL_INTERVAL: Duration = Duration::from_millis(2);
+const BURST_SIZE: u8 = BUYER_COUNT;
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// A timeline's part in the first purchase of a burst.
+#[derive(Clone, Copy, Debug)]
+enum Victim {
+    Root,
+    Payee,
+    Linker,
+    Acceptor(usize),
+}
+
+const VICTIMS: [Victim; 5] = [Victim::Root, Victim::Payee, Victim::Linker, Victim::Acceptor(0), Victim::Acceptor(1)];
+
+/// What a run without faults shows. Every other run of the seed is the same until its fault.
+struct ReferenceRun {
+    acceptors: Vec<TimelineId>,
+    /// From the submission of a burst until no attempt is prepared.
+    duration_ms: u32,
+}
+
+fn get_buyer(index: u8) -> TimelineId {
+    TimelineId(2 + u32::from(index % BUYER_COUNT))
+}
+
+/// Returns the root and the payee of purchase `index`.
+fn get_parties(index: u8) -> [TimelineId; 2] {
+    [get_buyer(index), get_buyer(index + 1)]
+}
+
+/// Returns the steps of purchase `index` outside the hot timeline.
+fn list_payment_steps(index: u8) -> Vec<Step> {
+    let [root, payee] = get_parties(index);
+    vec![append(root, index), append(payee, index)]
+}
+
+/// Submits purchase `index` after `delay`, with `extra_steps` first.
+fn submit_purchase(simulation: &mut Simulation, index: u8, delay: Duration, extra_steps: Vec<Step>) -> TaskId {
+    let [root, payee] = get_parties(index);
+    let steps = [extra_steps, list_payment_steps(index), vec![append(HOT, 0), Step::CopyRecord(payee)]].concat();
+    let program = simulation.generator.create_program(steps);
+    simulation.clients.submit_call(&simulation.cluster, simulation.time() + delay, root, &program)
+}
+
+fn submit_burst(simulation: &mut Simulation, get_extra_steps: impl Fn(u8) -> Vec<Step>) -> Vec<TaskId> {
+    (0..BURST_SIZE).map(|index| submit_purchase(simulation, index, Duration::ZERO, get_extra_steps(index))).collect()
+}
+
+fn count_linked_members(simulation: &Simulation) -> u64 {
+    sum_reports(simulation, None, |report| report.linked_members_total)
+}
+
+fn count_prepared(simulation: &Simulation) -> u64 {
+    sum_reports(simulation, None, |report| report.prepared_count)
+}
+
+/// Returns a cluster without running transactions, in which every buyer's leader links its next purchase.
+fn start_linking_cluster(seed: u64) -> Result<Simulation, Violation> {
+    let mut options = ClusterOptions::new(NODE_COUNT);
+    options.settings.transaction.min_aggregation_nodes = 1;
+    let mut simulation = Simulation::new(seed, options);
+    simulation.deploy(1 + u32::from(BUYER_COUNT))?;
+    simulation.generator.accounts = (0..BUYER_COUNT).map(get_buyer).chain([HOT]).map(|id| get_field(id, 250)).collect();
+    simulation.run_for(Duration::from_millis(600))?;
+    (0..BUYER_COUNT).try_for_each(|index| simulation.find_leader(get_buyer(index)).map(drop))?;
+    simulation.find_leader(HOT)?;
+    let submit = |index: u8| submit_purchase(&mut simulation, 100 + index, CALL_INTERVAL * index.into(), Vec::new());
+    let tasks: Vec<_> = (0..WARM_UP_COUNT).map(submit).collect();
+    tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
+    simulation.run_for(10 * MILLISECOND)?;
+    assert!(count_linked_members(&simulation) > 0 && count_prepared(&simulation) == 0);
+    Ok(simulation)
+}
+
+/// Runs a burst without faults, and asserts that each of its purchases is linked.
+fn run_reference_burst(seed: u64) -> Result<ReferenceRun, Violation> {
+    let start_burst = || {
+        let mut simulation = start_linking_cluster(seed)?;
+        let tasks = submit_burst(&mut simulation, |_| Vec::new());
+        Ok::<_, Violation>((simulation, tasks))
+    };
+    let (mut simulation, tasks) = start_burst()?;
+    let (start_time, initial_count) = (simulation.time(), count_linked_members(&simulation));
+    tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) == 0)?);
+    assert_eq!(count_linked_members(&simulation) - initial_count, u64::from(BURST_SIZE));
+    let duration_ms = (simulation.time() - start_time).as_millis() as u32 + 1;
+
+    let (mut simulation, _) = start_burst()?;
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) >= u64::from(2 * BURST_SIZE))?);
+    let request = AdminRequest::Transaction(TransactionRequest::ListPrepared { limit: 1 });
+    let leader = simulation.clients.get_leader_hint(get_buyer(0)).expect("the buyer has answered");
+    let mut prepared: Vec<PreparedAttempt> = simulation.request_admin(Route::Node(leader), &request)?;
+    Ok(ReferenceRun { acceptors: prepared.pop().expect("a member is prepared").acceptors, duration_ms })
+}
+
+impl ReferenceRun {
+    fn get_timeline(&self, victim: Victim) -> TimelineId {
+        match victim {
+            Victim::Root => get_parties(0)[0],
+            Victim::Payee => get_parties(0)[1],
+            Victim::Linker => HOT,
+            Victim::Acceptor(index) => self.acceptors[index],
+        }
+    }
+}
+
+/// Interrupts a burst at every `step_ms`, once for the leader of each victim.
+fn sweep_leader_faults(step_ms: usize, inject_fault: impl Fn(&mut Simulation, NodeId)) -> TestResult {
+    let reference = run_reference_burst(1)?;
+    for victim in VICTIMS {
+        for delay_ms in (0..=reference.duration_ms).step_by(step_ms) {
+            println!("victim={victim:?} delay_ms={delay_ms}");
+            let mut simulation = start_linking_cluster(1)?;
+            let tasks = submit_burst(&mut simulation, |_| Vec::new());
+            simulation.run_for(MILLISECOND * delay_ms)?;
+            let leader = get_first_leader(&simulation, reference.get_timeline(victim));
+            inject_fault(&mut simulation, leader);
+            assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; BURST_SIZE as usize]);
+            simulation.verify()?;
+            assert_eq!(expect_whole_purchases(&mut simulation)?, u32::from(WARM_UP_COUNT + BURST_SIZE));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the node that placement prefers, which leads `timeline` until the first fault.
+fn get_first_leader(simulation: &Simulation, timeline: TimelineId) -> NodeId {
+    simulation.clients.placement[timeline.0 as usize][0]
+}
+
+/// Asserts that each purchase has the same record in its root and its payee, and that their serial numbers count up to
+/// the hot register's length. Returns that length.
+fn expect_whole_purchases(simulation: &mut Simulation) -> Result<u32, Violation> {
+    let steps = (0..BUYER_COUNT).map(|index| Step::ListRecords(get_buyer(index))).collect();
+    let mut copies: BTreeMap<ProgramId, Vec<Record>> = BTreeMap::new();
+    for observation in simulation.run_query(HOT, steps)? {
+        let Observation::Listed(record) = observation else { continue };
+        copies.entry(record.program).or_default().push(record);
+    }
+    let mut serials = Vec::new();
+    for records in copies.values() {
+        let hot_appends = records[0].observations.iter().filter_map(|observation| match observation {
+            Observation::Appended { field, previous } if *field == get_field(HOT, 0) => Some(previous.length),
+            _ => None,
+        });
+        for serial in hot_appends {
+            assert!(records.len() == 2 && records[0] == records[1], "records={records:?}");
+            serials.push(serial);
+        }
+    }
+    serials.sort_unstable();
+    let length = get_length(simulation, HOT, 0)?;
+    assert_eq!(serials, (0..length).collect::<Vec<_>>());
+    Ok(length)
+}
+
+#[test]
+fn result_of_the_hot_leader_replaces_the_prepared_writes_in_every_timeline() -> TestResult {
+    let mut simulation = start_linking_cluster(1)?;
+    let initial_count = count_linked_members(&simulation);
+    let tasks = submit_burst(&mut simulation, |_| Vec::new());
+    assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; BURST_SIZE as usize]);
+    assert_eq!(count_linked_members(&simulation) - initial_count, u64::from(BURST_SIZE));
+    assert_eq!(expect_whole_purchases(&mut simulation)?, u32::from(WARM_UP_COUNT + BURST_SIZE));
+    simulation.verify()
+}
+
+#[test]
+fn purchases_commit_whole_through_a_crash_of_any_leader_at_any_millisecond() -> TestResult {
+    sweep_leader_faults(1, |simulation, leader| simulation.cluster.crash_node(leader, Crash::Process))
+}
+
+#[test]
+fn purchases_commit_whole_through_a_power_loss_of_any_leader() -> TestResult {
+    sweep_leader_faults(3, |simulation, leader| simulation.cluster.crash_node(leader, Crash::PowerLoss))
+}
+
+#[test]
+fn purchases_commit_whole_while_a_deposed_leader_keeps_running() -> TestResult {
+    sweep_leader_faults(3, |simulation, leader| simulation.cluster.isolate_node(leader))
+}
+
+#[test]
+fn member_whose_keys_depend_on_the_hot_value_commits_without_its_link() -> TestResult {
+    let mut simulation = start_linking_cluster(1)?;
+    let initial_count = count_linked_members(&simulation);
+    let source = Field { index: 1, ..get_field(HOT, 0) };
+    let list_candidates = |index| (0..BURST_SIZE).map(move |serial| get_field(get_buyer(index), 200 + serial));
+    let tasks = submit_burst(&mut simulation, |index| {
+        vec![Step::TakeSerial { source, candidates: list_candidates(index).collect() }]
+    });
+    assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; BURST_SIZE as usize]);
+    // All have prepared their first candidate, which is right for one.
+    assert_eq!(count_linked_members(&simulation) - initial_count, 1);
+    for serial in 0..BURST_SIZE {
+        let lengths = (0..BURST_SIZE).map(|index| get_length(&mut simulation, get_buyer(index), 200 + serial));
+        assert_eq!(lengths.sum::<Result<u32, _>>()?, 1, "serial={serial}");
+    }
+    expect_whole_purchases(&mut simulation)?;
+    simulation.verify()
+}
+
+#[test]
+fn member_that_throws_only_at_the_hot_leader_writes_nothing() -> TestResult {
+    for is_counter in [false, true] {
+        let mut simulation = start_linking_cluster(1)?;
+        let initial_count = count_linked_members(&simulation);
+        // The hot account covers two of these, and every root sees it untouched.
+        let tasks = submit_burst(&mut simulation, |index| {
+            let (from, to, amount) = (get_field(HOT, 250), get_field(get_buyer(index), 250), 8);
+            vec![if is_counter {
+                Step::TransferCounters { from, to, amount }
+            } else {
+                Step::Transfer { from, to, amount }
+            }]
+        });
+        // The two members that commit, and their batch, account for 5 prepared attempts.
+        assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) > 5)?);
+        let errors = wait_for_errors(&mut simulation, &tasks)?;
+        let expected = if is_counter { ErrorCode::CounterOutOfBounds } else { ErrorCode::ApplicationError };
+        assert_eq!(errors.iter().filter(|&&error| error == Some(expected)).count(), usize::from(BURST_SIZE - 2));
+        assert_eq!(count_linked_members(&simulation) - initial_count, 2);
+        for (index, error) in (0..).zip(errors) {
+            for party in get_parties(index) {
+                assert_eq!(get_length(&mut simulation, party, index)?, u32::from(error.is_none()));
+            }
+        }
+        assert_eq!(expect_whole_purchases(&mut simulation)?, u32::from(WARM_UP_COUNT + 2));
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn restored_backup_has_whole_purchases_and_every_acknowledged_one() -> TestResult {
+    let mut recovery_count = 0;
+    for seed in 0..20 {
+        println!("seed={seed}");
+        let mut simulation = start_linking_cluster(seed)?;
+        let request = DirectoryRequest::ReadCatalog { first_timeline: TimelineId::DIRECTORY, is_cached: false };
+        let catalog = simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(request))?;
+        let initial_count = count_linked_members(&simulation);
+        let submit = |index: u8| submit_purchase(&mut simulation, index, CALL_INTERVAL * index.into(), Vec::new());
+        let tasks: Vec<_> = (0..80).map(submit).collect();
+        simulation.run_for(MILLISECOND * (40 + seed as u32))?;
+        assert!(count_linked_members(&simulation) > initial_count && count_prepared(&simulation) > 0);
+        let is_committed = |task: &&TaskId| {
+            matches!(simulation.clients.get_task(**task).result, Some((_, ResponseBody::Committed { .. })))
+        };
+        let acknowledged_count = u32::from(WARM_UP_COUNT) + tasks.iter().filter(is_committed).count() as u32;
+
+        let mut restored = restore_backup(seed, take_backup(&mut simulation, catalog)?)?;
+        restored.run_for(TIMEOUT)?;
+        assert_eq!(count_prepared(&restored), 0);
+        assert!(expect_whole_purchases(&mut restored)? >= acknowledged_count);
+        recovery_count += sum_reports(&restored, None, |report| report.recoveries_total);
+    }
+    assert!(recovery_count > 0, "no cut had a prepared attempt");
+    Ok(())
+}
