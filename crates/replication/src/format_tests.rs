@@ -103,7 +103,7 @@ fn build_messages() -> Vec<NodeMessage> {
         NodeMessage::SnapshotChunk(ROUTE, Box::new(chunk)),
     ];
     let replies = [
-        SnapshotReply::Stored { number: 1 },
+        SnapshotReply::Accepted { number: 1 },
         SnapshotReply::Complete,
         SnapshotReply::Outdated(first),
         SnapshotReply::Refused,

@@ -316,8 +316,8 @@ pub(crate) struct SnapshotHeader {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum SnapshotReply {
-    /// The chunk is durable, and the next may follow.
-    Stored {
+    /// The next chunk may follow.
+    Accepted {
         number: u64,
     },
     /// The recipient has the snapshot's state, or a later one.

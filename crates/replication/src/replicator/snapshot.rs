@@ -1,7 +1,7 @@
 //! Snapshot transfer. A snapshot is a view of the sender's state store, streamed with one chunk in flight per session.
 //!
-//! The recipient first logs the snapshot's index with `has_rows` unset, then replaces its rows chunk by chunk through
-//! checkpoint jobs, and then logs `has_rows`. After a crash in between it still has its term, its vote and a log
+//! The recipient first logs the snapshot's index with `has_rows` unset, then replaces its rows, many chunks to a
+//! checkpoint job, and then logs `has_rows`. After a crash in between it still has its term, its vote and a log
 //! position, so it can vote, and it asks for another snapshot. Discarding its log is safe, because it does so only if
 //! the log lacks the snapshot's committed entry; such a replica cannot be elected anyway.
 
@@ -65,9 +65,17 @@ impl Outgoing {
 }
 
 enum ChunkState {
-    Queued(Vec<(Key, Row)>),
+    /// The buffered rows wait for the next job.
+    Queued,
     Writing,
-    Stored,
+    Acknowledged,
+}
+
+/// The rows that no job has taken. A crash loses them together with the session.
+#[derive(Default)]
+struct ChunkBuffer {
+    rows: Vec<(Key, Row)>,
+    chunk_count: usize,
 }
 
 struct Incoming {
@@ -77,6 +85,7 @@ struct Incoming {
     number: u64,
     is_last: bool,
     state: ChunkState,
+    buffer: ChunkBuffer,
     silent_tick_count: u32,
 }
 
@@ -99,16 +108,18 @@ impl Snapshots {
     }
 
     pub fn has_queued_chunks(&self) -> bool {
-        self.incoming.values().any(|session| matches!(session.state, ChunkState::Queued(_)))
+        self.incoming.values().any(|session| matches!(session.state, ChunkState::Queued))
     }
 
     pub fn take_queued_chunks(&mut self, checkpoint: &mut Checkpoint) {
         for (&timeline, session) in &mut self.incoming {
-            let ChunkState::Queued(rows) = &mut session.state else { continue };
-            if session.number == 0 {
+            let ChunkState::Queued = session.state else { continue };
+            let ChunkBuffer { rows, chunk_count } = mem::take(&mut session.buffer);
+            let has_first_chunk = chunk_count as u64 > session.number;
+            if has_first_chunk {
                 checkpoint.wipe_rows(timeline);
             }
-            mem::take(rows).into_iter().for_each(|(key, row)| checkpoint.write_row(timeline, key, row));
+            rows.into_iter().for_each(|(key, row)| checkpoint.write_row(timeline, key, row));
             session.state = ChunkState::Writing;
         }
     }
@@ -166,7 +177,7 @@ impl Replicator {
     pub(super) fn handle_snapshot_reply(&mut self, session_id: u64, reply: SnapshotReply) {
         let Some(session) = self.snapshots.outgoing.get_mut(&session_id) else { return };
         match reply {
-            SnapshotReply::Stored { number } => {
+            SnapshotReply::Accepted { number } => {
                 if number == session.chunk.number && !session.is_chunk_due {
                     session.chunk = SnapshotChunk {
                         session_id,
@@ -210,7 +221,7 @@ impl Replicator {
 
     pub(super) fn tick_snapshots(&mut self) {
         self.snapshots.incoming.retain(|_, session| {
-            session.silent_tick_count += u32::from(matches!(session.state, ChunkState::Stored));
+            session.silent_tick_count += u32::from(matches!(session.state, ChunkState::Acknowledged));
             session.silent_tick_count < INCOMING_TIMEOUT_TICK_COUNT
         });
         let mut obsolete = Vec::new();
@@ -239,9 +250,11 @@ impl Replicator {
         let timeline = route.timeline;
         let session = self.snapshots.incoming.get(&timeline).filter(|session| session.session_id == session_id);
         let verdict = match (session, header) {
-            (Some(Incoming { state: ChunkState::Stored, number: stored, .. }), _) if number == stored + 1 => Ok(()),
-            (Some(Incoming { state: ChunkState::Stored, number, .. }), _) => {
-                Err(SnapshotReply::Stored { number: *number })
+            (Some(Incoming { state: ChunkState::Acknowledged, number: stored, .. }), _) if number == stored + 1 => {
+                Ok(())
+            }
+            (Some(Incoming { state: ChunkState::Acknowledged, number, .. }), _) => {
+                Err(SnapshotReply::Accepted { number: *number })
             }
             (Some(_), _) => return,
             // The sender retransmits.
@@ -251,14 +264,24 @@ impl Replicator {
             }
             (None, None) => Err(SnapshotReply::Refused),
         };
-        match verdict {
-            Ok(()) => {
-                let state = ChunkState::Queued(rows);
-                let session = Incoming { sender, session_id, number, is_last, state, silent_tick_count: 0 };
-                self.snapshots.incoming.insert(timeline, session);
-            }
-            Err(reply) => self.context.outbox.send_message(sender, NodeMessage::SnapshotReply { session_id, reply }),
+        if let Err(reply) = verdict {
+            return self.context.outbox.send_message(sender, NodeMessage::SnapshotReply { session_id, reply });
         }
+        let incoming = &mut self.snapshots.incoming;
+        let previous = incoming.remove(&timeline).filter(|session| session.session_id == session_id);
+        let mut buffer = previous.map(|session| session.buffer).unwrap_or_default();
+        buffer.rows.extend(rows);
+        buffer.chunk_count += 1;
+        let other_count: usize = incoming.values().map(|session| session.buffer.chunk_count).sum();
+        let state = if is_last || buffer.chunk_count + other_count >= self.context.config.max_buffered_chunk_count {
+            ChunkState::Queued
+        } else {
+            let reply = SnapshotReply::Accepted { number };
+            self.context.outbox.send_message(sender, NodeMessage::SnapshotReply { session_id, reply });
+            ChunkState::Acknowledged
+        };
+        incoming
+            .insert(timeline, Incoming { sender, session_id, number, is_last, state, buffer, silent_tick_count: 0 });
     }
 
     fn begin_installation(
@@ -299,9 +322,9 @@ impl Replicator {
             if !matches!(session.state, ChunkState::Writing) {
                 return true;
             }
-            session.state = ChunkState::Stored;
+            session.state = ChunkState::Acknowledged;
             let replica = self.replicas.get_mut(timeline).expect("a session ends with its replica");
-            let mut reply = SnapshotReply::Stored { number: session.number };
+            let mut reply = SnapshotReply::Accepted { number: session.number };
             if session.is_last {
                 replica.has_rows = true;
                 replica.log_image(context);

@@ -18,11 +18,11 @@ const NODE_1: NodeId = NodeId(1);
 const NODE_2: NodeId = NodeId(2);
 const NODE_3: NodeId = NodeId(3);
 
-/// Frequent checkpoints, no retained entries, almost no cache, and a snapshot chunk of a few rows.
+/// Frequent checkpoints, no retained entries, almost no cache, and snapshots of several chunks and jobs.
 fn use_small_limits(config: &mut Config) {
     (config.checkpoint_bytes, config.checkpoint_interval) = (40_000, ms(300));
     (config.history_bytes, config.catch_up_bytes, config.cache_bytes) = (0, 0, 2_000);
-    config.snapshot_chunk_bytes = 1_000;
+    (config.snapshot_chunk_bytes, config.max_buffered_chunk_count) = (1_000, 3);
 }
 
 /// Returns a cluster in which node 1 leads `timeline_count` timelines, with replicas on nodes 1 to 3.
