@@ -86,6 +86,7 @@ impl Answerer {
 fn describe_node(context: &Context, replicator: &Replicator, transactions: TransactionReport) -> StatusAnswer {
     let voting = replicator.replicas().filter(|status| status.is_voter).map(|status| status.timeline);
     let has_quorum = |&timeline: &TimelineId| replicator.get_leader_status(timeline) != LeaderStatus::NoQuorum;
+    let voting = voting.filter(|&timeline| !replicator.is_vote_withheld(timeline));
     let mut working_timelines: Vec<_> = voting.filter(has_quorum).collect();
     working_timelines.sort_unstable();
     StatusAnswer {

@@ -4,6 +4,7 @@ use std::{
     fs,
     os::unix::fs::PermissionsExt,
     path::Path,
+    process::Command,
     sync::{
         Mutex,
         atomic::{AtomicBool, Ordering},
@@ -186,6 +187,30 @@ fn a_lost_majority_is_salvaged_only_on_request() {
     let summary = cluster.run_json(&["backup", &path, "--salvage"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timeline)), "{summary}");
     assert_eq!(restore_cluster(&path, 3, &[]).run(&["query", &account, "getBalance"]), "70");
+}
+
+#[test]
+fn a_salvage_has_the_commits_that_only_a_copy_of_the_files_holds() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let (account, path) = (cluster.open_account(70), get_backup_path(&cluster, "backup"));
+    cluster.run(&["cluster", "stop", "--node", "3"]);
+    cluster.run(&["call", &account, "deposit", "7"]);
+    [1, 2].into_iter().for_each(|node| cluster.signal_node(node, Signal::KILL));
+    cluster.run(&["cluster", "stop"]);
+
+    // Node 1 is gone, node 2 has only a copy of its files, and node 3 lacks the last deposit.
+    let data_directory = cluster.read_node(2)["data_directory"].as_str().unwrap().to_owned();
+    let original_directory = get_backup_path(&cluster, "original");
+    fs::rename(&data_directory, &original_directory).unwrap();
+    assert!(Command::new("cp").args(["-R", &original_directory, &data_directory]).status().unwrap().success());
+    ["2", "3"].into_iter().for_each(|node| _ = cluster.run(&["cluster", "start", "--node", node]));
+    let timeline = json!(parse_token(&account).unwrap().reference.timeline);
+    wait_until(|| cluster.run_json(&["status"])["unavailable_timelines"].as_array().unwrap().contains(&timeline));
+
+    let summary = cluster.run_json(&["backup", &path, "--salvage"]);
+    assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&timeline), "{summary}");
+    assert_eq!(restore_cluster(&path, 3, &[]).run(&["query", &account, "getBalance"]), "77");
 }
 
 #[test]

@@ -43,6 +43,11 @@ impl Replica {
         self.surveyed_voters(context).all(|(_, answer)| answer.is_some_and(|answer| answer <= last))
     }
 
+    /// Returns true if this replica votes for nobody, because its disk is a copy and a voter has not answered.
+    pub fn is_vote_withheld(&self, context: &Context) -> bool {
+        context.is_disk_copied && self.surveyed_voters(context).any(|(_, answer)| answer.is_none())
+    }
+
     /// Asks the voters that have not answered, and those that are ahead, because a leader may have truncated their logs.
     pub(super) fn send_survey(&self, context: &mut Context) {
         let is_pending = |answer: Option<LogPosition>| answer.is_none_or(|answer| answer > self.get_last_position());

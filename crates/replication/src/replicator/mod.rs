@@ -374,6 +374,11 @@ impl Replicator {
         self.replicas.get(&timeline).map(|replica| replica.get_status())
     }
 
+    /// Returns true if the replica of `timeline` is a copy that waits for another voter before it votes.
+    pub fn is_vote_withheld(&self, timeline: TimelineId) -> bool {
+        self.replicas.get(&timeline).is_some_and(|replica| replica.is_vote_withheld(&self.context))
+    }
+
     /// Iterates over all hosted replicas.
     pub fn replicas(&self) -> impl Iterator<Item = ReplicaStatus<'_>> {
         self.replicas.values().map(|replica| replica.get_status())
