@@ -55,7 +55,7 @@ pub struct Options {
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     pub baseline_turns: u64,
     /// The number of restarts and of moves at each age.
-    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u32).range(1..=100))]
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..=100))]
     pub repetitions: u32,
 }
 
@@ -312,25 +312,28 @@ async fn send_deposits(cluster: &Cluster, wallets: &[Token], first: u64, end: u6
     try_join_all((0..CALLS_IN_FLIGHT_PER_THREAD).map(send_serially)).await.map(drop)
 }
 
-/// Returns the minimum, the median and the maximum.
-fn summarize_samples(samples: &[f64]) -> [f64; 3] {
+/// Returns the minimum, the median, the mean and the maximum. Retry delays and elections put the times into a few
+/// clusters, between which a median jumps.
+fn summarize_samples(samples: &[f64]) -> [f64; 4] {
     let mut sorted = samples.to_vec();
     sorted.sort_by(f64::total_cmp);
-    [sorted[0], sorted[sorted.len() / 2], sorted[sorted.len() - 1]]
+    [sorted[0], sorted[sorted.len() / 2], sorted.iter().sum::<f64>() / sorted.len() as f64, sorted[sorted.len() - 1]]
 }
 
 impl Measurement {
-    fn list_figures(&self) -> [(&'static str, f64); 10] {
+    fn list_figures(&self) -> [(&'static str, f64); 12] {
         let (restart_ms, move_ms) = (summarize_samples(&self.restart_ms), summarize_samples(&self.move_ms));
         [
             ("Turns, millions", self.turn_count as f64 / 1e6),
             ("Turns per second", self.turns_per_second),
             ("Restart, minimum ms", restart_ms[0]),
             ("Restart, median ms", restart_ms[1]),
-            ("Restart, maximum ms", restart_ms[2]),
+            ("Restart, mean ms", restart_ms[2]),
+            ("Restart, maximum ms", restart_ms[3]),
             ("Move, minimum ms", move_ms[0]),
             ("Move, median ms", move_ms[1]),
-            ("Move, maximum ms", move_ms[2]),
+            ("Move, mean ms", move_ms[2]),
+            ("Move, maximum ms", move_ms[3]),
             ("Memory, MiB", self.memory_bytes as f64 / f64::from(1 << 20)),
             ("Disk, MiB", self.disk_bytes as f64 / f64::from(1 << 20)),
         ]
