@@ -52,8 +52,35 @@ changes every 7 s:
 | 8 s | 5 | 60 s | 57 |
 | 20 s | 5 | 60 s | 51 |
 
-The last three do not differ by more than one run can show, and none reached the 45 that was hoped for; the test allows
-90. The slowest was kept. Its effect on Furlong's throughput has not been measured.
+The last three do not differ by more than one run can show. The bound of the test was then loosened from a guessed 45
+to 90.
 
-Loading a data set makes the root vat dominant, and its node then gave up 1,478 leaderships. So a node takes those back
-when the timeline has cooled.
+**That test was wrong, and so was the conclusion.** It assumed 20 vats per node. A pool offers spares in the order in
+which their hosts confirm them, so the first 180 vats had their leaders as 36, 36, 36 and six times 12. Many of the 51
+transfers corrected a real imbalance. The test now loads exactly 20 vats per node, and asserts what the design implies:
+
+- An imbalance must last 10 s **with the same peer**, in the latest second as well as in the average. Before, any peer
+  counted, and an average stays imbalanced long after a burst. So bursts of 7 s must move no leader at all, and do not.
+- Under random weights, only a pair of peers with the same imbalance in two consecutive periods may transfer, one
+  timeline at a time, and at most twice in 112 s. For the test's seed that allows 41 transfers. There are 9.
+
+## Isolating a hot leader
+
+On 600 one-core machines the hot leader's machine was saturated. It passed on its other leaderships only 10 to 14 s after
+the load began, and then all at once, and its follower replicas still cost it 330 of 2,150 frames a second. Bulk loads
+also moved leaders: the root vat's node once gave up 1,478.
+
+| Decision | Reason | Rejected |
+|---|---|---|
+| Dominance is judged on the latest second | The average of 20 s was the delay. Peers report their latest second too, or every node would look dominant when a load begins. | A shorter average for everything, which gave the 193 transfers above |
+| A tenth of the leaderships per second, each at its own time within it | A transfer empties a row cache and redirects clients. A false start now costs a tenth. | Pacing only the transfers: the map would name the wrong leader for 10 s |
+| A rate counts only up to 8 times the previous second's, and nothing counts while the number of timelines grows | A bulk load is one large turn per vat, after a phase in which the root really is dominant. | Waiting longer, which is the opposite of starting early |
+| A dedicated node leaves the copysets, like a draining one | Repair, balancing and new vats then avoid it with no further rule. It copies exactly that node's replicas. | Moving them one by one as pinned timelines, which balancing would never take back |
+| The dedication is a record of the map | A restart of the node or a repair elsewhere must not undo it. Maps without one keep their bytes. | A new member state, which every reader of states would have to learn |
+| Undo at 0.5 times a peer's load against 1.3, after 30 s and after 10 minutes | Pauses of 20 s now change nothing. With 6 s, each pause moved every leadership twice. | A fraction of the initial load, which a restart forgets |
+
+The rejected options were not built. On 40 processes with 320 hot purchases a second, the hot leader had 30 leaderships
+and 95 replicas. It began to shed 3 s after the load, led one timeline after 11 s, was dedicated after 18 s and had one
+replica after 24 s. No leader moved while the data loaded. The leader of the most popular right was just below the first
+threshold for dominance, and the rule for imbalances then took 24 of its 31 leaderships in one step. So that threshold is
+now half of `min_shedding_load`. These processes shared three cores, so their latency says nothing about one-core machines.
