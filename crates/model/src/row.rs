@@ -11,6 +11,7 @@ use crate::{SmallBytes, prefetch::prefetch_bytes};
 
 /// The maximum encoded size of a row, in bytes.
 pub const MAX_ROW_BYTES: usize = 16 << 20;
+const MAX_LENGTH_BYTES: usize = 5;
 const MAX_PREFETCHED_BYTES: usize = 512;
 
 /// An immutable set of columns. Cloning takes constant time. The default is the empty, or absent, row.
@@ -42,7 +43,10 @@ impl Row {
 
     /// Returns a row whose only column has the empty name.
     pub fn from_value(value: &[u8]) -> Self {
-        Self::default().with_changes([(&[][..], Some(value))])
+        let mut prefix = [0; 1 + MAX_LENGTH_BYTES];
+        let prefix_length = 1 + encode_length(value.len(), &mut prefix[1..]);
+        let prefix = &prefix[..prefix_length];
+        Self(SmallBytes::copy_from_slice(prefix).with_suffix(value))
     }
 
     /// Returns the column with the empty name.
@@ -93,7 +97,7 @@ impl Row {
     /// Returns this row with columns set (`Some`) or removed (`None`). `changes` must ascend strictly by name.
     #[must_use]
     pub fn with_changes<'a>(&self, changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Self {
-        let mut encoded = smallvec::SmallVec::<[u8; 512]>::new();
+        let mut encoded = Vec::with_capacity(self.0.len() + 64);
         let mut remaining = self.as_bytes();
         let mut previous_name = None;
         for (name, value) in changes {
@@ -101,21 +105,23 @@ impl Row {
             previous_name = Some(name);
             // The columns before `name` are copied as one run, and the column `name` is skipped.
             let (run, mut run_length, mut cursor) = (remaining, 0, remaining);
-            while let Some(column) = split_column(&mut cursor).filter(|column| column.0 <= name) {
-                remaining = cursor;
-                if column.0 == name {
+            while let Some(column) = split_column(&mut cursor) {
+                let order = column.0.first().cmp(&name.first()).then_with(|| column.0.cmp(name));
+                if order.is_le() {
+                    remaining = cursor;
+                }
+                if order.is_ge() {
                     break;
                 }
                 run_length = run.len() - cursor.len();
             }
             encoded.extend_from_slice(&run[..run_length]);
             for part in value.into_iter().flat_map(|value| [name, value]) {
-                let mut length = part.len();
-                while length >= 0x80 {
-                    encoded.push(length as u8 | 0x80);
-                    length >>= 7;
+                let mut length = [0; MAX_LENGTH_BYTES];
+                match encode_length(part.len(), &mut length) {
+                    1 => encoded.push(length[0]),
+                    byte_count => encoded.extend_from_slice(&length[..byte_count]),
                 }
-                encoded.push(length as u8);
                 encoded.extend_from_slice(part);
             }
         }
@@ -124,19 +130,41 @@ impl Row {
     }
 }
 
+/// Returns the number of bytes written.
 #[inline]
+fn encode_length(mut length: usize, output: &mut [u8]) -> usize {
+    let mut index = 0;
+    while length >= 0x80 {
+        output[index] = length as u8 | 0x80;
+        (length, index) = (length >> 7, index + 1);
+    }
+    output[index] = length as u8;
+    index + 1
+}
+
+#[inline(always)]
 fn split_column<'a>(remaining: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
     Some((split_part(remaining)?, split_part(remaining)?))
 }
 
-#[inline]
+#[inline(always)]
 fn split_part<'a>(remaining: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (part, tail) = match *remaining {
+        [length @ ..0x80, tail @ ..] => tail.split_at_checked(usize::from(*length))?,
+        [] => return None,
+        encoded => split_long_part(encoded)?,
+    };
+    *remaining = tail;
+    Some(part)
+}
+
+fn split_long_part(mut remaining: &[u8]) -> Option<(&[u8], &[u8])> {
     let mut length = 0;
     for shift in [0, 7, 14, 21, 28] {
         let byte = *remaining.split_off_first()?;
         length |= usize::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return remaining.split_off(..length);
+            return remaining.split_at_checked(length);
         }
     }
     None
@@ -196,6 +224,9 @@ mod tests {
                 expected.extend(batch);
                 let columns = expected.iter().filter_map(|(name, value)| Some((&name[..], value.as_deref()?)));
                 prop_assert!(row.columns().eq(columns));
+                for value in expected.values().flatten() {
+                    prop_assert_eq!(Row::from_value(value), Row::default().with_changes([(&[][..], Some(&value[..]))]));
+                }
                 prop_assert_eq!(&Row::decode(row.as_bytes()).unwrap(), &row);
             }
         }
