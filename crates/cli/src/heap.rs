@@ -1,6 +1,7 @@
 //! Decides when a node's heap takes memory from the kernel and returns it, so that the protocol thread does neither.
 //!
-//! - Huge pages halve the cost of a cache miss, and double the size of a small heap. They start at a threshold.
+//! - Huge pages halve the cost of a cache miss, and double the size of a small heap. They start at a threshold,
+//!   and then replace the small pages too, which hold the oldest and most used state.
 //! - A page fault on a huge page takes up to milliseconds, so a growing heap is faulted in ahead of its use.
 //! - A busy node would reuse purged memory within a checkpoint interval, so it purges rarely. It purges only whole huge
 //!   pages, because a smaller purge splits one for good.
@@ -21,6 +22,10 @@ use vatline_server::{get_process_cpu_seconds, get_resident_memory_bytes};
 /// Indexes in `mi_option_e` of mimalloc 3, for which its bindings have no constants.
 const PURGE_DELAY_OPTION: c_int = 15;
 const MINIMAL_PURGE_SIZE_OPTION: c_int = 44;
+const MAX_ARENA_OBJECT_SIZE_OPTION: c_int = 45;
+
+/// A larger block has a mapping of its own, because it would fragment the heap. See `journal/efficiency.md`.
+const MAX_ARENA_OBJECT_BYTES: usize = 16 << 20;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The resident size from which new memory uses huge pages.
@@ -40,6 +45,7 @@ pub fn start_heap_manager() -> io::Result<()> {
     unsafe {
         libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, 2 * BUSY_PURGE_INTERVAL.as_millis() as c_long);
         libmimalloc_sys::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, (HUGE_PAGE_BYTES >> 10) as c_long);
+        libmimalloc_sys::mi_option_set_default(MAX_ARENA_OBJECT_SIZE_OPTION, (MAX_ARENA_OBJECT_BYTES >> 10) as c_long);
     }
     thread::Builder::new().name("heap".into()).spawn(manage_heap).map(drop)
 }
@@ -53,6 +59,9 @@ fn manage_heap() {
         if !is_large && resident_bytes >= MIN_LARGE_HEAP_BYTES {
             is_large = true;
             set_huge_pages_enabled(true);
+            if let Err(error) = collapse_small_pages() {
+                tracing::debug!(%error, "cannot move the heap to huge pages");
+            }
         }
         if cpu_seconds - last_cpu_seconds >= MIN_BUSY_UTILIZATION * POLL_INTERVAL.as_secs_f64() {
             busy_at = Instant::now();
@@ -88,3 +97,32 @@ fn set_huge_pages_enabled(is_enabled: bool) {
 
 #[cfg(not(target_os = "linux"))]
 fn set_huge_pages_enabled(_: bool) {}
+
+/// Moves the resident memory of the mappings for which mimalloc has requested huge pages to such pages.
+#[cfg(target_os = "linux")]
+fn collapse_small_pages() -> io::Result<()> {
+    /// Since Linux 6.1. The `libc` crate has it only for glibc.
+    const MADV_COLLAPSE: c_int = 25;
+
+    let parse_address = |text| usize::from_str_radix(text, 16).ok();
+    let mut addresses = 0..0;
+    for line in std::fs::read_to_string("/proc/self/smaps")?.lines() {
+        let mut words = line.split_whitespace();
+        let first_word = words.next().unwrap_or_default();
+        if let Some((start, end)) = first_word.split_once('-') {
+            addresses = parse_address(start).zip(parse_address(end)).map_or(0..0, |(start, end)| start..end);
+        } else if first_word == "VmFlags:" && words.any(|flag| flag == "hg") {
+            for page_index in addresses.start.div_ceil(HUGE_PAGE_BYTES)..addresses.end / HUGE_PAGE_BYTES {
+                let address = std::ptr::without_provenance_mut(page_index * HUGE_PAGE_BYTES);
+                // SAFETY: the advice changes no contents. It fails without effect where nothing is resident or mapped.
+                unsafe { libc::madvise(address, HUGE_PAGE_BYTES, MADV_COLLAPSE) };
+            }
+        }
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn collapse_small_pages() -> io::Result<()> {
+    Ok(())
+}

@@ -14,6 +14,9 @@ use vatline_node::ExportJob;
 
 use crate::inbox::{Inbox, Input};
 
+/// Like a checkpoint, a backup yields to the protocol thread.
+const BACKUP_NICENESS: i32 = 5;
+
 type Task = (ConnectionId, u64, ExportJob);
 
 #[derive(Default)]
@@ -43,6 +46,7 @@ impl ExportThread {
 fn spawn_thread(inbox: Inbox) -> io::Result<(mpsc::Sender<Task>, JoinHandle<()>)> {
     let (sender, tasks) = mpsc::channel::<Task>();
     let thread = thread::Builder::new().name("backup".into()).spawn(move || {
+        vatline_storage::lower_thread_priority(BACKUP_NICENESS);
         for (connection, request_id, job) in tasks {
             let body = ResponseBody::Admin(serde_json::to_string(&job.execute()).expect("a page is serializable"));
             inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
