@@ -1,32 +1,79 @@
-//! Adaptive batching: a busy event loop starts its iterations at a minimum distance.
+//! Adaptive batching: a busy event loop flushes at a minimum distance.
 //!
-//! An iteration has a fixed cost: a socket write and a wake-up for each peer, and a log sync. A loop that runs whenever
-//! one frame arrives spends most of its time on that, and makes its peers do the same. The interval is the smallest
-//! that keeps the thread's utilization at the target, so a node with little load never waits.
+//! A flush has a fixed cost: a socket write and a wake-up for each peer, and a log sync. A loop that flushes whenever
+//! one frame arrives spends most of its time on that, and makes its peers do the same. Reading is cheap in comparison.
+//!
+//! - While turns are queued, the loop alternates between its inputs and a few turns, so that messages of peers overtake
+//!   the queue. It flushes at an interval that grows with the age of the backlog.
+//! - Without a backlog it flushes at once, and then pauses for the shortest time that keeps its utilization at the
+//!   target. So a node with little load never waits.
 
 use std::time::{Duration, Instant};
 
 const TARGET_UTILIZATION: f64 = 0.5;
-const MAX_INTERVAL: Duration = Duration::from_micros(500);
-/// The interval changes by one step after each window.
-const INTERVAL_STEP: Duration = Duration::from_micros(100);
+const MAX_PAUSE_INTERVAL: Duration = Duration::from_micros(500);
+/// The pause interval changes by one step after each window.
+const PAUSE_INTERVAL_STEP: Duration = Duration::from_micros(100);
+const CLIENT_INTERVAL_FACTOR: u32 = 4;
 const WINDOW: Duration = Duration::from_millis(50);
 
+const MIN_BACKLOG_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_BACKLOG_INTERVAL: Duration = Duration::from_millis(4);
+/// The age of a backlog, divided by its flush interval.
+const BACKLOG_AGE_RATIO: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flush {
+    Nothing,
+    /// Halfway to the next flush, so that the sync usually ends in time for it.
+    Log,
+    All,
+}
+
 pub struct Pacer {
-    interval: Duration,
+    pause_interval: Duration,
     iteration_start: Instant,
     window_start: Instant,
     /// The total duration of the iterations in the window.
     busy_time: Duration,
+    backlog_start: Option<Instant>,
+    /// The first input after the last flush.
+    interval_start: Option<Instant>,
+    has_flushed_log: bool,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        Self { interval: Duration::ZERO, iteration_start: now, window_start: now, busy_time: Duration::ZERO }
+        Self {
+            pause_interval: Duration::ZERO,
+            iteration_start: now,
+            window_start: now,
+            busy_time: Duration::ZERO,
+            backlog_start: None,
+            interval_start: None,
+            has_flushed_log: false,
+        }
     }
 
     pub fn begin_iteration(&mut self, now: Instant) {
         self.iteration_start = now;
+    }
+
+    /// `has_backlog` says that turns are still queued.
+    pub fn choose_flush(&mut self, now: Instant, has_backlog: bool) -> Flush {
+        self.backlog_start = has_backlog.then(|| self.backlog_start.unwrap_or(self.iteration_start));
+        let elapsed = now - *self.interval_start.get_or_insert(self.iteration_start);
+        let interval = self.backlog_start.map_or(Duration::ZERO, |start| {
+            ((now - start) / BACKLOG_AGE_RATIO).clamp(MIN_BACKLOG_INTERVAL, MAX_BACKLOG_INTERVAL)
+        });
+        if elapsed >= interval {
+            (self.interval_start, self.has_flushed_log) = (None, false);
+            Flush::All
+        } else if elapsed >= interval / 2 && !std::mem::replace(&mut self.has_flushed_log, true) {
+            Flush::Log
+        } else {
+            Flush::Nothing
+        }
     }
 
     /// Returns the time for which the loop should not look at its inputs.
@@ -34,14 +81,20 @@ impl Pacer {
         let (duration, window) = (now - self.iteration_start, now - self.window_start);
         self.busy_time += duration;
         if window >= WINDOW {
-            self.interval = if self.busy_time > window.mul_f64(TARGET_UTILIZATION) {
-                (self.interval + INTERVAL_STEP).min(MAX_INTERVAL)
+            self.pause_interval = if self.busy_time > window.mul_f64(TARGET_UTILIZATION) {
+                (self.pause_interval + PAUSE_INTERVAL_STEP).min(MAX_PAUSE_INTERVAL)
             } else {
-                self.interval.saturating_sub(INTERVAL_STEP.mul_f64(window.div_duration_f64(WINDOW).floor()))
+                self.pause_interval.saturating_sub(PAUSE_INTERVAL_STEP.mul_f64(window.div_duration_f64(WINDOW).floor()))
             };
             (self.window_start, self.busy_time) = (now, Duration::ZERO);
         }
-        self.interval.saturating_sub(duration)
+        if self.backlog_start.is_some() { Duration::ZERO } else { self.pause_interval.saturating_sub(duration) }
+    }
+
+    /// Returns the minimum time between two writes to a client. Unlike a peer's, a client's wait is paid only once per
+    /// transaction.
+    pub fn get_client_interval(&self) -> Duration {
+        self.pause_interval * CLIENT_INTERVAL_FACTOR
     }
 }
 
@@ -66,7 +119,26 @@ mod tests {
         let pacer = &mut Pacer::new(now);
         assert_eq!(simulate_load(pacer, &mut now, micros(200), micros(1000)), Duration::ZERO);
         assert!((micros(100)..=micros(300)).contains(&simulate_load(pacer, &mut now, micros(200), micros(10))));
-        assert_eq!(simulate_load(pacer, &mut now, MAX_INTERVAL, micros(10)), Duration::ZERO);
+        assert_eq!(simulate_load(pacer, &mut now, MAX_PAUSE_INTERVAL, micros(10)), Duration::ZERO);
         assert_eq!(simulate_load(pacer, &mut now, micros(20), micros(500_000)), Duration::ZERO);
+        assert_eq!(pacer.get_client_interval(), Duration::ZERO);
+    }
+
+    #[test]
+    fn flush_interval_grows_with_a_backlog_and_ends_with_it() {
+        let (mut now, step) = (Instant::now(), Duration::from_micros(500));
+        let mut pacer = Pacer::new(now);
+        let mut run_iteration = |has_backlog| {
+            pacer.begin_iteration(now);
+            now += step;
+            let flush = pacer.choose_flush(now, has_backlog);
+            assert!(pacer.end_iteration(now).is_zero());
+            flush
+        };
+        assert_eq!([false, true, true].map(&mut run_iteration), [Flush::All, Flush::Log, Flush::All]);
+        let flushes: Vec<_> = (0..200).map(|_| run_iteration(true)).skip(120).collect();
+        let count_flushes = |kind| flushes.iter().filter(|flush| **flush == kind).count();
+        assert_eq!([Flush::All, Flush::Log].map(count_flushes), [10, 10]);
+        assert_eq!([false, true, true].map(&mut run_iteration), [Flush::All, Flush::Log, Flush::All]);
     }
 }

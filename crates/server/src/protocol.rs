@@ -1,8 +1,7 @@
 //! The protocol thread: it feeds the sans-IO [`Node`] and performs its effects.
 //!
-//! Each iteration reads everything that is ready, flushes the node once, writes each socket once, and hands one batch
-//! to the log thread. The longer an iteration takes, the more the next one batches, and
-//! [`Pacer`] spaces the iterations of a busy node.
+//! Each iteration reads everything that is ready and runs a few turns. A flush then writes each socket once, and hands
+//! one batch to the log thread. On a busy node, [`Pacer`] lets several iterations share a flush.
 
 use std::time::{Duration, Instant};
 
@@ -26,7 +25,7 @@ use crate::{
     export_thread::ExportThread,
     inbox::{Inbox, Input},
     known_members::KnownMembers,
-    pacing::Pacer,
+    pacing::{Flush, Pacer},
     process,
     request_sampler::RequestSampler,
     sealed_id::IdKey,
@@ -121,8 +120,9 @@ impl ProtocolThread {
         let (mut inputs, mut batches) = (Vec::new(), Vec::new());
         let mut pacer = Pacer::new(Instant::now());
         loop {
-            self.flush_node(&mut batches);
+            self.run_node(&mut pacer, &mut batches);
             if self.is_stopped() {
+                self.transport.flush();
                 return Ok(());
             }
             let pause = pacer.end_iteration(Instant::now());
@@ -147,9 +147,9 @@ impl ProtocolThread {
         }
     }
 
-    fn flush_node(&mut self, batches: &mut Vec<LogBatch>) {
+    fn run_node(&mut self, pacer: &mut Pacer, batches: &mut Vec<LogBatch>) {
         let Dispatcher { node, clock, sampler, .. } = &mut self.dispatcher;
-        node.flush(clock.read_now(), |effect| match effect {
+        let mut perform = |effect: Effect<'_>| match effect {
             Effect::SendFrame { peer, frame } => self.transport.send_frame(peer, frame),
             Effect::Respond { connection, response } => {
                 sampler.record_response(connection, &response);
@@ -168,9 +168,18 @@ impl ProtocolThread {
                 self.known_members.update(members);
             }
             Effect::ClearCopyFlag => self.disk.clear_copy_flag(),
-        });
-        // Sockets come first: a follower's round trip and sync take longer than the local sync.
-        self.transport.flush();
+        };
+        let has_backlog = node.run_turns(clock.read_now(), &mut perform);
+        let now = Instant::now();
+        match pacer.choose_flush(now, has_backlog) {
+            Flush::Nothing => {}
+            Flush::Log => node.flush_log(perform),
+            Flush::All => {
+                node.flush_outputs(clock.advance_to(now), perform);
+                // Sockets come first: a follower's round trip and sync take longer than the local sync.
+                self.transport.flush_paced(now, pacer.get_client_interval());
+            }
+        }
         batches.drain(..).for_each(|batch| self.disk.append_log(batch));
     }
 

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use vatline_model::{
     ConnectionId, ErrorCode, Failure,
-    client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, Request, Response, ResponseBody, Welcome},
+    client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, Request, RequestBody, Response, ResponseBody, Welcome},
 };
 
 use super::{
@@ -20,6 +20,8 @@ const BACKLOG_BYTES: usize = 4 << 20;
 const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// The most requests of one client before the next client is served.
 const REQUEST_QUANTUM: usize = 64;
+/// A call of this size is checked and queued within microseconds, so the clock is not read after it.
+const MAX_QUICK_CALL_BYTES: usize = 512;
 
 pub(super) fn is_backlogged(connection: &Connection) -> bool {
     matches!(connection.role, Role::Client { .. }) && connection.stream.output.len() >= BACKLOG_BYTES
@@ -91,10 +93,14 @@ impl Transport {
                 Ok(None) => break,
                 Ok(Some(frame)) => match decode_message::<Request>(frame) {
                     Ok(request) => {
+                        let is_quick =
+                            frame.len() <= MAX_QUICK_CALL_BYTES && matches!(request.body, RequestBody::Call(_));
                         stream.consume_frame();
                         self.report.client_requests_total += 1;
                         handler.handle_request(self.now, id, is_operator, request);
-                        // A request can run application code for milliseconds.
+                        if is_quick {
+                            continue;
+                        }
                         self.now = Instant::now();
                         if self.now >= deadline {
                             break;

@@ -121,6 +121,8 @@ pub struct Transport {
     readable_peers: VecDeque<ConnectionId>,
     readable_clients: VecDeque<ConnectionId>,
     writable: Vec<ConnectionId>,
+    writable_clients: Vec<ConnectionId>,
+    next_client_write_at: Instant,
     /// Events that [`Self::receive`] has yet to deliver.
     peer_events: Vec<(NodeId, PeerEvent)>,
     scratch: Box<[u8]>,
@@ -170,6 +172,8 @@ impl Transport {
             readable_peers: VecDeque::new(),
             readable_clients: VecDeque::new(),
             writable: Vec::new(),
+            writable_clients: Vec::new(),
+            next_client_write_at: now,
             peer_events: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
             now,
@@ -195,7 +199,10 @@ impl Transport {
             || !self.writable.is_empty()
             || !self.peer_events.is_empty()
             || (self.is_listener_ready && !self.is_accept_suspended);
-        let timeout = if has_work { Duration::ZERO } else { timeout.min(SWEEP_INTERVAL) };
+        let mut timeout = if has_work { Duration::ZERO } else { timeout.min(SWEEP_INTERVAL) };
+        if !self.writable_clients.is_empty() {
+            timeout = timeout.min(self.next_client_write_at.saturating_duration_since(Instant::now()));
+        }
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.report.loop_iterations_total += 1,
@@ -250,6 +257,16 @@ impl Transport {
 
     /// Writes each connection that has output, normally with one system call.
     pub fn flush(&mut self) {
+        self.flush_paced(Instant::now(), Duration::ZERO);
+    }
+
+    /// Like [`Self::flush`], except that clients are written at most once per `client_interval`.
+    pub fn flush_paced(&mut self, now: Instant, client_interval: Duration) {
+        self.next_client_write_at = self.next_client_write_at.min(now + client_interval);
+        if now >= self.next_client_write_at && !self.writable_clients.is_empty() {
+            self.next_client_write_at = now + client_interval;
+            self.writable.append(&mut self.writable_clients);
+        }
         let mut writable = mem::take(&mut self.writable);
         for id in writable.drain(..) {
             let Some(connection) = self.find_connection(id) else { continue };
@@ -288,7 +305,10 @@ impl Transport {
         let Some(connection) = self.find_connection(id) else { return };
         if !connection.is_queued_for_write && connection.stream.has_output() {
             connection.is_queued_for_write = true;
-            self.writable.push(id);
+            match connection.role {
+                Role::Client { .. } => self.writable_clients.push(id),
+                Role::Accepted | Role::Dialing(_) | Role::Peer(_) => self.writable.push(id),
+            }
         }
     }
 
