@@ -89,6 +89,10 @@ pub trait Workload: Send + Sync + 'static {
         span: Span,
     ) -> Result<()>;
 
+    /// Makes room for `transaction_count` further results. A ledger that grows during a run stalls its worker for
+    /// tens of milliseconds, which would count as latency.
+    fn reserve_ledger(&self, _ledger: &mut Self::Ledger, _transaction_count: f64) {}
+
     /// Returns the error with which the application must abort `operation`, if any.
     fn get_expected_error(&self, _operation: &Self::Operation) -> Option<ErrorCode> {
         None
@@ -157,6 +161,10 @@ impl<W: Workload> LoadGenerator<W> {
 
     /// Runs `plan`, and `observe` beside it on this thread. Returns when every call has an outcome.
     pub fn run<T>(&mut self, plan: &Plan, observe: impl FnOnce(&Observation) -> T) -> (Statistics, T) {
+        let transaction_count = plan.rate * (plan.warmup + plan.duration).as_secs_f64() / self.workers.len() as f64;
+        for worker in &mut self.workers {
+            self.workload.reserve_ledger(&mut worker.ledger, transaction_count);
+        }
         let start_time = Instant::now();
         let observation = Arc::new(Observation {
             measurement_start: start_time + plan.warmup,

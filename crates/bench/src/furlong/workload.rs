@@ -24,6 +24,8 @@ const SET_PRICE_FRACTION: f64 = 0.2;
 const UNFUNDED_BUYER_FRACTION: f64 = 0.02;
 /// The rate of queries, and also that of other turns in the hot timeline, relative to the main rate.
 const EXTRA_FRACTION: f64 = 0.01;
+/// An offered rate can be far above what commits.
+const MAX_RESERVED_COUNT: usize = 4 << 20;
 const PRICES: std::ops::Range<i64> = 100..1000;
 
 /// The choices that every generator of a run shares.
@@ -266,6 +268,17 @@ impl Workload for Furlong {
             }),
         }
         Ok(())
+    }
+
+    fn reserve_ledger(&self, ledger: &mut Ledger, transaction_count: f64) {
+        let estimate_count = |fraction: f64| ((transaction_count * fraction) as usize).min(MAX_RESERVED_COUNT);
+        let right_count = self.data_set.rights.len();
+        // Under the Zipf distribution, fewer than half of the writes are the first of their right.
+        ledger.play_counts.reserve(estimate_count(0.5).min(right_count - ledger.play_counts.len()));
+        ledger
+            .last_prices
+            .reserve(estimate_count(0.5 * SET_PRICE_FRACTION).min(right_count - ledger.last_prices.len()));
+        ledger.sales.reserve(estimate_count(1.1 * PURCHASE_FRACTION));
     }
 
     fn get_expected_error(&self, operation: &Operation) -> Option<ErrorCode> {
