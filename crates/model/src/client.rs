@@ -4,14 +4,18 @@
 //! receives [`Welcome`]; then it sends [`Request`] frames and receives one [`Response`] for each, in any order. The
 //! order of enum variants and of fields is part of the format.
 
+use std::fmt;
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{Failure, NodeId, SessionId, TimelineId, Token, TransactionId};
 
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The maximum length of a frame's body, in bytes.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// Further acknowledged numbers of one request are ignored, and their results expire.
+pub const MAX_ACKNOWLEDGED_COUNT: usize = 16_384;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -39,7 +43,12 @@ pub enum RequestBody {
     /// Answered with [`ResponseBody::Outcome`]. An id without an outcome is aborted durably.
     Outcome { target: Token, id: TransactionId },
     /// Like [`Call::acknowledged`], when there is no call to carry it. Answered with [`ResponseBody::Done`].
-    Acknowledge { timeline: TimelineId, session: SessionId, numbers: Vec<u64> },
+    Acknowledge {
+        timeline: TimelineId,
+        session: SessionId,
+        #[serde(deserialize_with = "deserialize_numbers")]
+        numbers: Vec<u64>,
+    },
     /// Asks any node for the placement of the timelines from `first_timeline` on.
     Topology { first_timeline: TimelineId, timeline_count: u32 },
     /// Answered with [`ResponseBody::Done`] by the protocol thread, so it also detects a stalled node.
@@ -68,7 +77,33 @@ pub struct Call {
     /// An encoded array, with tokens.
     pub arguments: Bytes,
     /// Numbers of the same session and root whose responses had `is_retained` set, and which will not be repeated.
+    #[serde(deserialize_with = "deserialize_numbers")]
     pub acknowledged: Vec<u64>,
+}
+
+/// Keeps [`MAX_ACKNOWLEDGED_COUNT`] numbers, because a number can take eight times as much memory as its encoding.
+fn deserialize_numbers<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u64>, D::Error> {
+    struct NumberVisitor;
+
+    impl<'de> de::Visitor<'de> for NumberVisitor {
+        type Value = Vec<u64>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a sequence of call numbers")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<u64>, A::Error> {
+            let mut numbers = Vec::new();
+            while let Some(number) = sequence.next_element()? {
+                if numbers.len() < MAX_ACKNOWLEDGED_COUNT {
+                    numbers.push(number);
+                }
+            }
+            Ok(numbers)
+        }
+    }
+
+    deserializer.deserialize_seq(NumberVisitor)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,4 +151,20 @@ pub struct Topology {
     pub first_timeline: TimelineId,
     /// The replicas of consecutive timelines, with the preferred leader first.
     pub replicas: Vec<Vec<NodeId>>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn acknowledged_numbers_above_the_limit_are_not_kept() {
+        let build_request = |count: usize| RequestBody::Acknowledge {
+            timeline: TimelineId(1),
+            session: SessionId([2; 16]),
+            numbers: (0..count as u64).collect(),
+        };
+        let encoded = postcard::to_stdvec(&build_request(MAX_ACKNOWLEDGED_COUNT + 5)).unwrap();
+        assert!(postcard::take_from_bytes(&encoded) == Ok((build_request(MAX_ACKNOWLEDGED_COUNT), &[][..])));
+    }
 }
