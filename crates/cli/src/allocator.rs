@@ -13,6 +13,7 @@ use std::{
 };
 
 use mimalloc::MiMalloc;
+use vatline_model::prefetch::prefetch_bytes;
 
 /// The distance between size classes, and the alignment of their blocks.
 const CLASS_BYTES: usize = 16;
@@ -43,6 +44,8 @@ impl BlockStack {
         let block = Some(self.top.get()).filter(|block| !block.is_null())?;
         // SAFETY: the stack owns the block, and `push_block` wrote its first word.
         self.top.set(unsafe { block.cast::<*mut u8>().read() });
+        // The next block can be one that a long-lived value has freed, which is not in the CPU cache.
+        prefetch_bytes(self.top.get(), 1);
         self.byte_count.set(self.byte_count.get() - block_bytes);
         Some(block)
     }

@@ -3,7 +3,7 @@
 //! The encoding is a sequence of `name_length name value_length value`, sorted by name, with LEB128 lengths. A row
 //! without columns is the same as an absent row.
 
-use std::fmt;
+use std::{cmp::Ordering, fmt};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -34,7 +34,7 @@ impl Row {
         let mut previous_name = None;
         while !remaining.is_empty() {
             match split_column(&mut remaining) {
-                Some((name, _)) if previous_name < Some(name) => previous_name = Some(name),
+                Some((name, _)) if follows_name(name, previous_name) => previous_name = Some(name),
                 _ => return Err(MalformedRow { byte_count: encoded.len() }),
             }
         }
@@ -84,8 +84,7 @@ impl Row {
     }
 
     pub fn get_column(&self, name: &[u8]) -> Option<&[u8]> {
-        // Most names differ in their length or their first byte, which saves a call of `memcmp`.
-        let is_named = |other: &[u8]| other.len() == name.len() && other.first() == name.first() && other == name;
+        let is_named = |other: &[u8]| other.len() == name.len() && compare_names(other, name).is_eq();
         self.columns().find(|column| is_named(column.0)).map(|column| column.1)
     }
 
@@ -101,12 +100,15 @@ impl Row {
         let mut remaining = self.as_bytes();
         let mut previous_name = None;
         for (name, value) in changes {
-            assert!(previous_name < Some(name), "column name={name:?} does not follow previous_name={previous_name:?}");
+            assert!(
+                follows_name(name, previous_name),
+                "column name={name:?} does not follow previous_name={previous_name:?}"
+            );
             previous_name = Some(name);
             // The columns before `name` are copied as one run, and the column `name` is skipped.
             let (run, mut run_length, mut cursor) = (remaining, 0, remaining);
             while let Some(column) = split_column(&mut cursor) {
-                let order = column.0.first().cmp(&name.first()).then_with(|| column.0.cmp(name));
+                let order = compare_names(column.0, name);
                 if order.is_le() {
                     remaining = cursor;
                 }
@@ -128,6 +130,21 @@ impl Row {
         encoded.extend_from_slice(remaining);
         Self(encoded[..].into())
     }
+}
+
+/// Equals `left.cmp(right)`, and calls `memcmp` only if the first bytes are equal. With AVX-512, glibc's version also
+/// stalls on the dangling pointer of an empty name.
+#[inline]
+fn compare_names(left: &[u8], right: &[u8]) -> Ordering {
+    match (left.first(), right.first()) {
+        (Some(left_byte), Some(right_byte)) if left_byte == right_byte => left.cmp(right),
+        (left_byte, right_byte) => left_byte.cmp(&right_byte),
+    }
+}
+
+#[inline]
+fn follows_name(name: &[u8], previous_name: Option<&[u8]>) -> bool {
+    previous_name.is_none_or(|previous_name| compare_names(previous_name, name).is_lt())
 }
 
 /// Returns the number of bytes written.

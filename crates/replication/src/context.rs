@@ -41,7 +41,6 @@ pub(crate) struct Context {
     pub is_stopping: bool,
     /// Leaders that have stepped down. They take reads and writes until their `LeadershipLost` has been delivered.
     pub deposed_leaders: FxHashMap<TimelineId, Box<Leader>>,
-    pub write_counts: FxHashMap<TimelineId, u64>,
     /// Buffers are shared by all timelines, so that they stay in the CPU cache and an idle timeline has none.
     pub spare_batches: Vec<Batch>,
     pub encode_buffer: Vec<u8>,
@@ -60,6 +59,8 @@ pub(crate) struct Queues {
     pub unsynced_proposals: VecDeque<(LogSequence, TimelineId, LogPosition)>,
     /// Deadlines of elections and of leadership transfers.
     pub timers: BinaryHeap<Reverse<(Duration, TimelineId)>>,
+    /// Leaders whose `write_count` is not zero.
+    pub written_leaders: Vec<TimelineId>,
     /// Leaders to examine at the next tick.
     pub active_leaders: Vec<TimelineId>,
     /// Leaders whose membership change or transfer may advance at the next flush.
@@ -92,7 +93,6 @@ impl Context {
             is_disk_stalled: false,
             is_stopping: false,
             deposed_leaders: FxHashMap::default(),
-            write_counts: FxHashMap::default(),
             spare_batches: Vec::new(),
             encode_buffer: Vec::new(),
             spare_raft_messages: Vec::new(),

@@ -36,6 +36,8 @@ pub(crate) struct Leader {
     /// A write has followed the last `request_commit`, so the open batch can hold part of an atomic change.
     has_unrequested_write: bool,
     pub next_index: u64,
+    /// The load since [`crate::Replicator::take_write_counts`] was last called.
+    pub write_count: u64,
     /// Whether the first entry of the term is applied, and `LeadershipGained` was raised.
     pub is_serving: bool,
     pub(super) change: Change,
@@ -144,6 +146,7 @@ impl Replica {
             closed_batches: Vec::new(),
             has_unrequested_write: false,
             next_index: first_index + 1,
+            write_count: 0,
             is_serving: false,
             change: Change::default(),
             term: self.raft.term,
@@ -198,9 +201,11 @@ impl Replica {
 
     fn propose_writes(&mut self, context: &mut Context, mut batch: Batch) {
         let write_count = batch.get_write_count() + WRITES_PER_TURN * batch.get_turn_count();
-        if write_count > 0 {
-            *context.write_counts.entry(self.timeline).or_default() += write_count as u64;
+        let leader = self.leader.as_deref_mut().expect("only a leader proposes");
+        if leader.write_count == 0 && write_count > 0 {
+            context.queues.written_leaders.push(self.timeline);
         }
+        leader.write_count += write_count as u64;
         let mut data = mem::take(&mut context.encode_buffer);
         data.clear();
         batch.encode_and_clear(&mut data);

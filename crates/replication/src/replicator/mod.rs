@@ -16,6 +16,7 @@ use bytes::Bytes;
 pub use recovery::StartError;
 pub(crate) use recovery::decode_metadata;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 pub(crate) use snapshot::get_full_range;
 use vatline_model::{
     Key, NodeId, Now, Row, TimelineEvent, TimelineId,
@@ -134,22 +135,23 @@ impl Replicator {
     ) {
         let (mut items, mut group) = (items.into_iter().fuse(), Vec::new());
         loop {
-            for item in items.by_ref().take(PREFETCH_GROUP_SIZE) {
-                self.replicas.get(&get_access(&item).0).inspect(|replica| prefetch_value::<Replica>(replica));
-                group.push(item);
-            }
+            group.extend(items.by_ref().take(PREFETCH_GROUP_SIZE));
             if group.is_empty() {
                 return;
             }
-            let accesses = || group.iter().map(&get_access);
-            for (timeline, access) in accesses() {
-                self.replicas.get(&timeline).inspect(|replica| replica.prefetch_parts(access));
-            }
-            for (timeline, _) in accesses().filter(|(_, access)| *access == Access::Propose) {
-                self.replicas.get(&timeline).inspect(|replica| replica.prefetch_batch());
-            }
+            self.prefetch_replicas(group.iter().map(&get_access));
             group.drain(..).for_each(|item| action(self, item));
         }
+    }
+
+    /// Each pass follows one more pointer of every replica.
+    fn prefetch_replicas(&self, accesses: impl Iterator<Item = (TimelineId, Access)>) {
+        let replicas: SmallVec<[(&Replica, Access); PREFETCH_GROUP_SIZE]> =
+            accesses.filter_map(|(timeline, access)| Some((&**self.replicas.get(&timeline)?, access))).collect();
+        replicas.iter().for_each(|(replica, _)| prefetch_value(*replica));
+        replicas.iter().for_each(|(replica, access)| replica.prefetch_parts(*access));
+        let proposing = replicas.iter().filter(|(_, access)| *access == Access::Propose);
+        proposing.for_each(|(replica, _)| replica.prefetch_batch());
     }
 
     /// Drains `timelines`, and passes the replica of each that is hosted to `visit`.
@@ -390,7 +392,11 @@ impl Replicator {
 
     /// Returns the led timelines that had writes since the last call, each with its load in writes.
     pub fn take_write_counts(&mut self) -> Vec<(TimelineId, u64)> {
-        self.context.write_counts.drain().collect()
+        let take_count = |timeline| {
+            let leader = self.replicas.get_mut(&timeline)?.leader.as_mut()?;
+            Some((timeline, mem::take(&mut leader.write_count))).filter(|(_, write_count)| *write_count > 0)
+        };
+        self.context.queues.written_leaders.drain(..).filter_map(take_count).collect()
     }
 
     /// Stores a value of this node alone, or deletes it. It becomes durable in order with the other calls, and
