@@ -133,8 +133,13 @@ impl LocalCluster {
             return Ok(());
         }
         let mut manifest = self.directory.read_manifest()?;
+        #[cfg(target_os = "linux")]
+        let is_reserving_core = crate::affinity::has_core_per_node(manifest.nodes.len());
+        #[cfg(not(target_os = "linux"))]
+        let is_reserving_core = false;
         let result = stopped_nodes.into_iter().try_for_each(|(id, lock)| {
-            let child = self.spawn_node(id, lock).with_context(|| format!("cannot start node {id}"))?;
+            let child =
+                self.spawn_node(id, lock, is_reserving_core).with_context(|| format!("cannot start node {id}"))?;
             manifest.nodes.iter_mut().filter(|node| node.id == id).for_each(|node| node.pid = Some(child.id()));
             self.children.insert(id, child);
             Ok(())
@@ -161,12 +166,13 @@ impl LocalCluster {
         }
     }
 
-    fn spawn_node(&self, node: NodeId, lock: File) -> std::io::Result<Child> {
+    fn spawn_node(&self, node: NodeId, lock: File, is_reserving_core: bool) -> std::io::Result<Child> {
         let node_directory = self.directory.get_node_directory(node);
         let log = OpenOptions::new().append(true).create(true).open(node_directory.join("node.log"))?;
         Command::new(std::env::current_exe()?)
             .args(["node", "--config"])
             .arg(self.directory.get_config_path(node))
+            .args(is_reserving_core.then_some("--reserve-core"))
             .current_dir(node_directory)
             .stdin(lock)
             .stdout(log.try_clone()?)

@@ -1,5 +1,7 @@
 //! The `vatline` binary. Each subcommand has one file in [`commands`].
 
+#[cfg(target_os = "linux")]
+mod affinity;
 mod allocator;
 mod commands;
 mod heap;

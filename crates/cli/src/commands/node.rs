@@ -29,9 +29,18 @@ pub struct Arguments {
     /// Validate the configuration, and exit.
     #[arg(long = "check")]
     is_check: bool,
+    /// While the node is busy, give its protocol thread a core that no other local node uses. Linux only.
+    ///
+    /// It shortens the latency of nodes that share a machine. `cluster start` passes it if there are enough cores. It
+    /// is off by default, because nodes in separate containers cannot see each other's choice.
+    #[arg(long = "reserve-core")]
+    // See `journal/efficiency.md`.
+    is_reserving_core: bool,
 }
 
-pub fn run(Arguments { command, config_path, data_directory, is_check }: Arguments) -> anyhow::Result<()> {
+pub fn run(
+    Arguments { command, config_path, data_directory, is_check, is_reserving_core }: Arguments,
+) -> anyhow::Result<()> {
     if let Some(command) = command {
         return crate::block_on(node_membership::run(command));
     }
@@ -42,6 +51,10 @@ pub fn run(Arguments { command, config_path, data_directory, is_check }: Argumen
     }
     install_log_subscriber(config.logging);
     crate::heap::start_heap_manager()?;
+    if is_reserving_core {
+        #[cfg(target_os = "linux")]
+        crate::affinity::start_affinity_manager()?;
+    }
 
     // Registered first, so that a signal during recovery is not lost.
     let mut signals = Signals::new([SIGTERM, SIGINT])?;

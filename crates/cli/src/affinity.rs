@@ -1,0 +1,125 @@
+//! Gives a busy node's protocol thread a core of its own, on a machine that several nodes share.
+//!
+//! Linux often wakes a thread on a core that is in use, although another is idle. The thread that loses then waits for
+//! a scheduler tick, and every batch of a hot row waits for it. See `journal/efficiency.md`.
+//!
+//! The last quarter of the allowed cores is never reserved, and runs the disk threads of the nodes that hold a
+//! reservation. A reservation is a name in the abstract socket namespace, so it is exclusive among all local nodes and
+//! ends with its process. A node that is not busy holds none.
+
+use std::{
+    fs, io,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixDatagram},
+    },
+    thread,
+    time::Duration,
+};
+
+use rustix::{
+    process::Pid,
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
+use vatline_server::get_process_cpu_seconds;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The fractions of a core at which a reservation begins and ends.
+const MIN_RESERVING_UTILIZATION: f64 = 0.6;
+const MIN_KEEPING_UTILIZATION: f64 = 0.3;
+/// A reservation ends after this many consecutive polls with a low utilization.
+const IDLE_POLL_COUNT: u32 = 6;
+const SHARED_CORE_THREADS: [&str; 5] = ["log-sync", "log-maintenance", "checkpoint", "compaction", "heap"];
+
+struct Reservation {
+    core: usize,
+    _socket: UnixDatagram,
+}
+
+/// Returns the allowed cores, and the number of them that can be reserved.
+fn list_cores() -> io::Result<(Vec<usize>, usize)> {
+    let allowed = sched_getaffinity(None)?;
+    let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let reservable_count = cores.len() - cores.len().div_ceil(4).max(2).min(cores.len());
+    Ok((cores, reservable_count))
+}
+
+/// Returns true if each of `node_count` nodes that this process starts can reserve a core.
+pub fn has_core_per_node(node_count: usize) -> bool {
+    node_count > 1 && list_cores().is_ok_and(|(_, reservable_count)| node_count <= reservable_count)
+}
+
+pub fn start_affinity_manager() -> io::Result<()> {
+    let (cores, reservable_count) = list_cores()?;
+    thread::Builder::new().name("affinity".into()).spawn(move || manage_affinity(&cores, reservable_count)).map(drop)
+}
+
+fn manage_affinity(cores: &[usize], reservable_count: usize) {
+    let (reservable_cores, shared_cores) = cores.split_at(reservable_count);
+    let (mut reservation, mut last_cpu_seconds, mut idle_poll_count) = (None, 0.0, 0);
+    loop {
+        thread::sleep(POLL_INTERVAL);
+        let cpu_seconds = get_process_cpu_seconds();
+        let utilization = (cpu_seconds - last_cpu_seconds) / POLL_INTERVAL.as_secs_f64();
+        last_cpu_seconds = cpu_seconds;
+        idle_poll_count =
+            if utilization < MIN_KEEPING_UTILIZATION { IDLE_POLL_COUNT.min(idle_poll_count + 1) } else { 0 };
+        if reservation.is_none() && utilization >= MIN_RESERVING_UTILIZATION {
+            reservation = reserve_core("vatline-core", reservable_cores);
+        }
+        // It is repeated, because a thread that the protocol thread starts inherits its core.
+        let result = if reservation.take_if(|_| idle_poll_count == IDLE_POLL_COUNT).is_some() {
+            set_affinities(|_| cores)
+        } else if let Some(Reservation { core, .. }) = &reservation {
+            set_affinities(|name| match name {
+                "protocol" => std::slice::from_ref(core),
+                _ if SHARED_CORE_THREADS.contains(&name) => shared_cores,
+                _ => cores,
+            })
+        } else {
+            Ok(())
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot list the threads of this process");
+        }
+    }
+}
+
+fn reserve_core(namespace: &str, cores: &[usize]) -> Option<Reservation> {
+    cores.iter().find_map(|&core| {
+        let address = SocketAddr::from_abstract_name(format!("{namespace}-{core}")).ok()?;
+        Some(Reservation { core, _socket: UnixDatagram::bind_addr(&address).ok()? })
+    })
+}
+
+/// Restricts each thread of this process to the cores that `get_cores` returns for its name.
+fn set_affinities<'a>(get_cores: impl Fn(&str) -> &'a [usize]) -> io::Result<()> {
+    for entry in fs::read_dir("/proc/self/task")? {
+        let entry = entry?;
+        let thread_id = entry.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
+        // A thread can end at any time.
+        let (Some(thread_id), Ok(name)) = (thread_id, fs::read_to_string(entry.path().join("comm"))) else { continue };
+        let mut set = CpuSet::new();
+        get_cores(name.trim_end()).iter().for_each(|&core| set.set(core));
+        if let Err(error) = sched_setaffinity(Some(thread_id), &set) {
+            tracing::debug!(%error, name = name.trim_end(), "cannot set the affinity of a thread");
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn core_is_reserved_once_until_its_reservation_is_dropped() {
+        let namespace = format!("vatline-test-{}", std::process::id());
+        let reserve = || reserve_core(&namespace, &[4, 7]);
+        let (first, second) = (reserve().unwrap(), reserve().unwrap());
+        assert_eq!((first.core, second.core), (4, 7));
+        assert!(reserve().is_none());
+        drop(first);
+        assert_eq!(reserve().map(|reservation| reservation.core), Some(4));
+    }
+}
