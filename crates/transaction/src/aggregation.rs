@@ -60,6 +60,8 @@ struct Arrivals {
     previous_counts: FxHashMap<TimelineId, u32>,
     /// The number of checks since the last frame of each aggregator.
     missed_check_counts: BTreeMap<(TimelineId, NodeId), u32>,
+    /// The keys of `missed_check_counts` that have sent no frame yet, and are not announced until they have.
+    candidates: BTreeSet<(TimelineId, NodeId)>,
     /// Those that have a [`Timer::CheckAggregators`].
     checked_timelines: BTreeSet<TimelineId>,
     /// The time until which each timeline announces no acceptors for linked members.
@@ -136,6 +138,7 @@ impl Shared {
     pub fn record_aggregate(&mut self, aggregator: NodeId) {
         let counts = self.aggregation.arrivals.missed_check_counts.iter_mut();
         counts.filter(|((_, node), _)| *node == aggregator).for_each(|(_, count)| *count = 0);
+        self.aggregation.arrivals.candidates.retain(|(_, node)| *node != aggregator);
     }
 
     /// Asks the aggregators that have been quiet for a frame, and replaces those that stay so. `epoch` is `None` if this
@@ -143,19 +146,22 @@ impl Shared {
     pub fn check_aggregators(&mut self, host: &Host, timeline: TimelineId, epoch: Option<Epoch>) {
         let announcement =
             self.aggregation.get_announcement(host, timeline).filter(|last| Some(last.epoch) == epoch).cloned();
-        let counts = &mut self.aggregation.arrivals.missed_check_counts;
+        let Arrivals { missed_check_counts: counts, candidates, checked_timelines, .. } =
+            &mut self.aggregation.arrivals;
         let Some(announcement) = announcement else {
-            self.aggregation.arrivals.checked_timelines.remove(&timeline);
+            checked_timelines.remove(&timeline);
+            candidates.retain(|(other, _)| *other != timeline);
             return counts.retain(|(other, _), _| *other != timeline);
         };
-        let (mut quiet_nodes, mut has_failure) = (Vec::new(), false);
+        let (mut quiet_nodes, mut has_changed) = (Vec::new(), false);
         for (&(_, node), count) in counts.iter_mut().filter(|((other, _), _)| *other == timeline) {
             *count += 1;
             quiet_nodes.extend((*count > 1).then_some(node));
-            has_failure |= *count >= MAX_MISSED_CHECKS;
+            let is_new = !candidates.contains(&(timeline, node)) && !announcement.aggregators.contains(&node);
+            has_changed |= *count >= MAX_MISSED_CHECKS || is_new;
         }
         self.schedule(host.now, self.settings.probe_delay * 2 / 3, Timer::CheckAggregators(timeline));
-        if has_failure {
+        if has_changed {
             return self.announce_aggregators(host, timeline, announcement.epoch);
         }
         quiet_nodes.into_iter().for_each(|node| self.send(node, Body::AggregatorCheck { leader: self.node }, false));
@@ -177,14 +183,22 @@ impl Shared {
                 && counts.get(&(timeline, *node)).is_none_or(|&count| count < MAX_MISSED_CHECKS)
         };
         let previous = self.aggregation.get_announcement(host, timeline).into_iter().flat_map(|last| &last.aggregators);
-        let mut aggregators: Vec<NodeId> = previous.copied().filter(is_usable).collect();
-        let candidates: Vec<NodeId> =
-            nodes.iter().copied().filter(|node| is_usable(node) && !aggregators.contains(node)).collect();
-        aggregators.extend(candidates.choose_multiple(&mut self.random, AGGREGATOR_COUNT - aggregators.len()));
-
-        let counts = &mut self.aggregation.arrivals.missed_check_counts;
-        counts.retain(|(other, node), _| *other != timeline || aggregators.contains(node));
-        aggregators.iter().for_each(|&node| _ = counts.entry((timeline, node)).or_default());
+        let checked = counts.keys().filter(|(other, _)| *other == timeline).map(|(_, node)| node);
+        let kept: BTreeSet<NodeId> = previous.chain(checked).copied().filter(is_usable).collect();
+        let others: Vec<NodeId> =
+            nodes.iter().copied().filter(|node| is_usable(node) && !kept.contains(node)).collect();
+        // A node that has already failed would lose its share of the requests until its checks had run out.
+        for &node in others.choose_multiple(&mut self.random, AGGREGATOR_COUNT.saturating_sub(kept.len())) {
+            self.aggregation.arrivals.candidates.insert((timeline, node));
+            self.send(node, Body::AggregatorCheck { leader: self.node }, false);
+        }
+        let Arrivals { missed_check_counts: counts, candidates, .. } = &mut self.aggregation.arrivals;
+        candidates.retain(|key| key.0 != timeline || kept.contains(&key.1) || !counts.contains_key(key));
+        counts.retain(|(other, node), _| *other != timeline || kept.contains(node));
+        for key in kept.iter().map(|&node| (timeline, node)).chain(candidates.iter().copied()) {
+            counts.entry(key).or_default();
+        }
+        let aggregators = kept.into_iter().filter(|&node| !candidates.contains(&(timeline, node))).collect();
         let arrival_count = self.aggregation.arrivals.previous_counts.get(&timeline).copied().unwrap_or(0);
         let is_dense =
             f64::from(arrival_count) > MAX_LINKED_RATE_PER_NODE * RATE_WINDOW.as_secs_f64() * nodes.len() as f64;
@@ -204,7 +218,7 @@ impl Shared {
         }
         self.is_relaying = true;
         if self.aggregation.arrivals.checked_timelines.insert(timeline) {
-            self.schedule(host.now, Duration::ZERO, Timer::CheckAggregators(timeline));
+            self.schedule(host.now, self.settings.probe_delay / 10, Timer::CheckAggregators(timeline));
         }
         self.aggregation.announcements.insert(timeline, (announcement, host.now.monotonic));
     }

@@ -36,6 +36,8 @@ const WARM_UP_COUNT: u8 = 5 * BUYER_COUNT;
 const CALL_INTERVAL: Duration = Duration::from_millis(2);
 const BURST_SIZE: u8 = BUYER_COUNT;
 const MILLISECOND: Duration = Duration::from_millis(1);
+/// The limit of promise 5.
+const MAX_OUTAGE: Duration = Duration::from_secs(2);
 
 /// A timeline's part in the first purchase of a burst.
 #[derive(Clone, Copy, Debug)]
@@ -215,6 +217,58 @@ fn purchases_commit_whole_through_a_power_loss_of_any_leader() -> TestResult {
 #[test]
 fn purchases_commit_whole_while_a_deposed_leader_keeps_running() -> TestResult {
     sweep_leader_faults(3, |simulation, leader| simulation.cluster.isolate_node(leader))
+}
+
+/// Crashes two replicas of `timeline` after `fault_offset` of steady purchases. The later calls use the same cells, and
+/// are purchases unless the hot timeline is lost.
+fn check_majority_loss(seed: u64, timeline: TimelineId, fault_offset: Duration) -> TestResult {
+    let mut simulation = start_linking_cluster(seed)?;
+    let placement = simulation.clients.placement.clone();
+    // An election of the hot timeline would be a second fault, whose delay adds to that of the first.
+    let is_spared = |node: &NodeId| timeline != HOT && *node == get_first_leader(&simulation, HOT);
+    let lost_nodes: Vec<_> =
+        placement[timeline.0 as usize].iter().copied().filter(|node| !is_spared(node)).take(2).collect();
+    let is_lost = |id: TimelineId| lost_nodes.iter().all(|node| placement[id.0 as usize].contains(node));
+    let (start_time, initial_count) = (simulation.time(), count_linked_members(&simulation));
+    let mut unaffected = Vec::new();
+    let offsets = (0..).map(|number| CALL_INTERVAL * number).take_while(|&offset| offset < fault_offset + MAX_OUTAGE);
+    for (offset, index) in offsets.zip((0..40 * BUYER_COUNT).cycle()) {
+        let ([root, payee], is_purchase) = (get_parties(index), offset < fault_offset || !is_lost(HOT));
+        let task = if is_purchase {
+            submit_purchase(&mut simulation, index, offset, Vec::new())
+        } else {
+            let program = simulation.generator.create_program(list_payment_steps(index));
+            simulation.clients.submit_call(&simulation.cluster, start_time + offset, root, &program)
+        };
+        // A call on a crashed root's leader would also measure the client's search for the next.
+        let is_root_affected = lost_nodes.contains(&get_first_leader(&simulation, root));
+        if !(is_root_affected || is_lost(root) || is_lost(payee) || (is_purchase && is_lost(HOT))) {
+            unaffected.push(task);
+        }
+    }
+    simulation.run_for(fault_offset)?;
+    assert!(count_linked_members(&simulation) > initial_count && count_prepared(&simulation) > 0);
+    lost_nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, Crash::PowerLoss));
+    for task in unaffected {
+        expect_commit(&mut simulation, task)?;
+        let task = simulation.clients.get_task(task);
+        let latency = task.result.as_ref().unwrap().0 - task.submitted_at;
+        assert!(latency <= MAX_OUTAGE, "latency={latency:?} at offset={:?}", task.submitted_at - start_time);
+    }
+    simulation.verify()?;
+    expect_whole_purchases(&mut simulation).map(drop)
+}
+
+#[test]
+fn others_resume_within_2_s_when_any_timeline_loses_its_majority() -> TestResult {
+    for seed in 1..=3 {
+        let reference = run_reference_burst(seed)?;
+        for victim in VICTIMS {
+            println!("seed={seed} victim={victim:?}");
+            check_majority_loss(seed, reference.get_timeline(victim), MILLISECOND * (100 + 3 * seed as u32))?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
