@@ -216,8 +216,14 @@ impl Site {
     pub fn vote_prepared(&mut self, vote: PreparedVote, effects: &mut Vec<Effect>) {
         let attempt = vote.descriptor.id;
         self.assert_has_not_voted(attempt);
-        send_vote(&vote, effects);
+        let Descriptor { participants, role, .. } = &vote.descriptor;
+        assert!(
+            !matches!(role, Role::Batch(_)) || participants.get_count() == 1,
+            "batch={attempt:?} has participants={:?} instead of only its linker",
+            participants.to_vec()
+        );
         vote.descriptor.links().iter().for_each(|link| self.assert_has_not_voted(link.member));
+        send_vote(&vote, effects);
         self.insert_prepared(vote);
     }
 

@@ -51,6 +51,24 @@ fn recovery_is_safe_for_a_batch_of_two() {
 }
 
 #[test]
+#[ignore = "takes a minute"]
+fn recovery_is_safe_when_a_timeline_is_in_both_members() {
+    check_exhaustively(Protocol::new(Topology::new_linked(1, ACCEPTORS, &[&[2], &[2]], &[&[0, 1]]), 1, 0));
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn competing_recoveries_are_safe() {
+    check_exhaustively(Protocol::new(create_single(false, &[&[0]]), 2, 0));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn recovery_is_safe_through_a_crash() {
+    check_exhaustively(Protocol::new(create_single(false, &[&[0], &[0]]), 1, 1).without_lingering_leaders());
+}
+
+#[test]
 fn walks_are_safe_and_end_forgotten() {
     list_walked_topologies().into_iter().for_each(|topology| check_walks(topology, 0..5_000, &GOALS));
 }
