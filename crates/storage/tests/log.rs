@@ -91,7 +91,7 @@ fn format_version_1_is_written_and_read_byte_for_byte() {
     let first_batch = batch.take_records();
     batch.append_bytes(b"");
     writer.commit_batches(&[first_batch, batch.take_records()]).unwrap();
-    batch.append_serialized(&300_u32);
+    batch.append_bytes(&[0xac, 0x02]);
     writer.commit_batches(&[batch]).unwrap();
     assert!(fs::read(get_segment_path(written.path(), 1)).unwrap() == expected);
 

@@ -1,6 +1,6 @@
 //! `vatline node add` and `vatline node drain`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
@@ -9,20 +9,25 @@ use vatline_model::{
     NodeId,
     admin::{
         AdminRequest,
+        backup::ArchiveReport,
         directory::{ClusterStatus, DirectoryRequest, Member, MemberState, Membership, Progress},
+        server::ServerRequest,
     },
 };
 use vatline_server::{ClusterDirectory, KNOWN_MEMBERS_FILE, NodePlan, check_listen_address, write_known_members};
 
 use crate::{
     local_cluster::LocalCluster,
-    options::{ClusterOptions, ask_directory, list_node_ids},
+    options::{ClusterOptions, ask_directory, ask_nodes, list_node_ids},
     output::{print_json, print_line},
     progress::wait_for_moves,
 };
 
 /// Longer than a node waits for the directory, so that its refusal arrives first.
 const DRAIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long the uploads of a drained node may fail.
+const UPLOAD_FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
+const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -154,6 +159,7 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     })
     .await?;
 
+    let is_spool_empty = empty_archive_spool(&client, node, other_nodes[0]).await?;
     let mut is_stopped = false;
     if ClusterDirectory::exists(&cluster.directory) {
         let directory = ClusterDirectory::open(&cluster.directory)?;
@@ -164,10 +170,41 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
         directory.unlist_node(node)?;
     }
     if cluster.is_json {
-        print_json(&json!({"id": node, "state": MemberState::Removed, "is_stopped": is_stopped}))
+        let state = MemberState::Removed;
+        print_json(&json!({"id": node, "state": state, "is_stopped": is_stopped, "is_spool_empty": is_spool_empty}))
+    } else if !is_spool_empty {
+        print_line(format!(
+            "Node {node} is drained and removed. It did not answer, so keep the archive-spool in its data directory."
+        ))
     } else if is_stopped {
         print_line(format!("Node {node} is drained, removed and stopped. Its data directory can be deleted."))
     } else {
         print_line(format!("Node {node} is drained and removed. Stop it; its data directory can be deleted."))
+    }
+}
+
+/// Has the drained `node` upload its turns. Returns false if it does not answer, and `other_node` may have an archive.
+async fn empty_archive_spool(client: &Client, node: NodeId, other_node: NodeId) -> anyhow::Result<bool> {
+    let request_upload = async |node| {
+        let requests = [(node, AdminRequest::Server(ServerRequest::UploadArchive))];
+        ask_nodes::<Option<ArchiveReport>>(client, requests).await.pop().and_then(|(_, reply)| reply.ok())
+    };
+    let (mut previous_bytes, mut deadline) = (u64::MAX, Instant::now());
+    loop {
+        let Some(report) = request_upload(node).await else {
+            return Ok(request_upload(other_node).await == Some(None));
+        };
+        let Some(ArchiveReport { spooled_bytes: spooled_bytes @ 1.., is_failing, location, .. }) = report else {
+            return Ok(true);
+        };
+        if spooled_bytes < previous_bytes || !is_failing {
+            (previous_bytes, deadline) = (spooled_bytes, Instant::now() + UPLOAD_FAILURE_TIMEOUT);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "node={node} is drained and removed, but cannot upload spooled_bytes={spooled_bytes} to {location}; keep \
+             it running until its vatline_archive_spooled_bytes is 0"
+        );
+        tokio::time::sleep(UPLOAD_POLL_INTERVAL).await;
     }
 }

@@ -139,3 +139,16 @@ fn alert_rules_use_only_exported_metrics() {
         assert!(is_exported || !name.starts_with("vatline_"), "the alert rules use the unknown metric {name}");
     }
 }
+
+#[test]
+fn a_drain_returns_when_the_node_has_uploaded_its_turns() {
+    let (cluster, archive_path) = start_archiving_cluster(4, "upload_interval = '24h'");
+    let (account, timeline) = open_account(&cluster);
+    cluster.run(&["call", &account, "credit", "1"]);
+    let node = cluster.find_leader(&account);
+    let spool_path = cluster.path.join(format!("nodes/{node}/data/archive-spool"));
+    wait_until(|| fs::read_dir(&spool_path).unwrap().count() > 0);
+    assert_eq!(cluster.run_json(&["node", "drain", &node.to_string()])["is_spool_empty"], true);
+    assert_eq!(fs::read_dir(&spool_path).unwrap().count(), 0);
+    assert!(archive_path.join(timeline).is_dir());
+}

@@ -14,7 +14,7 @@ use crate::{
     operations::{check_application, refuse_request},
     planning::{
         Balancing, DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node,
-        limit_replica_count, plan_moves,
+        find_domain_violation, limit_replica_count, plan_moves,
     },
     pool::MAX_GRANT_SIZE,
 };
@@ -141,6 +141,12 @@ impl Leader {
                 Some(MemberState::Dead) => return refuse_request(format!("node={node} is dead")),
                 Some(MemberState::Draining) => return refuse_request(format!("node={node} is draining")),
             }
+        }
+        if let Some(node) = find_domain_violation(&self.map, replicas) {
+            let domain = &self.map.get_member(node).expect("the node is active").member.failure_domain;
+            return refuse_request(format!(
+                "node={node} would put too many replicas of timeline={timeline} into failure_domain={domain:?}"
+            ));
         }
         // A repeated request leaves the order alone, since leaderships may have been shed in the meantime.
         let is_repeated = assignment.destination().is_some_and(|destination| is_same_set(destination, replicas));

@@ -96,6 +96,17 @@ pub fn get_copyset_peers(map: &ClusterMap, nodes: &[NodeId]) -> BTreeSet<NodeId>
     map.copysets().iter().filter(|copyset| copyset.iter().any(|node| nodes.contains(node))).flatten().copied().collect()
 }
 
+/// Returns the first of `replicas` that gives its failure domain more than its share, if the active nodes allow better.
+pub fn find_domain_violation(map: &ClusterMap, replicas: &[NodeId]) -> Option<NodeId> {
+    let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active]));
+    let exceeds_share = |index: usize, node| active.exceeds_share(&replicas[..index], node, replicas.len());
+    let has_alternative =
+        |index| active.nodes().iter().any(|&node| !replicas.contains(&node) && !exceeds_share(index, node));
+    (0..replicas.len())
+        .find(|&index| exceeds_share(index, replicas[index]) && has_alternative(index))
+        .map(|index| replicas[index])
+}
+
 fn get_singletons(domains: &Domains) -> Vec<Nodes> {
     domains.nodes().iter().map(|&node| Nodes::from_slice(&[node])).collect()
 }

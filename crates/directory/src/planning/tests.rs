@@ -256,3 +256,19 @@ fn a_cluster_dedicates_only_nodes_that_it_can_spare() {
     let (timeline, _) = map.assignments().find(|(_, assignment)| assignment.goal()[0] == NodeId(1)).unwrap();
     assert!(!can_dedicate_node(&map, NodeId(1), timeline));
 }
+
+#[test]
+fn a_manual_placement_must_span_the_failure_domains() {
+    let find_violation = |node_count, domain_count, ids: &[u32]| {
+        let replicas: Vec<_> = ids.iter().copied().map(NodeId).collect();
+        find_domain_violation(&build_map(node_count, domain_count, 0), &replicas)
+    };
+    assert_eq!(find_violation(9, 3, &[1, 2, 4]), Some(NodeId(4)));
+    assert_eq!(find_violation(9, 3, &[1, 4, 2, 5, 7]), Some(NodeId(7)));
+    assert_eq!(find_violation(6, 2, &[1, 3, 5]), Some(NodeId(5)));
+    for (domain_count, ids) in
+        [(3, &[1, 2, 6][..]), (3, &[1, 2, 3, 4, 5]), (2, &[1, 3, 2]), (1, &[1, 2, 3]), (0, &[1, 4, 7])]
+    {
+        assert_eq!(find_violation(9, domain_count, ids), None, "domain_count={domain_count}, ids={ids:?}");
+    }
+}

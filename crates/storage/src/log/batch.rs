@@ -70,13 +70,6 @@ impl LogBatch {
         self.append_with(|buffer| buffer.extend_from_slice(record))
     }
 
-    /// Appends the postcard encoding of `record`.
-    pub fn append_serialized(&mut self, record: &impl Serialize) -> LogSequence {
-        self.append_with(|buffer| {
-            postcard::to_io(record, buffer).expect("a log record is serializable");
-        })
-    }
-
     /// Removes the records, and leaves an empty batch that continues their sequence. It allocates once.
     pub fn take_records(&mut self) -> Self {
         let encoded = Vec::with_capacity(self.encoded.len().min(1 << 20).next_power_of_two());
