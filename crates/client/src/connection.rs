@@ -10,7 +10,7 @@ use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustls::pki_types::ServerName;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -21,7 +21,10 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use vatline_model::{
     Failure, NodeId,
-    client::{Hello, MAX_FRAME_BYTES, RequestBody, Response, ResponseBody, Welcome},
+    client::{
+        FRAME_HEADER_BYTES, Hello, MAX_FRAME_BYTES, RequestBody, Response, ResponseBody, Welcome, append_frame,
+        get_frame_length,
+    },
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -297,24 +300,15 @@ impl Connection {
     }
 }
 
-fn append_frame(output: &mut Vec<u8>, body: &impl Serialize) {
-    let start = output.len();
-    output.extend_from_slice(&[0; 4]);
-    vatline_model::append_encoded(output, body);
-    let length = (output.len() - start - 4) as u32;
-    output[start..start + 4].copy_from_slice(&length.to_le_bytes());
-}
-
 /// Removes and decodes the first frame of `input`, if it is complete.
 fn take_frame<Body: DeserializeOwned>(input: &mut BytesMut) -> io::Result<Option<Body>> {
-    let Some((header, remaining)) = input.split_first_chunk() else { return Ok(None) };
-    let length = u32::from_le_bytes(*header) as usize;
+    let Some(length) = get_frame_length(input) else { return Ok(None) };
     if length > MAX_FRAME_BYTES {
         return Err(io::Error::other(format!("frame of length={length} exceeds max_frame_bytes={MAX_FRAME_BYTES}")));
     }
-    let Some(frame) = remaining.get(..length) else { return Ok(None) };
+    let Some(frame) = input[FRAME_HEADER_BYTES..].get(..length) else { return Ok(None) };
     let body = postcard::from_bytes(frame).map_err(|cause| io::Error::other(format!("malformed frame: {cause}")))?;
-    input.advance(4 + length);
+    input.advance(FRAME_HEADER_BYTES + length);
     Ok(Some(body))
 }
 

@@ -9,13 +9,29 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::{Failure, NodeId, SessionId, TimelineId, Token, TransactionId};
+use crate::{Failure, NodeId, SessionId, TimelineId, Token, TransactionId, append_encoded};
 
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The maximum length of a frame's body, in bytes.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// Further acknowledged numbers of one request are ignored, and their results expire.
 pub const MAX_ACKNOWLEDGED_COUNT: usize = 16_384;
+
+/// The size of the length that starts a frame.
+pub const FRAME_HEADER_BYTES: usize = size_of::<u32>();
+
+pub fn append_frame(output: &mut Vec<u8>, body: &impl Serialize) {
+    let body_offset = output.len() + FRAME_HEADER_BYTES;
+    output.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
+    append_encoded(output, body);
+    let header = ((output.len() - body_offset) as u32).to_le_bytes();
+    output[body_offset - FRAME_HEADER_BYTES..body_offset].copy_from_slice(&header);
+}
+
+/// Returns the length of the body of the first frame of `input`, if its header is complete.
+pub fn get_frame_length(input: &[u8]) -> Option<usize> {
+    input.first_chunk().map(|header| u32::from_le_bytes(*header) as usize)
+}
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {

@@ -46,6 +46,7 @@ impl CheckpointJob {
         let Self { mut checkpoint, runs, replicas, hash_seed } = self;
         // For each key, whether it is absent from the store, and its latest row.
         let mut folded = HashMap::<&[u8], (bool, FoldedRow), _>::with_hasher(FixedState::with_seed(hash_seed));
+        let mut sorted = Vec::new();
         for (timeline, run) in &runs {
             for (kind, key, value) in run.entries().flat_map(|(_, data)| decode_writes(data)) {
                 let row = match kind {
@@ -58,7 +59,10 @@ impl CheckpointJob {
                 folded.entry(key).or_insert((kind == WriteKind::Insert, FoldedRow::Encoded(&[]))).1 = row;
             }
             let row_count = folded.len();
-            for (key, (was_absent, row)) in folded.drain() {
+            // The store sorts all rows, which takes one pass if those of each timeline are in order.
+            sorted.extend(folded.drain());
+            sorted.sort_unstable_by_key(|(key, _)| *key);
+            for (key, (was_absent, row)) in sorted.drain(..) {
                 let row = row.to_row();
                 if !(was_absent && row.is_empty()) {
                     checkpoint.write_row(*timeline, Key::from(key), row);

@@ -195,7 +195,7 @@ impl Batch {
     pub fn encode_and_clear(&mut self, output: &mut Vec<u8>) {
         output.push(BATCH_TAG);
         output.extend_from_slice(&std::mem::take(&mut self.clock).0.to_le_bytes());
-        push_length(output, std::mem::take(&mut self.turn_count));
+        append_encoded(output, &std::mem::take(&mut self.turn_count));
         push_bytes(output, &self.turns);
         self.turns.clear();
         self.write_bytes = 0;
@@ -216,16 +216,8 @@ impl Batch {
     }
 }
 
-fn push_length(output: &mut Vec<u8>, mut length: usize) {
-    while length >= 0x80 {
-        output.push(length as u8 | 0x80);
-        length >>= 7;
-    }
-    output.push(length as u8);
-}
-
 fn push_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
-    push_length(output, bytes.len());
+    append_encoded(output, &bytes.len());
     output.extend_from_slice(bytes);
 }
 

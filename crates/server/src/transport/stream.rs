@@ -2,11 +2,11 @@
 
 use std::io::{self, BufRead, Write};
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 use serde::{Serialize, de::DeserializeOwned};
+use vatline_model::client::{FRAME_HEADER_BYTES, append_frame, get_frame_length};
 
-const HEADER_BYTES: usize = 4;
 /// The most ciphertext that waits inside rustls, and thereby the size of one `writev`.
 const MAX_CIPHERTEXT_BYTES: usize = 256 << 10;
 
@@ -34,33 +34,43 @@ pub fn decode_message<T: DeserializeOwned>(frame: &[u8]) -> Result<T, String> {
 
 /// Frames that wait to be encrypted.
 #[derive(Default)]
-pub struct FrameQueue(BytesMut);
+pub struct FrameQueue {
+    bytes: Vec<u8>,
+    /// The start of the bytes that still wait.
+    offset: usize,
+}
 
 impl FrameQueue {
     pub fn push_frame(&mut self, body: &[u8]) {
-        self.0.reserve(HEADER_BYTES + body.len());
-        self.0.put_u32_le(body.len() as u32);
-        self.0.extend_from_slice(body);
+        self.bytes.extend_from_slice(&(body.len() as u32).to_le_bytes());
+        self.bytes.extend_from_slice(body);
     }
 
     pub fn push_message<T: Serialize>(&mut self, message: &T) {
-        let header_index = self.0.len();
-        self.0.put_u32_le(0);
-        postcard::to_io(message, (&mut self.0).writer()).expect("a protocol message is serializable");
-        let body_bytes = (self.0.len() - header_index - HEADER_BYTES) as u32;
-        self.0[header_index..][..HEADER_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
+        append_frame(&mut self.bytes, message);
     }
 
     pub fn append(&mut self, other: Self) {
-        self.0.unsplit(other.0);
+        self.bytes.extend_from_slice(other.as_bytes());
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.as_bytes().len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.len() == 0
+    }
+
+    fn as_bytes(&self) -> &[u8] {
+        &self.bytes[self.offset..]
+    }
+
+    fn consume_bytes(&mut self, byte_count: usize) {
+        self.offset += byte_count;
+        if self.offset >= self.len() {
+            self.bytes.drain(..std::mem::take(&mut self.offset));
+        }
     }
 }
 
@@ -103,7 +113,7 @@ impl FramedStream {
     }
 
     pub fn has_frame(&self) -> bool {
-        self.get_frame_length().is_some_and(|frame_bytes| self.input.len() - HEADER_BYTES >= frame_bytes)
+        get_frame_length(&self.input).is_some_and(|frame_bytes| self.input.len() - FRAME_HEADER_BYTES >= frame_bytes)
     }
 
     pub fn has_partial_frame(&self) -> bool {
@@ -156,25 +166,21 @@ impl FramedStream {
         Ok(byte_count)
     }
 
-    fn get_frame_length(&self) -> Option<usize> {
-        self.input.first_chunk().map(|header| u32::from_le_bytes(*header) as usize)
-    }
-
     /// Returns the body of the next frame if it is complete. An oversized frame fails as soon as its header arrives.
     pub fn peek_frame(&self, max_frame_bytes: usize) -> Result<Option<&[u8]>, StreamError> {
-        match self.get_frame_length() {
+        match get_frame_length(&self.input) {
             Some(frame_bytes) if frame_bytes > max_frame_bytes => {
                 Err(StreamError::OversizedFrame { frame_bytes, max_frame_bytes })
             }
-            Some(frame_bytes) => Ok(self.input[HEADER_BYTES..].get(..frame_bytes)),
+            Some(frame_bytes) => Ok(self.input[FRAME_HEADER_BYTES..].get(..frame_bytes)),
             None => Ok(None),
         }
     }
 
     /// Removes the frame that [`Self::peek_frame`] returned.
     pub fn consume_frame(&mut self) {
-        let frame_bytes = self.get_frame_length().expect("a frame was peeked");
-        self.input.advance(HEADER_BYTES + frame_bytes);
+        let frame_bytes = get_frame_length(&self.input).expect("a frame was peeked");
+        self.input.advance(FRAME_HEADER_BYTES + frame_bytes);
     }
 
     /// Encrypts and writes until the output is empty or the socket is full. Returns the number of bytes written.
@@ -182,8 +188,8 @@ impl FramedStream {
         let mut total_bytes = 0;
         loop {
             if !self.output.is_empty() && !self.tls.is_handshaking() {
-                let accepted_bytes = self.tls.writer().write(&self.output.0)?;
-                self.output.0.advance(accepted_bytes);
+                let accepted_bytes = self.tls.writer().write(self.output.as_bytes())?;
+                self.output.consume_bytes(accepted_bytes);
             }
             if !self.tls.wants_write() {
                 return Ok(total_bytes);
@@ -209,10 +215,11 @@ impl FramedStream {
 
     /// Frees the buffers that are empty, so that an idle connection holds only its TLS state.
     pub fn release_buffers(&mut self) {
-        for buffer in [&mut self.input, &mut self.output.0] {
-            if buffer.is_empty() {
-                *buffer = BytesMut::new();
-            }
+        if self.input.is_empty() {
+            self.input = BytesMut::new();
+        }
+        if self.output.is_empty() {
+            self.output = FrameQueue::default();
         }
     }
 }

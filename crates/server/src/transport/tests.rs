@@ -63,7 +63,7 @@ impl Endpoint {
     fn run_iteration(&mut self) {
         self.transport.wait(Duration::from_millis(1)).unwrap();
         self.transport.receive(&mut self.recorder);
-        self.transport.flush();
+        self.transport.flush_paced(Instant::now(), Duration::from_micros(500));
     }
 
     fn has_event(&self, node: u32, event: PeerEvent) -> bool {
