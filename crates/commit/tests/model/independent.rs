@@ -39,7 +39,7 @@ fn recovery_is_safe_with_a_deposed_leader() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes 10 s"]
 fn competing_recoveries_are_safe() {
     check_exhaustively(Protocol::new(create_pair(PARTICIPANTS_FIRST), 2, 0));
 }

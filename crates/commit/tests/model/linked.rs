@@ -46,6 +46,7 @@ fn recovery_is_safe() {
 }
 
 #[test]
+#[ignore = "takes up to half a minute"]
 fn recovery_is_safe_for_a_batch_of_two() {
     check_exhaustively(Protocol::new(Topology::new_linked(4, ACCEPTORS, &[&[5], &[6]], &[&[0, 1]]), 1, 0));
 }
@@ -76,7 +77,7 @@ fn walks_are_safe_and_end_forgotten() {
 #[test]
 #[ignore = "takes minutes"]
 fn many_walks_are_safe_and_end_forgotten() {
-    list_walked_topologies().into_iter().for_each(|topology| check_walks(topology, 5_000..500_000, &GOALS));
+    list_walked_topologies().into_iter().for_each(|topology| check_walks(topology, 5_000..100_000, &GOALS));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Seeded random walks, for topologies and numbers of faults that are too large to enumerate.
 //!
-//! A walk has phases. Each draws its own frequency for each kind of event (Groce et al., "Swarm Testing"), and the classes
-//! of messages that it delays until a later phase: the bugs of this protocol need one timeline to miss one attempt for
-//! a long time. After the last phase, the timers alone must decide and forget every attempt.
+//! A walk has phases. As in swarm testing, each draws its own frequency for each kind of event. It also draws the classes
+//! of messages that it delays until a later phase, because the bugs of this protocol need one timeline to miss one
+//! attempt for a long time. After the last phase, the timers alone must decide and forget every attempt.
 
 use std::{collections::VecDeque, hash::BuildHasher, mem};
 
