@@ -56,7 +56,7 @@ not keep running.
 | 2 | participant | 1 | 1, stops | 19,788 | yes |
 | 2 | participant | 2 | 0 | 336,401 | no |
 | 2 | participant | 2 | 1, stops | 2,419,265 | no |
-| 2 | participant | 1 | 1 | 7,216,019, before the last two reductions | no |
+| 2 | participant | 1 | 1 | 58,994 (7,216,019 before the last two reductions) | yes |
 
 | Members | Possible batches | Acceptors | Recoveries | Leader changes | States | In CI |
 |---|---|---|---|---|---|---|

@@ -33,7 +33,6 @@ fn recovery_is_safe_through_a_crash() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn recovery_is_safe_with_a_deposed_leader() {
     check_exhaustively(Protocol::new(create_pair(PARTICIPANTS_FIRST), 1, 1));
 }
