@@ -152,9 +152,9 @@ impl Transactions {
             this.run_transaction(host)
         });
         self.shared.detour_outputs(host);
-        if std::mem::take(&mut self.shared.is_relaying) || self.shared.aggregation.is_announcing(host, self.shared.node)
-        {
-            self.shared.relay_outputs();
+        let is_busy = self.shared.aggregation.is_announcing(host, self.shared.node);
+        if std::mem::take(&mut self.shared.is_relaying) || is_busy {
+            self.shared.relay_outputs(is_busy);
             return false;
         }
         self.executor.has_ready_work()

@@ -27,7 +27,8 @@ impl From<Relayed> for Body {
 
 impl Shared {
     /// Regroups the pending outputs if they go to many nodes. The messages to one node keep their order.
-    pub fn relay_outputs(&mut self) {
+    /// `is_busy` says that this node leads a timeline with aggregators.
+    pub fn relay_outputs(&mut self, is_busy: bool) {
         let mut queues: BTreeMap<NodeId, Vec<Relayed>> = BTreeMap::new();
         for output in std::mem::take(&mut self.outputs) {
             match output {
@@ -44,7 +45,19 @@ impl Shared {
                 other => self.outputs.push(other),
             }
         }
-        let group_size = if queues.len() < self.settings.min_relay_destinations { 1 } else { queues.len().isqrt() + 1 };
+        let mut group_size = queues.len().isqrt() + 1;
+        if queues.len() < self.settings.min_relay_destinations {
+            // Few frames are worth a further trip only to a busy leader, and not for a request that its hot row waits for.
+            let is_direct = |_: &NodeId, messages: &mut Vec<Relayed>| {
+                !is_busy || messages.iter().any(|message| matches!(message, Relayed::Request(_)))
+            };
+            for (node, messages) in queues.extract_if(.., is_direct) {
+                messages.into_iter().for_each(|message| self.send(node, message.into(), false));
+            }
+            group_size = queues.len();
+        } else if is_busy {
+            group_size = group_size.max(self.settings.min_relay_destinations);
+        }
         // A relay that has failed unnoticed must not take the messages of the same nodes each time.
         let mut queues: Vec<_> = queues.into_iter().collect();
         queues.shuffle(&mut self.random);

@@ -35,6 +35,7 @@ pub(crate) enum LeaderTimer {
     /// Carries the due time of the application timer that it was set for.
     FireTimers(u64),
     Purge,
+    ReleaseBatch,
     TrimHistory,
 }
 

@@ -50,6 +50,8 @@ const INDEX_BITS: u32 = 24;
 
 /// The granularity of the transport's own timeouts.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// The limit of Linux.
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
 const BUFFER_RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 /// From the TCP connection to the first frame.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -98,6 +100,8 @@ struct Connection {
     last_received_at: Instant,
     is_queued_for_read: bool,
     is_queued_for_write: bool,
+    /// It is in [`Transport::recently_read`].
+    is_recently_read: bool,
 }
 
 pub struct Transport {
@@ -123,6 +127,8 @@ pub struct Transport {
     writable: Vec<ConnectionId>,
     writable_clients: Vec<ConnectionId>,
     next_client_write_at: Instant,
+    /// The connections for which the kernel may stop delaying acknowledgements.
+    recently_read: Vec<ConnectionId>,
     /// Events that [`Self::receive`] has yet to deliver.
     peer_events: Vec<(NodeId, PeerEvent)>,
     scratch: Box<[u8]>,
@@ -174,6 +180,7 @@ impl Transport {
             writable: Vec::new(),
             writable_clients: Vec::new(),
             next_client_write_at: now,
+            recently_read: Vec::new(),
             peer_events: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
             now,
@@ -370,6 +377,7 @@ impl Transport {
             last_received_at: self.now,
             is_queued_for_read: false,
             is_queued_for_write: false,
+            is_recently_read: false,
         });
         Ok(id)
     }
@@ -394,6 +402,9 @@ impl Transport {
                 return Ok(());
             }
             connection.last_received_at = self.now;
+            if !mem::replace(&mut connection.is_recently_read, true) {
+                self.recently_read.push(id);
+            }
             self.report.socket_reads_total += 1;
             self.report.received_bytes_total += byte_count as u64;
         }
@@ -430,11 +441,26 @@ impl Transport {
         let elapsed = self.now - mem::replace(&mut self.last_sweep_at, self.now);
         self.is_accept_suspended = false;
         self.sweep_peers(elapsed);
+        self.delay_acknowledgements();
         if self.now >= self.last_buffer_release_at + BUFFER_RELEASE_INTERVAL {
             self.last_buffer_release_at = self.now;
             self.sweep_connections();
         }
         self.enforce_client_memory_limit();
+    }
+
+    /// Linux acknowledges at once on a connection whose last delayed acknowledgement found no reply to ride on. On a large
+    /// cluster that is most requests, and such a packet costs a small machine as much as a frame.
+    fn delay_acknowledgements(&mut self) {
+        let Self { recently_read, connections, now, .. } = self;
+        recently_read.retain(|&id| {
+            let Some(connection) = connections.get_mut(get_index(id)).filter(|connection| connection.id == id) else {
+                return false;
+            };
+            connection.stream.delay_acknowledgements();
+            connection.is_recently_read = *now < connection.last_received_at + MAX_ACKNOWLEDGEMENT_DELAY;
+            connection.is_recently_read
+        });
     }
 
     fn sweep_connections(&mut self) {

@@ -89,6 +89,12 @@ pub struct FramedStream {
 }
 
 impl FramedStream {
+    /// Lets the acknowledgement of the next input ride on its reply. A failure costs only a packet.
+    pub fn delay_acknowledgements(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&self.socket).set_tcp_quickack(false);
+    }
+
     pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
         tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));
         Self {

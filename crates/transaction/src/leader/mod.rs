@@ -167,6 +167,7 @@ impl Leader {
             LeaderTimer::ExpireReservation(priority) => self.expire_reservation(shared, host, priority),
             LeaderTimer::Reship(destination) => self.reship_messages(shared, host, destination),
             LeaderTimer::FireTimers(due_ms) => self.fire_timers(shared, host, due_ms),
+            LeaderTimer::ReleaseBatch => self.release_held_batch(shared, host),
             LeaderTimer::Purge => self.purge_rows(shared, host),
             LeaderTimer::TrimHistory => self.trim_history(shared, host),
         }
@@ -178,6 +179,7 @@ impl Leader {
         self.latest_request = Some(CommitRequest { batch, clock });
         if urgency == Urgency::Immediate {
             self.pacing.immediate_batch = Some(batch);
+            self.pacing.immediate_at = host.now.monotonic;
         }
         batch
     }

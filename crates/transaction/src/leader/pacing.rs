@@ -2,19 +2,27 @@
 //!
 //! Proposing at once gives the lowest latency, and costs four frames for each turn. When turns keep arriving before the
 //! last entry has committed, the next entry instead waits for that commit and takes all of them. Votes never wait.
+//!
+//! A timeline with aggregators has no frames to spare, so its own turns also keep a minimum distance between entries.
+//! Most then share the entry of a vote.
+
+use std::time::Duration;
 
 use vatline_model::{BatchNumber, Urgency};
 
 use super::Leader;
-use crate::{Host, shared::Shared};
+use crate::{Host, shared::Shared, timers::LeaderTimer};
 
 const PACING_SCORE: u8 = 4;
 const MAX_SCORE: u8 = 8;
+const MIN_BUSY_ENTRY_INTERVAL: Duration = Duration::from_millis(7);
 
 #[derive(Debug, Default)]
 pub(super) struct Pacing {
     /// The last batch that was to be proposed at once.
     pub immediate_batch: Option<BatchNumber>,
+    /// When it was requested.
+    pub immediate_at: Duration,
     /// Rises with each entry that is requested while another is in flight, and falls with each that is not.
     overlap_score: u8,
     /// The batch that is proposed when `immediate_batch` has committed.
@@ -24,6 +32,13 @@ pub(super) struct Pacing {
 impl Leader {
     /// Like a request with [`Urgency::Immediate`], which on a busy timeline waits for the entry in flight.
     pub(super) fn request_paced_commit(&mut self, shared: &mut Shared, host: &mut Host) -> BatchNumber {
+        if let Some(delay) = self.get_remaining_interval(shared, host) {
+            let batch = self.request_commit(shared, host, Urgency::Deferred);
+            if self.pacing.held_batch.replace(batch) != Some(batch) {
+                self.schedule(shared, host, delay, LeaderTimer::ReleaseBatch);
+            }
+            return batch;
+        }
         if self.pacing.immediate_batch <= self.committed_batch {
             self.pacing.overlap_score = self.pacing.overlap_score.saturating_sub(1);
             return self.request_commit(shared, host, Urgency::Immediate);
@@ -40,9 +55,23 @@ impl Leader {
         batch
     }
 
+    fn get_remaining_interval(&self, shared: &Shared, host: &Host) -> Option<Duration> {
+        shared.aggregation.get_announcement(host, self.timeline)?;
+        (self.pacing.immediate_at + MIN_BUSY_ENTRY_INTERVAL).checked_sub(host.now.monotonic)
+    }
+
     pub(super) fn release_held_batch(&mut self, shared: &mut Shared, host: &mut Host) {
+        if self.pacing.held_batch > self.pacing.immediate_batch
+            && let Some(delay) = self.get_remaining_interval(shared, host)
+        {
+            return self.schedule(shared, host, delay, LeaderTimer::ReleaseBatch);
+        }
         if self.pacing.immediate_batch <= self.committed_batch
-            && self.pacing.held_batch.take().is_some_and(|batch| Some(batch) > self.committed_batch)
+            && self
+                .pacing
+                .held_batch
+                .take()
+                .is_some_and(|batch| Some(batch) > self.pacing.immediate_batch.max(self.committed_batch))
         {
             self.request_commit(shared, host, Urgency::Immediate);
         }
