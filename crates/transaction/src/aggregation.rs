@@ -124,6 +124,9 @@ impl Shared {
         if now > arrivals.counted_since + RATE_WINDOW {
             std::mem::swap(&mut arrivals.counts, &mut arrivals.previous_counts);
             arrivals.counts.clear();
+            if now > arrivals.counted_since + 2 * RATE_WINDOW {
+                arrivals.previous_counts.clear();
+            }
             arrivals.counted_since = now;
         }
         let count = arrivals.counts.entry(routed.timeline).or_default();
@@ -213,10 +216,7 @@ impl Shared {
                 .or_else(|| choose_link_acceptors(self, host, timeline))
         };
         let announcement = Announcement { timeline, leader: self.node, epoch, aggregators, link_acceptors };
-        for node in nodes.into_iter().filter(|&node| node != announcement.leader) {
-            self.reply(node, Reply::Announcement(announcement.clone()));
-        }
-        self.is_relaying = true;
+        self.broadcast(nodes, &Reply::Announcement(announcement.clone()));
         if self.aggregation.arrivals.checked_timelines.insert(timeline) {
             self.schedule(host.now, self.settings.probe_delay / 10, Timer::CheckAggregators(timeline));
         }

@@ -212,7 +212,10 @@ impl Transactions {
             Body::Reply(Reply::QueueFull { task, duration_ms }) => self.handle_queue_full(host, task, duration_ms),
             Body::Reply(Reply::Announcement(announcement)) => self.shared.handle_announcement(host, announcement),
             Body::Aggregate { leader, routed } => self.shared.aggregate_request(host, leader, routed),
-            Body::Aggregated { aggregator, requests } => self.serve_aggregate(host, aggregator, requests),
+            Body::Aggregated { aggregator, requests } => {
+                self.shared.record_aggregate(aggregator);
+                requests.into_iter().for_each(|routed| self.serve_request(host, routed));
+            }
             Body::AggregatorCheck { leader } => self.shared.answer_aggregator_check(leader),
             Body::Gather(votes) => self.shared.gather_votes(host, *votes),
             Body::Bounce(routed) => self.shared.park_request(host, routed),
@@ -223,16 +226,6 @@ impl Transactions {
                 self.shared.handle_leader_report(host, timeline, reporter, status, is_serving);
             }
             Body::Relay(messages) => self.shared.pass_on_messages(messages),
-        }
-    }
-
-    /// Drops the requests for a timeline that has left. Its next leader's announcement has them repeated.
-    fn serve_aggregate(&mut self, host: &mut Host, aggregator: NodeId, requests: Vec<Routed>) {
-        self.shared.record_aggregate(aggregator);
-        for routed in requests {
-            if self.leaders.contains_key(&routed.timeline) {
-                self.serve_request(host, routed);
-            }
         }
     }
 

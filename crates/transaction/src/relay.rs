@@ -12,7 +12,7 @@ use vatline_model::{NodeId, TimelineId};
 use crate::{
     Host, Output,
     shared::Shared,
-    wire::{Body, PeerMessage, Relayed},
+    wire::{Body, PeerMessage, Relayed, Reply},
 };
 
 impl From<Relayed> for Body {
@@ -72,6 +72,14 @@ impl Shared {
             }
             own_messages.into_iter().for_each(|message| self.send(relay, message.into(), false));
         }
+    }
+
+    /// Sends `reply` to the other `nodes` through relays of its own, because any of those may have failed long ago.
+    pub fn broadcast(&mut self, nodes: Vec<NodeId>, reply: &Reply) {
+        let (own_outputs, sender) = (std::mem::take(&mut self.outputs), self.node);
+        nodes.into_iter().filter(|&node| node != sender).for_each(|node| self.reply(node, reply.clone()));
+        self.relay_outputs(false);
+        self.relayed_outputs.append(&mut std::mem::replace(&mut self.outputs, own_outputs));
     }
 
     /// Sends the pending messages for suspected nodes through a third node, because only the link may have failed.

@@ -154,6 +154,7 @@ impl Shared {
         if let Some(&Announcement { leader, epoch, ref aggregators, .. }) =
             self.aggregation.get_announcement(host, timeline)
             && !is_deferrable
+            && !matches!(routed.request, Request::Commit(CommitMessage::Vote { .. }))
             && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
             && let Some(&aggregator) = aggregators
                 .iter()

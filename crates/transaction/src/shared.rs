@@ -32,7 +32,7 @@ pub(crate) struct Shared {
     /// For jitter and load spreading only.
     pub random: SmallRng,
     pub outputs: Vec<Output>,
-    /// The messages of other nodes that this node passes on.
+    /// Messages that must not be relayed again, such as those that this node passes on.
     pub relayed_outputs: Vec<Output>,
     /// Messages from this node to itself. Queueing them keeps every handler from being re-entered.
     pub loopback: VecDeque<Body>,
