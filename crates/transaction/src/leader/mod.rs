@@ -28,7 +28,7 @@ pub(crate) use contention::touches_columns;
 pub(crate) use dead_letters::StoredDeadLetter;
 pub(crate) use fetch::MAX_SCAN_BYTES;
 pub(crate) use validate::Freshness;
-use vatline_commit::{Role, Site};
+use vatline_commit::{AttemptId, Role, Site};
 use vatline_model::{
     BatchNumber, Epoch, Key, KeyRange, KeySpace, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
     client::ResponseBody,
@@ -68,6 +68,8 @@ pub(crate) struct Leader {
     election_clock: Timestamp,
     site: Site,
     locks: Locks,
+    /// For the prepared attempts that are being recovered, when the next ballot starts.
+    recovery_deadlines: BTreeMap<AttemptId, Duration>,
     history: History,
     pub contention: Contention,
     gated: VecDeque<(BatchNumber, Gated)>,
@@ -99,6 +101,7 @@ impl Leader {
             election_clock: clock,
             site: Site::new(timeline, epoch, clock, votes, accepted.iter().cloned()),
             locks: Locks::default(),
+            recovery_deadlines: BTreeMap::new(),
             history: History::new(clock),
             contention: Contention::default(),
             gated: VecDeque::new(),

@@ -94,8 +94,12 @@ impl Leader {
         let mut effects = Vec::new();
         host.timelines.close_full_batch(self.timeline);
         self.raise_horizon(shared, host);
+        let requested = if let CommitMessage::Recover { attempt } = message { Some(attempt) } else { None };
         self.site.handle_message(message, &mut effects);
         self.execute_effects(shared, host, effects);
+        if let Some(attempt) = requested.filter(|attempt| !self.recovery_deadlines.contains_key(attempt)) {
+            self.schedule_next_ballot(shared, host, attempt);
+        }
     }
 
     pub fn can_link(&self, member: AttemptId) -> bool {
@@ -109,18 +113,29 @@ impl Leader {
     }
 
     pub(super) fn recover_attempt(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId) {
-        let Some(vote) = self.site.get_vote(attempt) else { return };
-        for acceptor in vote.descriptor.acceptors {
-            shared.probe_timeline(host, acceptor);
+        let is_superseded =
+            self.recovery_deadlines.get(&attempt).is_some_and(|&deadline| host.now.monotonic < deadline);
+        if is_superseded || !self.has_voted(attempt) {
+            return;
         }
         shared.counters.recoveries_total += 1;
         let mut effects = Vec::new();
         self.site.start_recovery(attempt, &mut effects);
         self.execute_effects(shared, host, effects);
+        self.schedule_next_ballot(shared, host, attempt);
+    }
+
+    /// Prepares for the failure of a ballot that has just started.
+    fn schedule_next_ballot(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId) {
+        let Some(vote) = self.site.get_vote(attempt) else { return };
+        for acceptor in vote.descriptor.acceptors {
+            shared.probe_timeline(host, acceptor);
+        }
         // The interval grows with the age, so that ballots stop interrupting each other however slow the network is.
         let holder = self.locks.get_holder(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
         let age = (host.now.monotonic - holder.time).min(Duration::from_secs(4));
         let interval = shared.add_jitter((shared.settings.recovery_timeout / 3).max(age / 4));
+        self.recovery_deadlines.insert(attempt, host.now.monotonic + interval);
         self.schedule(shared, host, interval, LeaderTimer::Recover(attempt));
     }
 
@@ -286,6 +301,7 @@ impl Leader {
         amendment: Option<Bytes>,
     ) {
         let holder = self.locks.remove(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
+        self.recovery_deadlines.remove(&attempt);
         host.timelines.write_row(self.timeline, get_attempt_key(KeySpace::Prepared, attempt), Row::default());
         if let Decision::Commit(timestamp) = decision {
             let amended: Option<Work> =
