@@ -33,6 +33,7 @@ use vatline_replication::HistoryRun;
 
 use crate::Location;
 
+const UPLOAD_NICENESS: i32 = 10;
 const SPOOL_DIRECTORY: &str = "archive-spool";
 const NOT_POISONED: &str = "no holder of the lock panics";
 
@@ -101,6 +102,7 @@ impl Archiver {
         let (runtime, thread_shared) =
             (tokio::runtime::Builder::new_current_thread().enable_all().build()?, shared.clone());
         let thread = thread::Builder::new().name("archive".into()).spawn(move || {
+            vatline_storage::lower_thread_priority(UPLOAD_NICENESS);
             runtime.block_on(async {
                 tokio::select! {
                     () = upload::run_uploads(&thread_shared, &*store) => {}
