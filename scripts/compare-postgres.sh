@@ -5,8 +5,9 @@
 # on the same cores and disk. PEERS_DIRECTORY holds the peer benchmarks, with run_postgres.sh; it is only read.
 # initdb, postgres, pg_isready, taskset and jq must be on PATH.
 #
-# Environment, with defaults: SERVER_CORES=16-27, GENERATOR_CORES=28-31, ROUND_COUNT=3, SHARD_COUNTS="1 3",
-# DURATION_SECONDS=8, START_RATE=25000, CATALOG=plain, BASE_PORT, and TMPDIR for the file system under test.
+# Environment, with defaults: SERVER_CORES=16-27, GENERATOR_CORES=28-31, ROUNDS="1 2 3" (also the seeds),
+# SHARD_COUNTS="1 3", DURATION_SECONDS=8, START_RATE=25000, CATALOG=plain, BASE_PORT, and TMPDIR for the file system
+# under test.
 set -euo pipefail
 
 if (($# < 1 || $# > 2)) || [[ ! -f $1/run_postgres.sh ]]; then
@@ -45,7 +46,7 @@ measure_postgres() {
   for shard_count in ${SHARD_COUNTS:-1 3}; do
     batch_connections=$((shard_count == 1 ? 4 : 1))
     logs+=("$output_directory/postgres-$shard_count-shards-round-$1.log")
-    SHARD_COUNT=$shard_count CARGO_TARGET_DIR=$work_directory/target "$work_directory/peers/run_postgres.sh" \
+    SHARD_COUNT=$shard_count CARGO_TARGET_DIR=$target_directory/peers "$work_directory/peers/run_postgres.sh" \
       "--seconds $duration_seconds --rate 0 --workers 256 --batch-connections 1 --purchase-pool-size 16" \
       "--seconds $duration_seconds --rate 0 --workers 1024,2048,4096 --batch-connections $batch_connections \
         --purchase-pool-size 128 --catalog-stripes 32" | tee "${logs[-1]}" >&2
@@ -70,7 +71,7 @@ measure_vatline() {
 shopt -s inherit_errexit
 summary=$output_directory/summary.txt
 printf '%-6s %14s %11s %6s\n' round postgresql/s vatline/s ratio >"$summary"
-for round in $(seq "${ROUND_COUNT:-3}"); do
+for round in ${ROUNDS:-1 2 3}; do
   postgres_rate=$(measure_postgres "$round")
   vatline_rate=$(measure_vatline "$round")
   awk -v round="$round" -v postgres="$postgres_rate" -v vatline="$vatline_rate" \
