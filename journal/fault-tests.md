@@ -42,7 +42,7 @@ to 120, so its times are upper bounds. **No run has shown lost data, a wrong res
 | Same, two cores for all processes, load average 12 to 25 | 190d543 | the default | 39,613 | Passed, no lasting collapse; one-timeline writes missed their target in 4 faults |
 
 CI was first written with 200/s on 15 accounts. It was set to the lighter load, before its first run, because the
-collapse below was already known. The command's default is still the load that fails.
+collapse below was already known. Since the [second review](#second-review) it runs the default.
 
 The 9 machines had a round trip of about 2 ms through tunnels that use their one core. The faults were: power loss of one
 node, and three times of all nodes; a pause; an isolated node; a one-way partition; a 4 to 5 split; a disk capped at 10
@@ -136,4 +136,40 @@ One binary had three of the simulator's mutations at once.
 | A message overtakes an undecided one | Missed in both runs |
 | A node ignores the peers that refute its disk | Missed in both runs, which had the defective `rolled-back-disk`. With the corrected fault, the run had not ended after 100 s, and gave no verdict. |
 
-So the light load of CI is a weak test of isolation. It should become the default load once that passes on a busy machine.
+So the light load of CI was a weak test of isolation.
+
+## Second review
+
+The lighter load and the correction of `availability` had been chosen by the tests' author. All runs here used the development
+profile on three cores that were shared with builds, at a load average of 45 to 80.
+
+**The load.** The default passed all 18 faults (42,220 operations), and then all 22 (66,989), so CI now uses it.
+
+**`availability`.** The correction was right to require a write that stalled. But before and after it, one commit at any time
+excused an account for the whole outage, counters and reads were ignored, and one refusal was enough for the lost timeline.
+The correction also ignored stalls in the second half.
+
+| Rule for a blocked account | Result |
+|---|---|
+| Any unserved read, write or addition needs a commit of its kind within half of the outage | Passed 12 outages. One violation in a CI run, whose history was lost. With three clusters on the three cores, 56 in 18 outages |
+| The same, but a request that was shed needs one only within the outage | 16 on those histories. In the two that were examined, half or more of the answers were `overloaded`, in one of them before the outage too |
+| The first rule, unless over 10% are shed; then a write needs a commit within the outage, as before | Chosen. None on those histories, and never weaker than the earlier rule |
+
+`outcomes` allowed a final `overloaded`, which the interface does not; that is gone.
+
+**Seeded bugs,** one at a time, with `crates/simulator/mutations/run --processes`:
+
+| Mutation | Result | Change that it needed |
+|---|---|---|
+| `query-skips-prepared` | `atomicity`, `query snapshots` | The default load |
+| `message-overtakes-undecided` | `messages`, `liveness` | The default load, with half of the messages to one account. The two were not tried separately |
+| `old-disk-not-detected` | `liveness`. A run of the disk faults alone gave `durability` and nine other checks | See below |
+
+The last one first looked caught, but that was the false alarm above; then it survived. The victim had replicas of other
+timelines, and their live leaders noticed within 60 ms that it lacked acknowledged entries. That second defense hid the
+missing first. The fault now kills every node, so the stale replica's witness is the only evidence. A run also stops waiting
+once a node has crashed, and gives later steps 10 s after the first incident, so a broken cluster gets its verdict.
+
+**Promises without a check** were found by listing those of the README and the docs: dead letters, timers that fire early,
+phantoms, backups, planned operations that fail no request, repair, drains and a lost directory. The creation of vats stays
+with the simulator: a new vat could land on the two nodes that `lose-majority` stops.
