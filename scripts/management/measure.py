@@ -1,0 +1,351 @@
+#!/usr/bin/env python3
+"""Measures the figures of docs/cluster-management.md and docs/backup.md on local clusters. It needs Linux.
+
+Each result is one line of JSON. A wrong answer or a failed verification ends the script with an error.
+"""
+
+import argparse
+import base64
+import hashlib
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cluster import Cluster, Furlong, measure_seconds, post_request, wait_until
+
+DOCUMENTS_PATH = Path(__file__).with_name("documents.ts")
+FURLONG_PATH = Path(__file__).parents[2] / "examples/furlong/app.ts"
+DOCUMENT_BYTES = 4096
+MIB = 1 << 20
+
+
+def print_result(name, **figures):
+    print(json.dumps({"name": name, **figures, "load_average": round(os.getloadavg()[0])}), flush=True)
+
+
+def measure_latency(cluster):
+    """Latency without checkpoints, with them, during backups and with an archive, in alternating runs."""
+    cluster.create_nodes(3)
+    backup_path = cluster.path / "backup"
+    archive_settings = f"[archive]\nlocation = {json.dumps(str(cluster.path / 'archive'))}\n"
+    variants = {
+        "no_checkpoints": '[storage]\ncheckpoint_bytes = 268435456\ncheckpoint_interval = "1h"\n',
+        "default": "",
+        "backup": "",
+        "archive": archive_settings,
+        "archive_uploads": archive_settings + 'upload_interval = "20s"\n',
+    }
+    duration_seconds, warmup_seconds = 20, 5
+    for _, name in itertools.product(range(cluster.options.rounds), cluster.options.variants or variants):
+        cluster.restart_with_settings(variants[name])
+        backup_seconds = []
+        with Furlong(cluster, duration_seconds, "--warmup", warmup_seconds) as load:
+            time.sleep(warmup_seconds)
+            end_time = time.monotonic() + duration_seconds
+            checkpoint_count = -cluster.sum_metric("server_checkpoints_total")
+            while name == "backup" and time.monotonic() < end_time:
+                backup_seconds.append(measure_seconds(lambda: cluster.run("backup", backup_path)))
+                shutil.rmtree(backup_path)
+            time.sleep(max(0, end_time - time.monotonic()))
+            checkpoint_count += cluster.sum_metric("server_checkpoints_total")
+        print_result(name, checkpoint_count=checkpoint_count, backup_seconds=backup_seconds, **load.summarize())
+
+
+def measure_restore(cluster):
+    """A backup of 9 nodes under load, restored on 5. There the benchmark finds and uses the old tokens."""
+    cluster.create_nodes(9)
+    location = cluster.options.backup_location or cluster.path / "backup"
+    with Furlong(cluster, 30) as load:
+        time.sleep(5)
+        backup_seconds = measure_seconds(lambda: cluster.run("backup", location))
+    print_result("backup", seconds=backup_seconds, **load.summarize())
+    cluster.run("cluster", "stop")
+    with Cluster(cluster.options, "restored", port_offset=40) as restored:
+        arguments = ["--nodes", 5, "--base-port", restored.base_port, "--cluster-key", cluster.path / "cluster.key"]
+        restore_seconds = measure_seconds(lambda: restored.run_on_node_cores("restore", location, *arguments))
+        with Furlong(restored, 10, "--audit") as load:
+            pass
+        assert load.report["details"]["load_seconds"] is None, "the restored cluster lacks the data set"
+        print_result("restore", seconds=restore_seconds, **load.summarize())
+
+
+def measure_moves(cluster):
+    """Moves of the hot timeline to three other nodes, so that each includes a change of the leader."""
+    cluster.create_nodes(9)
+    moves = []
+    with Furlong(cluster, 45, "--interval-ms", 10) as load:
+        time.sleep(15)
+        for _ in range(8):
+            replicas = cluster.run("locate", load.hot_timeline)["replicas"]
+            nodes = random.sample([node for node in cluster.read_nodes() if node not in replicas], 3)
+            start_time = time.time()
+            cluster.run("timeline", "move", load.hot_timeline, "--to", ",".join(map(str, nodes)))
+            moves.append((start_time, time.time()))
+            time.sleep(2.5)
+    figures = {
+        name: [load.find_longest_pause_ms(kinds, start_time, end_time + 2) for start_time, end_time in moves]
+        for name, kinds in [("pause_ms", ["hot_timeline_single", "hot_purchase"]), ("hot_pause_ms", ["hot_purchase"])]
+    }
+    print_result("moves", seconds=[round(end - start, 2) for start, end in moves], **figures, **load.summarize())
+
+
+def measure_restarts(cluster):
+    """A rolling restart under load. Then the time from the start of killed nodes to their first commits."""
+    cluster.create_nodes(9)
+    with Furlong(cluster, 60) as load:
+        time.sleep(5)
+        start_time = time.monotonic()
+        for node in cluster.read_nodes():
+            cluster.run("cluster", "stop", "--node", node)
+            cluster.start_nodes(node)
+            wait_until(cluster.is_healthy)
+            time.sleep(3)
+        seconds = round(time.monotonic() - start_time, 1)
+    print_result("rolling_restart", seconds=seconds, **load.summarize())
+
+    cluster.run("deploy", FURLONG_PATH)
+    labels = {}
+    while len(labels) < 9:
+        token = cluster.run("call", "root", "createLabel")["result"]["$ref"]
+        labels[cluster.run("locate", token)["replicas"][0]] = token
+
+    def try_commit(node):
+        try:
+            return post_request(cluster.connect_http(node), "call", labels[node], "sumBalances")[0] == 200
+        except ConnectionError:
+            return False
+
+    with Furlong(cluster, 100, "--timeout", 30) as load, ThreadPoolExecutor(9) as pool:
+        for nodes in [[2], [5], [8]] + 3 * [list(labels)]:
+            time.sleep(12)
+            cluster.kill_nodes(nodes)
+            time.sleep(1)
+            waits = [pool.submit(wait_until, lambda node=node: try_commit(node), 60, 0.01) for node in nodes]
+            cluster.start_nodes()
+            print_result("first_commit", node_count=len(nodes), seconds=max(wait.result() for wait in waits))
+    print_result("kills", **load.summarize())
+
+
+def measure_repair(cluster):
+    """Under load: the repair of a killed node with default settings, then `node add` and `node drain`."""
+    cluster.create_nodes(9)
+    with Furlong(cluster, 110) as load:
+        time.sleep(5)
+        replica_count = cluster.read_metric(4, "replication_replica_count")
+        cluster.kill_nodes([4])
+        seconds = wait_until(cluster.is_healthy, interval_seconds=1)
+    print_result("repair", replica_count=replica_count, seconds=seconds, **load.summarize())
+    cluster.run("node", "drain", 4)
+    for name, arguments in [("add", ["--port", cluster.base_port + 18]), ("drain", [5])]:
+        wait_until(cluster.is_healthy)
+        with Furlong(cluster, 45) as load:
+            time.sleep(5)
+            seconds = measure_seconds(lambda: cluster.run_on_node_cores("node", name, *arguments))
+        replica_counts = [node["replica_count"] for node in cluster.run("status")["nodes"]]
+        print_result(name, seconds=seconds, replica_counts=replica_counts, **load.summarize())
+
+
+def measure_mass_failures(cluster):
+    """The replicas that move after 4 of 9 nodes were silent, or restarted late, for over twice `repair_delay`."""
+    cluster.create_nodes(9)
+    with Furlong(cluster, 1):
+        pass
+    # The directory keeps its majority, or it could start no repair anyway.
+    absent_nodes = [node for node in cluster.read_nodes() if node not in cluster.run("locate", 0)["replicas"]]
+    present_nodes = [node for node in cluster.read_nodes() if node not in absent_nodes]
+
+    def print_recovery(name):
+        seconds = wait_until(cluster.is_healthy)
+        time.sleep(50)
+        change_count = cluster.sum_metric("replication_membership_changes_total")
+        print_result(name, recovery_seconds=seconds, membership_change_count=change_count)
+
+    cluster.signal_nodes(absent_nodes, signal.SIGSTOP)
+    time.sleep(100)
+    cluster.signal_nodes(absent_nodes, signal.SIGCONT)
+    print_recovery("silent_nodes")
+
+    cluster.kill_nodes(cluster.read_nodes())
+    time.sleep(1)
+    for node in present_nodes:
+        cluster.start_nodes(node)
+    for node, delay_seconds in zip(absent_nodes, [70, 10, 10, 10]):
+        time.sleep(delay_seconds)
+        cluster.start_nodes(node)
+    print_recovery("mass_restart")
+
+
+def measure_directory_outage(cluster):
+    """Under load and without the directory's majority, another node is killed and restarted."""
+    cluster.create_nodes(15)
+    vats = [set(cluster.run("locate", timeline)["replicas"]) for timeline in range(1, 33)]
+    with Furlong(cluster, 1):
+        vats += [set(cluster.run("locate", timeline)["replicas"]) for timeline in range(33, 200)]
+    # No vat has two of these nodes, so each keeps its majority.
+    groups = itertools.combinations(cluster.read_nodes(), 4)
+    *lost_nodes, restarted_node = next(group for group in groups if all(len(vat & set(group)) < 2 for vat in vats))
+    other_nodes = [node for node in cluster.read_nodes() if node not in [*lost_nodes, restarted_node]]
+    cluster.run("timeline", "move", 0, "--to", ",".join(map(str, lost_nodes + other_nodes[:2])))
+    with Furlong(cluster, 40) as load:
+        time.sleep(5)
+        cluster.kill_nodes(lost_nodes)
+        wait_until(lambda: cluster.run("status")["unavailable_timelines"] == [0])
+        time.sleep(5)
+        led_count = cluster.read_metric(restarted_node, "replication_leader_count")
+        cluster.kill_nodes([restarted_node])
+        failover_seconds = wait_until(lambda: cluster.run("status")["leaderless_timeline_count"] == 1)
+        time.sleep(5)
+        cluster.start_nodes(restarted_node)
+        time.sleep(10)
+        regained_count = cluster.read_metric(restarted_node, "replication_leader_count")
+    assert cluster.run("status")["unavailable_timelines"] == [0], "the directory has returned"
+    figures = {"failover_seconds": failover_seconds, "led_count": led_count, "regained_count": regained_count}
+    print_result("directory_outage", **figures, **load.summarize())
+
+
+def build_document(key, revision):
+    return base64.b64encode(hashlib.shake_128(f"{key}/{revision}".encode()).digest(DOCUMENT_BYTES * 3 // 4)).decode()
+
+
+def measure_large_state(cluster):
+    """One timeline of --state-mib, with a row cache of 32 MiB and without the page cache. Then it moves under load."""
+    cluster.create_nodes(4)
+    settings = "[storage]\nrow_cache_bytes = 33554432\n"
+    cluster.restart_with_settings(settings)
+    cluster.run("deploy", DOCUMENTS_PATH)
+    shelf = cluster.run("call", "root", "createShelf", 3)["result"]["$ref"]
+    location = cluster.run("locate", shelf)
+    leader, document_count, thread_count = location["leader"], cluster.options.state_mib * MIB // DOCUMENT_BYTES, 4
+    connection = cluster.connect_http(leader)
+    for first_key in range(0, document_count, 128):
+        documents = [build_document(key, 0) for key in range(first_key, first_key + 128)]
+        while (status := post_request(connection, "call", shelf, "writeDocuments", first_key, documents)[0]) == 429:
+            time.sleep(0.1)
+        assert status == 200, f"status={status}"
+    # The restart empties the caches and the heaps. It must not replay a backlog of the bulk load.
+    wait_until(lambda: cluster.sum_metric("server_log_retained_bytes") < 64 * MIB)
+    cluster.restart_with_settings(settings)
+    revisions = [0] * document_count
+
+    def replace_documents(thread_index, is_stopped):
+        connection, latencies = cluster.connect_http(leader), []
+        while not is_stopped.wait(0.01):
+            key = random.randrange(thread_index, document_count, thread_count)
+            document, start_time = build_document(key, revisions[key] + 1), time.monotonic()
+            status, body = post_request(connection, "call", shelf, "replaceDocument", key, document)
+            latencies.append(time.monotonic() - start_time)
+            assert status == 200 and body["result"] == build_document(key, revisions[key]), f"key={key}: {status}"
+            revisions[key] += 1
+        return latencies
+
+    def drop_cached_pages(is_stopped):
+        """Also returns the highest resident size of a node."""
+        max_resident_bytes = 0
+        while not is_stopped.wait(0.2):
+            for node in cluster.read_nodes():
+                max_resident_bytes = max(max_resident_bytes, cluster.read_metric(node, "server_resident_memory_bytes"))
+            for directory, _, names in os.walk(cluster.path):
+                for name in names if "state" in Path(directory).parts else []:
+                    try:
+                        with open(Path(directory, name)) as file:
+                            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    except FileNotFoundError:
+                        pass  # A compaction has deleted it.
+        return max_resident_bytes
+
+    def run_under_load(name, action):
+        is_stopped = threading.Event()
+        with ThreadPoolExecutor(thread_count + 1) as pool:
+            monitor = pool.submit(drop_cached_pages, is_stopped)
+            clients = [pool.submit(replace_documents, index, is_stopped) for index in range(thread_count)]
+            try:
+                seconds = measure_seconds(action)
+            finally:
+                is_stopped.set()
+        latencies = sorted(latency for client in clients for latency in client.result())
+        ranks = {"p50": 0.5, "p99": 0.99, "max": 1}
+        latency_ms = {name: round(1000 * latencies[int(rank * (len(latencies) - 1))], 1) for name, rank in ranks.items()}
+        figures = {"call_count": len(latencies), "latency_ms": latency_ms, "resident_mib": monitor.result() // MIB}
+        print_result(name, seconds=seconds, **figures)
+
+    run_under_load("large_state", lambda: time.sleep(30))
+    # The new node leads afterwards, so the last step reads what it has received.
+    nodes = [node for node in cluster.read_nodes() if node not in location["replicas"]] + location["replicas"][:2]
+    destination = ",".join(map(str, nodes))
+    run_under_load("large_move", lambda: cluster.run("timeline", "move", location["timeline"], "--to", destination))
+    run_under_load("large_state_after_move", lambda: time.sleep(10))
+
+
+def measure_vats(cluster):
+    """Failure domains, replica counts, and the vats of aborted transactions."""
+    cluster.create_nodes(1)
+    domains = {1: "first"}
+    for node in range(2, 8):
+        domains[node] = f"rack{node % 3}"
+        port = cluster.base_port + 2 * (node - 1)
+        cluster.run_on_node_cores("node", "add", "--port", port, "--failure-domain", domains[node])
+    cluster.run("node", "drain", 1)
+    root = cluster.run("deploy", DOCUMENTS_PATH)["root"]
+    for replica_count in [3, 5]:
+        shelves = [cluster.run("call", root, "createShelf", replica_count)["result"]["$ref"] for _ in range(50)]
+        hosts = [cluster.run("locate", shelf)["replicas"] for shelf in shelves]
+        layouts = {(len(nodes), len({domains[node] for node in nodes})) for nodes in hosts}
+        print_result("placement", requested_replica_count=replica_count, replica_and_domain_counts=sorted(layouts))
+    timeline_counts = []
+    for _ in range(4):
+        connection = cluster.connect_http(2)
+        for _ in range(500):
+            status, body = post_request(connection, "call", root, "createShelvesAndAbort", 10)
+            assert status == 409 and body["error"]["code"] == "application_error", body
+        timeline_counts.append(cluster.run("status")["timeline_count"])
+        time.sleep(70)
+    print_result("aborted_vats", aborted_count_per_round=5000, timeline_counts=timeline_counts)
+
+
+MEASUREMENTS = {
+    "latency": measure_latency,
+    "restore": measure_restore,
+    "moves": measure_moves,
+    "restarts": measure_restarts,
+    "repair": measure_repair,
+    "mass-failures": measure_mass_failures,
+    "directory-outage": measure_directory_outage,
+    "large-state": measure_large_state,
+    "vats": measure_vats,
+}
+
+
+def main():
+    descriptions = "\n".join(f"{name}: {function.__doc__}" for name, function in MEASUREMENTS.items())
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog=descriptions, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    all_cores = ",".join(map(str, os.sched_getaffinity(0)))
+    parser.add_argument("measurements", nargs="+", choices=MEASUREMENTS, metavar="MEASUREMENT")
+    parser.add_argument("--binary", default="vatline")
+    parser.add_argument("--directory", type=Path, default=".vatline/measurements", help="where the clusters are")
+    parser.add_argument("--base-port", type=int, default=7600, help="the first of 50 ports")
+    parser.add_argument("--node-cores", default=all_cores, help="a list for taskset")
+    parser.add_argument("--client-cores", default=all_cores, help="a list for taskset")
+    parser.add_argument("--scale", default=1, help="of the Furlong data set")
+    parser.add_argument("--rate", default=10000, help="of the Furlong load, per second")
+    parser.add_argument("--rounds", type=int, default=3, help="of latency")
+    parser.add_argument("--variants", nargs="+", help="of latency; the default is all")
+    parser.add_argument("--backup-location", help="of restore, such as s3://BUCKET/PREFIX; the default is a directory")
+    parser.add_argument("--state-mib", type=int, default=2048, help="of large-state")
+    options = parser.parse_args()
+    options.directory = options.directory.absolute()
+    for name in options.measurements:
+        with Cluster(options) as cluster:
+            MEASUREMENTS[name](cluster)
+
+
+if __name__ == "__main__":
+    main()
