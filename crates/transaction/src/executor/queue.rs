@@ -210,6 +210,8 @@ impl Transactions {
         match &queue.reservation {
             Some(reservation) if !reservation.round.is_complete() => return false,
             Some(reservation) => {
+                // Nothing else writes the queue's own row for long, so one wait is enough.
+                queue.refused_rows.remove(&queue.address);
                 priority = priority.min(reservation.priority);
                 let (member_count, queued_count) = (reservation.member_count, queue.members.len());
                 let has_more =
@@ -282,8 +284,7 @@ impl Transactions {
         for (address, row) in rows {
             footprints.entry(address.timeline).or_default().rows.push((address.key.clone(), row));
         }
-        // Nothing else writes the queue's own row for long, so one wait is enough.
-        queue.refused_rows.remove(&queue.address);
+
         queue.round += 1;
         queue.was_stale = false;
         let (mut round, timelines) = (Round::new(host), footprints.keys().copied().collect());
@@ -361,9 +362,11 @@ impl Transactions {
                 if host.now.monotonic >= reservation.round.started_at + this.shared.settings.probe_delay {
                     // A timeline may have failed, and execution is what ejects its users.
                     queue.dissolve_forming();
-                    // The reservation may be waiting for the locks of a linked member.
-                    let result = MemberResult::Ejected { refused_rows: Vec::new() };
-                    this.eject_members(host, queue, |member| member.link.is_some(), &result);
+                    // The reservation may be waiting for a linked member, unless it waits for the decision of a batch.
+                    let leader = this.leaders.get(&queue.address.timeline);
+                    if !leader.is_some_and(|leader| leader.is_prepared(&queue.address.key)) {
+                        this.eject_members(host, queue, |member| member.link.is_some(), &MemberResult::Unknown);
+                    }
                 }
             }
         });
