@@ -17,6 +17,7 @@ use crate::{
 };
 
 const SESSION_COUNT: u8 = 3;
+const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 const QUERY_TIMEOUT_MS: u32 = 5000;
 
 /// One request, with all its retransmissions.
@@ -72,6 +73,8 @@ pub struct Clients {
     pub stale_route_probability: f64,
     /// While a timeline's leader is unknown, all requests together are sent once in this time, as the real client does.
     pub leader_search_interval: Duration,
+    /// Keep waiting for a slow node that would answer a ping, as the real client does.
+    pub are_nodes_pinged: bool,
     /// The time from which the next search for each timeline's leader may start.
     next_searches: BTreeMap<TimelineId, Duration>,
     rng: SmallRng,
@@ -97,6 +100,7 @@ impl Clients {
             abandon_probability: 0.0,
             stale_route_probability: 0.0,
             leader_search_interval: Duration::ZERO,
+            are_nodes_pinged: false,
             next_searches: BTreeMap::new(),
             rng,
             tasks: Vec::new(),
@@ -212,6 +216,13 @@ impl Clients {
     pub(crate) fn handle_timeouts(&mut self, cluster: &mut Cluster) {
         while let Some((_, (task, request_id))) = self.timers.pop_until(cluster.time()) {
             if self.tasks[task.0].result.is_none() && self.tasks[task.0].latest_request_id == request_id {
+                if self.are_nodes_pinged
+                    && request_id
+                        .is_some_and(|id| cluster.get_machine(self.transmissions[id as usize].1).is_responsive())
+                {
+                    self.timers.push(cluster.time() + MIN_REQUEST_TIMEOUT, (task, request_id));
+                    continue;
+                }
                 if let (Some(request_id), Route::Leader(timeline)) = (request_id, self.tasks[task.0].route) {
                     self.leaders.remove(&timeline);
                     self.tasks[task.0].silent_nodes.push(self.transmissions[request_id as usize].1);
@@ -414,7 +425,7 @@ impl Clients {
             assert!(!state.is_abandoned, "{program:?} was sent after it was abandoned");
             state.effective_transmission_count += 1;
         }
-        let timeout = draw_duration(&mut self.rng, Duration::from_millis(300), Duration::from_secs(1));
+        let timeout = draw_duration(&mut self.rng, MIN_REQUEST_TIMEOUT, Duration::from_secs(1));
         self.timers.push(time + timeout, (task_id, task.latest_request_id));
     }
 

@@ -147,6 +147,10 @@ impl Machine {
         self.process.is_some()
     }
 
+    pub fn is_responsive(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| !process.is_paused)
+    }
+
     /// Executes the outstanding checkpoint, if there is one.
     pub(super) fn apply_checkpoint(&mut self) {
         if let Some(process) = &mut self.process

@@ -92,6 +92,7 @@ pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Vi
     timelines.iter().try_for_each(|&timeline| simulation.find_leader(timeline).map(drop))?;
     let hot_leader = simulation.find_leader(HOT_CELL.object.timeline)?;
     simulation.clients.leader_search_interval = Duration::from_millis(10);
+    simulation.clients.are_nodes_pinged = true;
     let start = simulation.time();
     for node in simulation.cluster.list_nodes() {
         simulation.cluster.get_machine(node).processor = Some(Processor::new(simulation.rng.random(), start));

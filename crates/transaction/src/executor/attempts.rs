@@ -30,8 +30,8 @@ pub(super) struct Attempt {
     routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
     started_at: Duration,
-    /// When a member was last sent to its linker, which is then its only route.
-    enqueued_at: Option<Duration>,
+    /// It is a member, and has been sent to its linker, which is then its only route.
+    is_enqueued: bool,
 }
 
 pub(super) struct Plan {
@@ -103,7 +103,7 @@ impl Transactions {
             routes,
             refusals: Vec::new(),
             started_at: host.now.monotonic,
-            enqueued_at: None,
+            is_enqueued: false,
         };
         self.executor.attempts.insert(id, attempt);
         self.shared.schedule(host.now, self.shared.settings.probe_delay, Timer::Attempt(id));
@@ -120,7 +120,7 @@ impl Transactions {
         let Some(attempt) = self.executor.attempts.get_mut(&id) else { return };
         match attempt.learner.handle_report(report) {
             Some(conclusion) => self.conclude_attempt(host, id, conclusion),
-            None if attempt.enqueued_at.is_none() => self.send_prepared_member(host, id),
+            None if !attempt.is_enqueued => self.send_prepared_member(host, id),
             None => {}
         }
     }
@@ -135,14 +135,14 @@ impl Transactions {
         let (linker, mut member) = (linking.hot.timeline, linking.member.clone());
         member.link.iter_mut().for_each(|link| link.timestamp = timestamp);
         attempt.routes = vec![(linker, self.shared.send_request(host, linker, Request::Enqueue(member), false))];
-        attempt.enqueued_at = Some(host.now.monotonic);
+        attempt.is_enqueued = true;
     }
 
     /// Gives up on ballot 0 when a timeline that it needs has failed, instead of leaving the locks to their timeout.
     pub(crate) fn handle_attempt_timer(&mut self, host: &mut Host, id: AttemptId) {
         let Some(attempt) = self.executor.attempts.get(&id) else { return };
         let shared = &mut self.shared;
-        if let Some(enqueued_at) = attempt.enqueued_at {
+        if attempt.is_enqueued {
             let (linker, route) = attempt.routes[0];
             if host.now.monotonic > attempt.started_at + get_link_timeout(&shared.settings)
                 || shared.probe_timeline(host, linker) == Health::Unavailable
@@ -150,9 +150,8 @@ impl Transactions {
                 return self.conclude_attempt(host, id, Conclusion::Unknown);
             }
             shared.schedule(host.now, shared.settings.probe_delay / 4, Timer::Attempt(id));
-            // The member or its reply may have been lost with a relay. A linker ignores a member that it still holds.
-            let is_late = host.now.monotonic > enqueued_at + shared.settings.probe_delay * 4;
-            if is_late || route.is_some_and(|route| shared.has_better_route(host, linker, route)) {
+            // A member is not repeated merely for being late, which would multiply the load of a slow linker.
+            if route.is_some_and(|route| shared.has_better_route(host, linker, route)) {
                 self.send_prepared_member(host, id);
             }
             return;
@@ -162,9 +161,7 @@ impl Transactions {
         let is_probed =
             attempt.routes.len() <= MAX_PROBED_TIMELINES || self.executor.waiting.contains_key(&attempt.owner);
         let timeout = match attempt.learner.descriptor().role {
-            // It waits only for two acceptors, and a recovery can use the third.
-            Role::Batch(_) => shared.settings.recovery_timeout / 3,
-            _ if is_probed => shared.settings.recovery_timeout * 3,
+            Role::Independent | Role::Member { .. } if is_probed => shared.settings.recovery_timeout * 3,
             _ => shared.settings.recovery_timeout * 3 / 4,
         };
         let mut has_failed = host.now.monotonic > attempt.started_at + timeout;
