@@ -31,11 +31,14 @@ use crate::{
 const FORWARDING_INTERVAL: Duration = Duration::from_millis(10);
 /// The period in which `min_aggregation_arrivals` requests must arrive.
 const RATE_WINDOW: Duration = Duration::from_millis(50);
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(300);
+const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(550);
 /// Longer than an election.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(3);
 /// In requests per second. Above it, the prepares of an ordinary batch share frames, and linked members would not.
 const MAX_LINKED_RATE_PER_NODE: f64 = 50.0;
+/// After this time without many requests, a timeline makes a last announcement, without acceptors.
+const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
 const LINK_SUSPENSION_TIME: Duration = Duration::from_secs(10);
 const AGGREGATOR_COUNT: usize = 4;
 /// An aggregator is replaced when this many checks in a row have found no frame from it.
@@ -64,6 +67,8 @@ struct Arrivals {
     candidates: BTreeSet<(TimelineId, NodeId)>,
     /// Those that have a [`Timer::CheckAggregators`].
     checked_timelines: BTreeSet<TimelineId>,
+    /// When each announced timeline last had `min_aggregation_arrivals`, or was taken over.
+    busy_times: BTreeMap<TimelineId, Duration>,
     /// The time until which each timeline announces no acceptors for linked members.
     link_suspensions: BTreeMap<TimelineId, Duration>,
 }
@@ -84,10 +89,15 @@ impl Aggregation {
         (host.now.monotonic < *time + ANNOUNCEMENT_LIFETIME).then_some(announcement)
     }
 
-    /// Returns `None` if the last announcement is overdue, because a linked member holds locks while it waits.
     pub fn get_link_acceptors(&self, host: &Host, timeline: TimelineId) -> Option<[TimelineId; 3]> {
-        let (announcement, time) = self.announcements.get(&timeline)?;
-        announcement.link_acceptors.filter(|_| host.now.monotonic < *time + ANNOUNCEMENT_INTERVAL * 3 / 2)
+        self.get_announcement(host, timeline)?.link_acceptors
+    }
+
+    /// Returns true if the leader of a timeline with linked members has missed an announcement.
+    pub fn is_overdue(&self, host: &Host, timeline: TimelineId) -> bool {
+        self.announcements
+            .get(&timeline)
+            .is_some_and(|(_, time)| host.now.monotonic > *time + MAX_ANNOUNCEMENT_INTERVAL)
     }
 
     /// From the next announcement on, members of `timeline` are not linked for a time.
@@ -131,9 +141,11 @@ impl Shared {
         }
         let count = arrivals.counts.entry(routed.timeline).or_default();
         *count += 1;
-        if *count == self.settings.min_aggregation_arrivals
-            && announcements.get(&routed.timeline).is_none_or(|(_, time)| now > *time + ANNOUNCEMENT_INTERVAL)
-        {
+        if *count != self.settings.min_aggregation_arrivals {
+            return;
+        }
+        arrivals.busy_times.insert(routed.timeline, now);
+        if announcements.get(&routed.timeline).is_none_or(|(_, time)| now > *time + ANNOUNCEMENT_INTERVAL) {
             self.announce_aggregators(host, routed.timeline, epoch);
         }
     }
@@ -149,10 +161,11 @@ impl Shared {
     pub fn check_aggregators(&mut self, host: &Host, timeline: TimelineId, epoch: Option<Epoch>) {
         let announcement =
             self.aggregation.get_announcement(host, timeline).filter(|last| Some(last.epoch) == epoch).cloned();
-        let Arrivals { missed_check_counts: counts, candidates, checked_timelines, .. } =
+        let Arrivals { missed_check_counts: counts, candidates, checked_timelines, busy_times, .. } =
             &mut self.aggregation.arrivals;
         let Some(announcement) = announcement else {
             checked_timelines.remove(&timeline);
+            busy_times.remove(&timeline);
             candidates.retain(|(other, _)| *other != timeline);
             return counts.retain(|(other, _), _| *other != timeline);
         };
@@ -163,6 +176,9 @@ impl Shared {
             let is_new = !candidates.contains(&(timeline, node)) && !announcement.aggregators.contains(&node);
             has_changed |= *count >= MAX_MISSED_CHECKS || is_new;
         }
+        // Roots wait for the next announcement for as long as the last one has acceptors.
+        let is_due = host.now.monotonic > self.aggregation.announcements[&timeline].1 + ANNOUNCEMENT_INTERVAL;
+        has_changed |= is_due && announcement.link_acceptors.is_some();
         self.schedule(host.now, self.settings.probe_delay * 2 / 3, Timer::CheckAggregators(timeline));
         if has_changed {
             return self.announce_aggregators(host, timeline, announcement.epoch);
@@ -207,7 +223,9 @@ impl Shared {
             f64::from(arrival_count) > MAX_LINKED_RATE_PER_NODE * RATE_WINDOW.as_secs_f64() * nodes.len() as f64;
         let suspensions = &mut self.aggregation.arrivals.link_suspensions;
         suspensions.retain(|_, until| host.now.monotonic < *until);
-        let link_acceptors = if is_dense || suspensions.contains_key(&timeline) {
+        let is_quiet = host.now.monotonic
+            > *self.aggregation.arrivals.busy_times.entry(timeline).or_insert(host.now.monotonic) + MAX_QUIET_TIME;
+        let link_acceptors = if is_dense || is_quiet || suspensions.contains_key(&timeline) {
             None
         } else {
             let previous = self.aggregation.get_announcement(host, timeline).and_then(|last| last.link_acceptors);

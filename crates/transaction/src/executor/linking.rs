@@ -110,6 +110,10 @@ impl Transactions {
         mut linking: Linking,
     ) {
         let linker = linking.hot.timeline;
+        // The member would hold its locks throughout an election. Without a link, hundreds would form one batch after it.
+        if self.shared.aggregation.is_overdue(host, linker) {
+            return self.wait_for_timeline(host, transaction, linker);
+        }
         let plan = Plan { acceptors, role: Role::Member { linker } };
         let attempt = match self.start_attempt(
             host,
