@@ -38,6 +38,8 @@ const MIN_LOOP_TIME: Duration = Duration::from_micros(20);
 const MAX_BUSY_RUN_COUNT: u32 = 100;
 /// The assumed size of a request or a response.
 const CLIENT_FRAME_BYTES: usize = 200;
+/// The responses of one flush share at most this many frames.
+const CLIENT_CONNECTION_COUNT: u32 = 20;
 const SUPERVISOR_DELAY: Duration = Duration::from_secs(1);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -287,7 +289,7 @@ impl Cluster {
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
         process.handle_inputs(now);
 
-        let mut events = Vec::new();
+        let (mut events, mut response_count, mut response_departure) = (Vec::new(), 0, self.time);
         let mut get_departure = |byte_count| {
             machine.processor.as_mut().map_or(self.time, |processor| processor.send_frame(self.time, byte_count))
         };
@@ -310,7 +312,11 @@ impl Cluster {
                     self.captured_frames.iter_mut().for_each(|frames| frames.push(frame.clone()));
                 }
                 Effect::Respond { response, .. } => {
-                    let arrival = get_departure(CLIENT_FRAME_BYTES) + self.network.draw_latency(&mut self.rng);
+                    response_count += 1;
+                    if response_count <= CLIENT_CONNECTION_COUNT {
+                        response_departure = get_departure(CLIENT_FRAME_BYTES);
+                    }
+                    let arrival = response_departure + self.network.draw_latency(&mut self.rng);
                     self.events.push(arrival, Event::Response(response));
                 }
                 Effect::ExportRows { request_id, job, .. } => {

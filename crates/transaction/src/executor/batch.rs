@@ -40,7 +40,7 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 /// On a large cluster. Each participant gets a frame and stores the list of all, so more would outlast the timeouts.
 const MAX_BATCH_PARTICIPANTS: usize = 768;
 /// The descriptor of a batch holds their amendments, and every message of a recovery holds the descriptor.
-const MAX_LINKED_MEMBERS: usize = 192;
+const MAX_LINKED_MEMBERS: usize = 512;
 /// Linking is suspended when about one in 8 members is prepared in vain.
 const MISMATCH_COST: u32 = 8;
 const MAX_MISMATCH_SCORE: u32 = 4 * MISMATCH_COST;
