@@ -76,6 +76,12 @@ pub(super) struct Forming {
     byte_count: usize,
 }
 
+impl Forming {
+    pub fn iter_queued(&self) -> impl Iterator<Item = &Queued> {
+        self.members.iter().map(|executed| &executed.queued).chain(&self.skipped)
+    }
+}
+
 pub(super) struct Committing {
     members: Vec<Executed>,
     works: Works,

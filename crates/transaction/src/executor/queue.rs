@@ -45,6 +45,8 @@ pub(super) struct Queued {
 struct Reservation {
     priority: Priority,
     timelines: Vec<TimelineId>,
+    /// Those outside the queue's timeline, sorted.
+    remote_rows: Vec<RowAddress>,
     member_count: usize,
     round: Round,
 }
@@ -107,7 +109,9 @@ impl Queue {
     /// Iterates over the rows that must be reserved for `member`.
     fn iter_shared_rows<'a>(&'a self, member: &'a Member) -> impl Iterator<Item = (&'a RowAddress, &'a RowWork)> {
         let is_used = |address: &RowAddress| {
-            address.timeline == self.address.timeline || member.inputs.rows.contains_key(address)
+            // A linked member has locked its other rows.
+            address.timeline == self.address.timeline
+                || (member.link.is_none() && member.inputs.rows.contains_key(address))
         };
         let refused = self.refused_rows.iter().filter(move |(address, _)| is_used(address));
         member
@@ -208,7 +212,10 @@ impl Transactions {
         }
         let mut priority = queue.choose_priority(self.shared.create_attempt_id(host.now));
         match &queue.reservation {
-            Some(reservation) if !reservation.round.is_complete() => return false,
+            Some(reservation) if !reservation.round.is_complete() => {
+                self.eject_blocking_members(host, queue);
+                return false;
+            }
             Some(reservation) => {
                 // Nothing else writes the queue's own row for long, so one wait is enough.
                 queue.refused_rows.remove(&queue.address);
@@ -224,7 +231,8 @@ impl Transactions {
             None => {
                 let executed = queue.forming.members.iter().map(|executed| &executed.queued);
                 if executed.chain(&queue.members).any(|queued| queue.needs_reservation(queued)) {
-                    return self.reserve_shared_rows(host, queue, priority);
+                    self.reserve_shared_rows(host, queue, priority);
+                    return true;
                 }
                 queue.was_stale = false;
                 self.execute_members(host, queue, |_| true);
@@ -270,8 +278,22 @@ impl Transactions {
         self.executor.queues.insert(id, queue);
     }
 
-    /// Returns true if there is nothing to wait for.
-    fn reserve_shared_rows(&mut self, host: &mut Host, queue: &mut Queue, priority: Priority) -> bool {
+    /// The reservation would wait for a linked member that has locked one of its rows, and the member for the queue.
+    fn eject_blocking_members(&mut self, host: &mut Host, queue: &mut Queue) {
+        let rows = queue.reservation.as_ref().map(|held| held.remote_rows.clone()).unwrap_or_default();
+        let is_blocking = |member: &Member| {
+            member.link.is_some() && member.inputs.rows.keys().any(|address| rows.binary_search(address).is_ok())
+        };
+        if rows.is_empty() {
+            return;
+        }
+        if queue.forming.iter_queued().any(|queued| is_blocking(&queued.member)) {
+            queue.dissolve_forming();
+        }
+        self.eject_members(host, queue, is_blocking, &MemberResult::Ejected { refused_rows: Vec::new() });
+    }
+
+    fn reserve_shared_rows(&mut self, host: &mut Host, queue: &mut Queue, priority: Priority) {
         let executed_count = queue.forming.members.len();
         let member_count = queue.members.len().min(self.shared.settings.max_batch_members - executed_count);
         let executed = queue.forming.members.iter().map(|executed| &executed.queued);
@@ -280,6 +302,11 @@ impl Transactions {
         for (address, row) in members.flat_map(|queued| queue.iter_shared_rows(&queued.member)) {
             rows.entry(address).or_default().merge_footprint(row);
         }
+        let remote_rows = rows
+            .keys()
+            .filter(|address| address.timeline != queue.address.timeline)
+            .map(|&address| address.clone())
+            .collect();
         let mut footprints: BTreeMap<TimelineId, Work> = BTreeMap::new();
         for (address, row) in rows {
             footprints.entry(address.timeline).or_default().rows.push((address.key.clone(), row));
@@ -306,7 +333,7 @@ impl Transactions {
                 false,
             );
         }
-        queue.reservation.insert(Reservation { priority, timelines, member_count, round }).round.is_complete()
+        queue.reservation = Some(Reservation { priority, timelines, remote_rows, member_count, round });
     }
 
     fn release_shared_rows(&mut self, host: &mut Host, queue: &mut Queue) {
@@ -362,7 +389,7 @@ impl Transactions {
                 if host.now.monotonic >= reservation.round.started_at + this.shared.settings.probe_delay {
                     // A timeline may have failed, and execution is what ejects its users.
                     queue.dissolve_forming();
-                    // The reservation may be waiting for a linked member, unless it waits for the decision of a batch.
+                    // The reservation may be waiting for a linked member through other transactions, unless it waits for the decision of a batch.
                     let leader = this.leaders.get(&queue.address.timeline);
                     if !leader.is_some_and(|leader| leader.is_prepared(&queue.address.key)) {
                         this.eject_members(host, queue, |member| member.link.is_some(), &MemberResult::Unknown);
