@@ -12,7 +12,6 @@
 
 use std::{
     ffi::{c_int, c_long},
-    hint::black_box,
     io, thread,
     time::{Duration, Instant},
 };
@@ -78,15 +77,24 @@ fn manage_heap() {
     }
 }
 
-/// Writes to the memory that mimalloc would hand out next, and frees it again.
+/// Makes the memory resident that mimalloc would hand out next. The blocks that locate it are freed first, because
+/// while they are held the other threads take memory beyond them, and fault.
+#[cfg(target_os = "linux")]
 fn fault_in_reserve() {
-    let touch_block = |_| {
-        let mut block = Vec::<u8>::with_capacity(HUGE_PAGE_BYTES);
-        block.spare_capacity_mut().iter_mut().step_by(4096).for_each(|byte| _ = byte.write(0));
-        black_box(block)
-    };
-    drop((0..RESERVE_BYTES / HUGE_PAGE_BYTES).map(touch_block).collect::<Vec<_>>());
+    let allocate_block = |_| std::hint::black_box(Vec::<u8>::with_capacity(HUGE_PAGE_BYTES));
+    let blocks: Vec<_> = (0..RESERVE_BYTES / HUGE_PAGE_BYTES).map(allocate_block).collect();
+    let addresses: Vec<_> = blocks.iter().map(|block| block.as_ptr().addr()).collect();
+    drop(blocks);
+    for address in addresses {
+        let page = std::ptr::without_provenance_mut(address - address % HUGE_PAGE_BYTES);
+        // SAFETY: the advice changes no contents, whoever owns them. It fails where nothing writable is mapped, and
+        // before Linux 5.14.
+        unsafe { libc::madvise(page, 2 * HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
+    }
 }
+
+#[cfg(not(target_os = "linux"))]
+fn fault_in_reserve() {}
 
 #[cfg(target_os = "linux")]
 fn set_huge_pages_enabled(is_enabled: bool) {
