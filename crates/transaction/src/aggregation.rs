@@ -6,6 +6,9 @@
 //!
 //! The announcement is repeated, and doubles as a heartbeat: nobody probes a leader that keeps announcing. Its successor
 //! announces itself as soon as it is elected, which makes every node repeat its outstanding requests.
+//!
+//! An announcement is lost with a relay that has failed. A node that waits for the timeline therefore asks random other
+//! nodes for a newer one, which costs the leader and its replicas nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,14 +47,25 @@ const AGGREGATOR_COUNT: usize = 4;
 /// An aggregator is replaced when this many checks in a row have found no frame from it.
 const MAX_MISSED_CHECKS: u32 = 4;
 
+/// The `epoch` and the `sent_at` of an announcement.
+pub(crate) type AnnouncementVersion = (Epoch, Duration);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Announcement {
     pub timeline: TimelineId,
     pub leader: NodeId,
     pub epoch: Epoch,
+    /// The leader's monotonic time, which orders the announcements of one epoch.
+    pub sent_at: Duration,
     pub aggregators: Vec<NodeId>,
     /// The acceptors of linked members. `None` while members should not be linked.
     pub link_acceptors: Option<[TimelineId; 3]>,
+}
+
+impl Announcement {
+    fn get_version(&self) -> AnnouncementVersion {
+        (self.epoch, self.sent_at)
+    }
 }
 
 /// The recent requests for the timelines that this node leads.
@@ -175,6 +189,10 @@ impl Shared {
             quiet_nodes.extend((*count > 1).then_some(node));
             let is_new = !candidates.contains(&(timeline, node)) && !announcement.aggregators.contains(&node);
             has_changed |= *count >= MAX_MISSED_CHECKS || is_new;
+            if *count >= MAX_MISSED_CHECKS {
+                // It must not be a relay either, least of all for the announcement that replaces it.
+                self.router.set_silent(node, true);
+            }
         }
         // Roots wait for the next announcement for as long as the last one has acceptors.
         let is_due = host.now.monotonic > self.aggregation.announcements[&timeline].1 + ANNOUNCEMENT_INTERVAL;
@@ -233,7 +251,8 @@ impl Shared {
                 .filter(|acceptors| self.are_acceptors_healthy(acceptors))
                 .or_else(|| choose_link_acceptors(self, host, timeline))
         };
-        let announcement = Announcement { timeline, leader: self.node, epoch, aggregators, link_acceptors };
+        let sent_at = host.now.monotonic;
+        let announcement = Announcement { timeline, leader: self.node, epoch, sent_at, aggregators, link_acceptors };
         self.broadcast(nodes, &Reply::Announcement(announcement.clone()));
         if self.aggregation.arrivals.checked_timelines.insert(timeline) {
             self.schedule(host.now, self.settings.probe_delay / 10, Timer::CheckAggregators(timeline));
@@ -247,12 +266,38 @@ impl Shared {
     }
 
     pub fn handle_announcement(&mut self, host: &mut Host, announcement: Announcement) {
-        let Announcement { timeline, leader, epoch, .. } = announcement;
-        if self.aggregation.get_announcement(host, timeline).is_none_or(|latest| latest.epoch <= epoch) {
+        let Announcement { timeline, leader, .. } = announcement;
+        let latest = self.aggregation.get_announcement(host, timeline);
+        if latest.is_none_or(|latest| latest.get_version() <= announcement.get_version()) {
             let now = host.now.monotonic;
             self.aggregation.announcements.retain(|_, (_, time)| now < *time + ANNOUNCEMENT_LIFETIME);
             self.aggregation.announcements.insert(timeline, (announcement, now));
             self.confirm_leader(host, timeline, leader);
+        }
+    }
+
+    /// Asks a random node whether this one has missed an announcement of `timeline`.
+    pub fn request_announcement(&mut self, host: &Host, timeline: TimelineId) {
+        let Some(latest) = self.aggregation.get_announcement(host, timeline) else { return };
+        let request = Body::AnnouncementRequest { timeline, origin: self.node, version: latest.get_version() };
+        let (mut nodes, replicas) = (host.placement.list_nodes(), host.placement.get_replicas(timeline));
+        nodes.retain(|node| *node != self.node && !replicas.contains(node) && !self.router.is_silent(*node));
+        if let Some(&node) = nodes.choose(&mut self.random) {
+            self.send(node, request, false);
+        }
+    }
+
+    /// Sends `node` the announcement of `timeline`, if that is newer than `version`.
+    pub fn share_announcement(
+        &mut self,
+        host: &Host,
+        timeline: TimelineId,
+        node: NodeId,
+        version: AnnouncementVersion,
+    ) {
+        let latest = self.aggregation.get_announcement(host, timeline);
+        if let Some(newer) = latest.filter(|latest| latest.get_version() > version) {
+            self.reply(node, Reply::Announcement(newer.clone()));
         }
     }
 

@@ -217,6 +217,9 @@ impl Transactions {
                 requests.into_iter().for_each(|routed| self.serve_request(host, routed));
             }
             Body::AggregatorCheck { leader } => self.shared.answer_aggregator_check(leader),
+            Body::AnnouncementRequest { timeline, origin, version } => {
+                self.shared.share_announcement(host, timeline, origin, version)
+            }
             Body::Gather(votes) => self.shared.gather_votes(host, *votes),
             Body::Bounce(routed) => self.shared.park_request(host, routed),
             Body::Probe { timeline, origin } => {

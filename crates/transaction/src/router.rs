@@ -8,11 +8,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
     time::Duration,
 };
 
-use rand::seq::IteratorRandom;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rand::{Rng, seq::IteratorRandom};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use vatline_commit::CommitMessage;
 use vatline_model::{Epoch, LeaderStatus, NodeId, TimelineId};
 
@@ -21,7 +22,7 @@ use crate::{
     aggregation::Announcement,
     shared::Shared,
     timers::Timer,
-    wire::{Body, Reply, Request, Routed},
+    wire::{Body, FetchMode, Reply, Request, Routed},
 };
 
 const MAX_PARKED_REQUESTS: usize = 4096;
@@ -117,6 +118,25 @@ impl Router {
         self.probes.get(&timeline).map_or(Health::Healthy, |probe| probe.health)
     }
 
+    /// All requests of one reservation take the same aggregator. A release that overtook its fetch would leave the rows
+    /// reserved until `reservation_timeout`.
+    fn choose_aggregator(
+        &self,
+        host: &Host,
+        aggregators: &[NodeId],
+        request: &Request,
+        random: &mut impl Rng,
+    ) -> Option<NodeId> {
+        let usable =
+            aggregators.iter().copied().filter(|&node| !self.is_silent(node) && !host.timelines.is_suspected(node));
+        let priority = match request {
+            Request::Release(priority) => priority,
+            Request::Fetch(fetch) if let FetchMode::Reserve { priority, .. } = &fetch.mode => priority,
+            _ => return usable.choose(random),
+        };
+        usable.max_by_key(|node| FxBuildHasher.hash_one((priority, node)))
+    }
+
     /// Returns the node to which a request for `timeline` goes now.
     pub fn choose_node(&self, host: &Host, timeline: TimelineId) -> Option<NodeId> {
         if let LeaderStatus::Known(leader) = host.timelines.get_leader_status(timeline) {
@@ -156,10 +176,8 @@ impl Shared {
             && !is_deferrable
             && !matches!(routed.request, Request::Commit(CommitMessage::Vote { .. }))
             && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
-            && let Some(&aggregator) = aggregators
-                .iter()
-                .filter(|&&node| !self.router.is_silent(node) && !host.timelines.is_suspected(node))
-                .choose(&mut self.random)
+            && let Some(aggregator) =
+                self.router.choose_aggregator(host, aggregators, &routed.request, &mut self.random)
         {
             self.send(aggregator, Body::Aggregate { leader, routed }, false);
             return Some(Route::Aggregated { aggregator, epoch });
@@ -321,6 +339,11 @@ impl Shared {
             self.router.probes.remove(&timeline);
             return;
         }
+        if now < probe.asked_at {
+            let delay = settings.probe_delay.min(probe.asked_at - now);
+            self.schedule(host.now, delay, Timer::Probe { timeline, started_at });
+            return self.request_announcement(host, timeline);
+        }
         let has_no_quorum = probe.no_quorum_since.is_some_and(|time| now >= time + settings.unavailability_timeout / 6);
         if has_no_quorum || now >= probe.started_at + settings.unavailability_timeout {
             probe.health = Health::Unavailable;
@@ -362,9 +385,8 @@ impl Shared {
             && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
         {
             // Every node waits for this timeline, and their probes would delay its election.
-            let delay = self.settings.unavailability_timeout * 3 / 4;
-            asked_at += delay;
-            self.schedule(host.now, delay, Timer::Probe { timeline, started_at: now });
+            asked_at += self.settings.unavailability_timeout * 3 / 4;
+            self.schedule(host.now, self.settings.probe_delay / 2, Timer::Probe { timeline, started_at: now });
         } else if is_new {
             // Usually the leader is only slow, so the other replicas are not asked until the first timer.
             silent_leader = self.router.choose_node(host, timeline);

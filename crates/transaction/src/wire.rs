@@ -7,7 +7,7 @@ use vatline_commit::{AttemptId, CommitMessage, Descriptor, QUORUM_SIZE, Report};
 use vatline_model::{Invocation, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 use crate::{
-    aggregation::Announcement,
+    aggregation::{Announcement, AnnouncementVersion},
     cells::{Fetched, RowWork, Work},
     claim::Claim,
     executor::{Amendments, MemberLink},
@@ -62,6 +62,12 @@ pub(crate) enum Body {
         leader: NodeId,
     },
     Gather(Box<Votes>),
+    /// Asks for an announcement of `timeline` that is newer than `version`.
+    AnnouncementRequest {
+        timeline: TimelineId,
+        origin: NodeId,
+        version: AnnouncementVersion,
+    },
 }
 
 /// The kinds of [`Body`] that can be relayed. It is a separate type so that messages cannot nest.

@@ -26,7 +26,7 @@ const MAX_PROBED_TIMELINES: usize = 12;
 pub(super) struct Attempt {
     learner: Learner,
     owner: TaskId,
-    /// The timelines that ballot 0 needs, each with the route of its prepare.
+    /// The timelines that ballot 0 needs, each with the route of its prepare, or of this node's vote.
     routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
     started_at: Duration,
@@ -91,12 +91,14 @@ impl Transactions {
             };
             routes.push((timeline, self.shared.send_request(host, timeline, Request::Prepare(prepare), false)));
         }
-        routes.extend(
-            acceptors[..QUORUM_SIZE]
-                .iter()
-                .filter(|acceptor| linker.is_none() && !works.contains_key(acceptor))
-                .map(|&witness| (witness, None)),
-        );
+        for &witness in
+            acceptors[..QUORUM_SIZE].iter().filter(|acceptor| linker.is_none() && !works.contains_key(acceptor))
+        {
+            // The only vote of a batch of linked members leaves from this node.
+            let is_batch = matches!(descriptor.role, Role::Batch(_));
+            let node = if is_batch { self.shared.router.choose_node(host, witness) } else { None };
+            routes.push((witness, node.map(Route::Direct)));
+        }
         let attempt = Attempt {
             learner: Learner::new(descriptor),
             owner,

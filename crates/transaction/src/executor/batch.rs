@@ -199,6 +199,10 @@ impl Transactions {
         if !are_acceptors_healthy && self.shared.aggregation.get_link_acceptors(host, hot) == Some(link.acceptors) {
             self.shared.announce_aggregators(host, hot, leader.epoch);
         }
+        if !are_acceptors_healthy {
+            // A root that has missed their replacement would link its next member with them too.
+            self.shared.share_announcement(host, hot, link.attempt.executor, Default::default());
+        }
         // A member whose root starts to recover it would abort the batch.
         let age = Duration::from_nanos(self.shared.clock.get_latest().0.saturating_sub(link.attempt.start.0));
         are_acceptors_healthy && age < get_link_timeout(&self.shared.settings) * 3 / 4 && leader.can_link(link.attempt)
