@@ -62,7 +62,12 @@ other work at a load average of 75 to 100, so the times are upper bounds. S3 was
 | Restore from S3 to 5 nodes, until all timelines serve | 32.8 s, 40.3 s | 19.5 s, 17.1 s | 383 MiB, 453 MiB |
 
 The median one-timeline latency was 33 ms during those backups and 22 ms outside them. On so loaded a machine that says
-little; the effect on p99 of a cluster with spare CPU has not been measured, and a backup has no throttle.
+little. On three nodes with a core each, backups in a row raised the p99 from 8 to 15 ms to 50, 76 and 229 ms, although the
+export thread has a lower priority. Each backup of 4,400 timelines caused 2 to 3 checkpoints per node. We did not separate
+the seal, those checkpoints and the reads. A throttle of the reads and a seal in portions are the next things to try.
+
+A test of a salvage from a copied disk found that `status` called such a timeline available: it counted the copy, which
+casts no vote. The salvage then learned of the loss only from its seal's timeout of 20 s.
 
 ## The restore and the key
 

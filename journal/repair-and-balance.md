@@ -33,11 +33,28 @@ Real processes on one 32-core machine that other work overloaded; single runs, w
 | Furlong at 3,000/s, 9 nodes | 70 | Five moves of the hot timeline | 0.5 to 1.1 s each |
 | same, partly after the load had ended | 70 | `node add`; `node drain` | 42 s; 64 s |
 
-Both Furlong runs verified without a violation. 117 s leaves no slack, so the default delay is now 45 s.
+Both Furlong runs verified without a violation. 117 s leaves no slack, so the default delay is now 45 s. With it, Furlong's
+full data was repaired after 75 s on 6 cores at 10,000/s, and after 91 s on 3 cores at 2,000/s.
 
 The guess that more concurrent moves would help was not confirmed. Alternating drains of about 4,000 replicas of idle
 Furlong data, at load averages of 71 to 108, took 36, 23 and 31 s with 64 moves per leader, and 21, 29 and 50 s with 256.
 The default stays at 64.
+
+## Moving a large timeline
+
+Every earlier move had at most a few megabytes. One of 2 GiB ran at 2 MB/s, and could not finish under 4 MB/s of writes,
+because the leader keeps only 384 MiB of entries for it. The throttle was not the limit: the recipient wrote each chunk of
+512 KiB as a checkpoint. Each checkpoint also writes the log's start, the lowest key, so it overlaps the whole first level,
+and every sixth one rewrote up to 256 MiB.
+
+| Option | Result |
+|---|---|
+| Leave the log's start out of such checkpoints | Not built. The library would then move the tables without merging them, and its work per ingestion is quadratic in their number. |
+| Larger chunks | Not built. The sender reads a chunk on its protocol thread. |
+| The recipient acknowledges chunks from a buffer of 32 MiB | Chosen. 22 MiB/s under 1 MB/s of writes. A crash loses the buffer together with the session. |
+
+Under 3 to 4 MB/s of writes on two overloaded cores it reached about 12 MB/s, and we stopped that run at 350 MiB of kept
+entries, with 1.7 of 2 GiB copied. Reading those entries from the log on disk would remove the limit.
 
 ## Leaders by load
 

@@ -33,5 +33,6 @@ On 9 nodes with Furlong's data and SeaweedFS on loopback:
 - With the server stopped and a 64 KiB spool, one node committed 405 MB of log and then answered `overloaded`, to queries
   too. It resumed by itself when the server returned, and all 181 turns were read back and verified.
 
-That outage also showed that the S3 client logs every retry, dozens of lines a second. They are now filtered. The cost in
-commit latency has not been measured; the work is on the checkpoint and upload threads.
+That outage also showed that the S3 client logs every retry, dozens of lines a second. They are now filtered. Spooling does not
+show in the p99. An upload of 4,400 timelines to the log's own disk does, also at a lower thread priority: 12 to 44 ms against
+8 to 15 ms.

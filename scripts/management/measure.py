@@ -271,7 +271,8 @@ def measure_large_state(cluster):
                 is_stopped.set()
         latencies = sorted(latency for client in clients for latency in client.result())
         ranks = {"p50": 0.5, "p99": 0.99, "max": 1}
-        latency_ms = {name: round(1000 * latencies[int(rank * (len(latencies) - 1))], 1) for name, rank in ranks.items()}
+        last_index = len(latencies) - 1
+        latency_ms = {name: round(1000 * latencies[int(rank * last_index)], 1) for name, rank in ranks.items()}
         figures = {"call_count": len(latencies), "latency_ms": latency_ms, "resident_mib": monitor.result() // MIB}
         print_result(name, seconds=seconds, **figures)
 
