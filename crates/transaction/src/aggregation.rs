@@ -75,6 +75,8 @@ struct Arrivals {
     counts: FxHashMap<TimelineId, u32>,
     /// The counts of the window before.
     previous_counts: FxHashMap<TimelineId, u32>,
+    /// When the last counted request of each node arrived.
+    arrival_times: FxHashMap<NodeId, Duration>,
     /// The number of checks since the last frame of each aggregator.
     missed_check_counts: BTreeMap<(TimelineId, NodeId), u32>,
     /// The keys of `missed_check_counts` that have sent no frame yet, and are not announced until they have.
@@ -145,6 +147,7 @@ impl Shared {
             return;
         }
         let (now, Aggregation { arrivals, announcements, .. }) = (host.now.monotonic, &mut self.aggregation);
+        arrivals.arrival_times.insert(routed.origin, now);
         if now > arrivals.counted_since + RATE_WINDOW {
             std::mem::swap(&mut arrivals.counts, &mut arrivals.previous_counts);
             arrivals.counts.clear();
@@ -162,6 +165,12 @@ impl Shared {
         if announcements.get(&routed.timeline).is_none_or(|(_, time)| now > *time + ANNOUNCEMENT_INTERVAL) {
             self.announce_aggregators(host, routed.timeline, epoch);
         }
+    }
+
+    /// Returns true if a request of `node` has arrived within `probe_delay`.
+    pub fn has_recent_arrival(&self, host: &Host, node: NodeId) -> bool {
+        let time = self.aggregation.arrivals.arrival_times.get(&node);
+        time.is_some_and(|&time| host.now.monotonic < time + self.settings.probe_delay)
     }
 
     pub fn record_aggregate(&mut self, aggregator: NodeId) {
@@ -249,11 +258,11 @@ impl Shared {
             let previous = self.aggregation.get_announcement(host, timeline).and_then(|last| last.link_acceptors);
             previous
                 .filter(|acceptors| self.are_acceptors_healthy(acceptors))
-                .or_else(|| choose_link_acceptors(self, host, timeline))
+                .or_else(|| choose_link_acceptors(self, host, timeline, previous))
         };
         let sent_at = host.now.monotonic;
         let announcement = Announcement { timeline, leader: self.node, epoch, sent_at, aggregators, link_acceptors };
-        self.broadcast(nodes, &Reply::Announcement(announcement.clone()));
+        self.broadcast(host, nodes, &Reply::Announcement(announcement.clone()));
         if self.aggregation.arrivals.checked_timelines.insert(timeline) {
             self.schedule(host.now, self.settings.probe_delay / 10, Timer::CheckAggregators(timeline));
         }

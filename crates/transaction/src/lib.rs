@@ -154,7 +154,7 @@ impl Transactions {
         self.shared.detour_outputs(host);
         let is_busy = self.shared.aggregation.is_announcing(host, self.shared.node);
         if std::mem::take(&mut self.shared.is_relaying) || is_busy {
-            self.shared.relay_outputs(is_busy);
+            self.shared.relay_outputs(host, is_busy);
             return false;
         }
         self.executor.has_ready_work()

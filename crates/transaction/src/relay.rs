@@ -28,7 +28,7 @@ impl From<Relayed> for Body {
 impl Shared {
     /// Regroups the pending outputs if they go to many nodes. The messages to one node keep their order.
     /// `is_busy` says that this node leads a timeline with aggregators.
-    pub fn relay_outputs(&mut self, is_busy: bool) {
+    pub fn relay_outputs(&mut self, host: &Host, is_busy: bool) {
         let mut queues: BTreeMap<NodeId, Vec<Relayed>> = BTreeMap::new();
         for output in std::mem::take(&mut self.outputs) {
             match output {
@@ -61,12 +61,14 @@ impl Shared {
         // A relay that has failed unnoticed must not take the messages of the same nodes each time.
         let mut queues: Vec<_> = queues.into_iter().collect();
         queues.shuffle(&mut self.random);
+        // Relays come from the front. After a stall, many replies are for nodes whose failure has caused it.
+        queues.sort_by_cached_key(|&(node, _)| (self.router.is_silent(node), !self.has_recent_arrival(host, node)));
         let mut queues = queues.into_iter();
         while let Some((relay, own_messages)) = queues.next() {
             let group_size = if self.router.is_silent(relay) { 1 } else { group_size };
             let address =
                 |(node, messages): (NodeId, Vec<Relayed>)| messages.into_iter().map(move |message| (node, message));
-            let passed_on: Vec<_> = queues.by_ref().take(group_size - 1).flat_map(address).collect();
+            let passed_on: Vec<_> = queues.by_ref().rev().take(group_size - 1).flat_map(address).collect();
             if !passed_on.is_empty() {
                 self.send(relay, Body::Relay(passed_on), false);
             }
@@ -75,10 +77,10 @@ impl Shared {
     }
 
     /// Sends `reply` to the other `nodes` through relays of its own, because any of those may have failed long ago.
-    pub fn broadcast(&mut self, nodes: Vec<NodeId>, reply: &Reply) {
+    pub fn broadcast(&mut self, host: &Host, nodes: Vec<NodeId>, reply: &Reply) {
         let (own_outputs, sender) = (std::mem::take(&mut self.outputs), self.node);
         nodes.into_iter().filter(|&node| node != sender).for_each(|node| self.reply(node, reply.clone()));
-        self.relay_outputs(false);
+        self.relay_outputs(host, false);
         self.relayed_outputs.append(&mut std::mem::replace(&mut self.outputs, own_outputs));
     }
 

@@ -5,7 +5,7 @@
 
 use rand::Rng;
 use smallvec::SmallVec;
-use vatline_model::TimelineId;
+use vatline_model::{NodeId, TimelineId};
 
 use crate::{Host, router::Health, shared::Shared};
 
@@ -50,14 +50,26 @@ pub(super) fn choose_acceptors(
     chosen.into_inner().ok()
 }
 
-/// Chooses the acceptors of the batches of linked members in `hot`. They are independent of it, if that is possible.
-pub(crate) fn choose_link_acceptors(shared: &mut Shared, host: &Host, hot: TimelineId) -> Option<[TimelineId; 3]> {
+/// Chooses the acceptors of the batches of linked members in `hot`. If possible they are independent of it and of the
+/// failed ones among `previous`, and have no failed replica: a leader serves for a second after it has lost its majority.
+pub(crate) fn choose_link_acceptors(
+    shared: &mut Shared,
+    host: &Host,
+    hot: TimelineId,
+    previous: Option<[TimelineId; 3]>,
+) -> Option<[TimelineId; 3]> {
     let mut chosen = vec![hot];
+    chosen.extend(
+        previous.into_iter().flatten().filter(|&acceptor| shared.router.get_health(acceptor) != Health::Healthy),
+    );
     for _ in 0..3 {
-        let witnesses = draw_witnesses(shared, host)?;
-        chosen.push(choose_independent(shared, host, &chosen, witnesses).filter(|(risk, _)| *risk < usize::MAX)?.1);
+        let mut witnesses: Vec<_> = draw_witnesses(shared, host)?.collect();
+        let has_failed = |&node: &NodeId| shared.router.is_silent(node) || host.timelines.is_suspected(node);
+        witnesses.sort_by_key(|&witness| host.placement.get_replicas(witness).iter().any(has_failed));
+        let best = choose_independent(shared, host, &chosen, witnesses.into_iter());
+        chosen.push(best.filter(|(risk, _)| *risk < usize::MAX)?.1);
     }
-    chosen[1..].try_into().ok()
+    chosen.last_chunk().copied()
 }
 
 fn draw_witnesses(shared: &mut Shared, host: &Host) -> Option<impl Iterator<Item = TimelineId> + use<>> {
