@@ -23,7 +23,7 @@ With all data in the cache, the engine needs about 4 µs per transaction of the 
 Near saturation the protocol threads now take 45 to 49 µs on the separate machine in its fast minutes. That bounds the
 rate at 184,000 to 200,000/s; 198,000/s were committed at an offered 200,000/s, with a hot p99 of 1 s.
 
-## Changes
+## Changes, up to 5f152f0
 
 | Change | Evidence before | After |
 |---|---|---|
@@ -46,7 +46,7 @@ at the baseline's lower rates. Pacing adds up to 0.5 ms per hop above 50% utiliz
 from 4 to 5 ms. Moving 700 to 800 leaderships off the hot node, 10 to 14 s after the load begins, raised the hot p99 of that
 trial to 142 and 318 ms. Transaction messages and requests now wait for the flush of the same iteration.
 
-## What failed, and wrong guesses
+### What failed, and wrong guesses
 
 - **jemalloc.** Its thread cache removes mimalloc's misses, but with `thp:always` only 22 MB stayed in huge pages, and its
   own metadata took 2.6% of the profile. It was not committed.
@@ -61,21 +61,72 @@ trial to 142 and 318 ms. Transaction messages and requests now wait for the flus
   committed easily. A batch has participants on every node, so it collects the stalls of all of them.
 - Counting writes looked like a fair measure of load. But the hottest objects are those whose turns share a write.
 
+## Changes, from 5f152f0 to 0847111
+
+Together: a median of 200,489/s against 113,775/s, in alternating runs on the separate machine. That includes the work
+on the script engine, on group commit and on leader shedding of the same period. The table is from the shared machine
+(family 26, load average 25 to 80), with trials of 6 to 8 s that alternated between two resident clusters or settings.
+
+CPU per transaction is not a constant. An event loop spends its spare time on smaller flushes, and the protocol threads
+took about 42 µs, plus 27 µs for each socket write per transaction. So figures compare only at equal rates.
+
+| Round | Evidence | Change | Gain |
+|---|---|---|---|
+| 1 | Each Raft message was allocated, queued and moved, and each acknowledgement read two cold hash tables of `raft` | One bundle of encoded messages per peer and flush; a steady leader's progress inline (`Stream`); entries hashed when stored; an encoder without `memcpy` for short integers | Replication and all peer encoding: 20.3 to 17.3% of the protocol thread. I had estimated 7 points |
+| 2 | 47% of a node's memory, including its oldest state, was on small pages | `MADV_COLLAPSE` when the heap becomes large | 97% on huge pages. Two clusters side by side: 65.3 to 67.7 µs before against the other's 64.3 to 65.0, and 62.2 to 63.7 after against 62.3 to 63.2; about 2% |
+| 3 | On a saturated node every hop of a purchase waited for 1.5 iterations of up to 1,024 turns | 64 turns per iteration, and a flush every 1 to 4 ms while turns are queued; clients written at most every 2 ms (`server/src/pacing.rs`) | Hot p99 at 210,000/s: 103 and 104 ms, against 466 and 106 ms. No gain at 150,000/s. Those trials wrote to clients every 3 ms, which saved the generator 7 to 10% of its CPU |
+| 4 | `memcmp` took 4.2%, about half of it for the empty column name. The likely cause is the masked AVX-512 load from a dangling pointer | Names are compared by their first byte first. Also fewer table lookups per entry, and a prefetch in the allocator | `memcmp` 2.2%. With the engine's changes, 38.7 to 35.0 µs at 210,000/s |
+| 5 | In 6 s, protocol threads waited 4 to 12 ms behind each other 572 times, and behind checkpoints and compaction 249 times, while every core was about 15% idle | A busy node of a local cluster reserves a core (`cli/src/affinity.rs`) | Hot p50 at 210,000/s: 75, 56 and 48 ms to 40, 36 and 36 ms; p99 279, 183 and 94 to 188, 81 and 102. No such wait remained in a profile |
+| 6 | The generator's own delay had a p99 of up to 60 ms | It reserves its ledgers, and manages its heap like a node | Reserving alone gave nothing. With both, 6 to 13 ms at 200,000 to 250,000/s; mixed with round 5 |
+| 7 | After the load doubled, protocol threads spent 0.4 s in page faults, while the heap thread held the reserve that it was faulting in | The reserve is freed first, and populated with `madvise` | **Not shown.** The first trial at 200,000/s still failed in 1 of 3 searches on the separate machine, and in 2 of 2 on the shared one |
+
+At low load nothing changed. At 750/s on 9 nodes, in two alternating runs each: 7.9 and 7.9 frames per transaction
+before, 7.8 and 7.9 after; 4.3 syncs; 1.63 to 1.73 ms of CPU; a single's p50 of 1.4 to 1.5 ms.
+
+Blocks above 16 MiB now have mappings of their own. A hot timeline's entry runs of 40 to 80 MiB fragmented the heap: its
+leader grew from 433 to 529 MiB in 10 minutes, and stays at 250 to 316 MiB with the setting.
+
+### Switches
+
+- **`node --reserve-core`** is on in `cluster start` when there are enough cores. It is off for a node started by hand,
+  because nodes in separate network namespaces cannot see each other's reservations. Its cost: the disk threads of 9
+  nodes share 3 cores, and used 2.7 of them at 260,000/s.
+- **Profile-guided optimization** (`scripts/build-with-pgo.sh`): 32.6 and 33.4 µs against 35.9 and 36.6 µs at 200,000/s,
+  trained on the same application with other data. It is not the default, because it needs `llvm-profdata`, two builds
+  and a training run, and a committed profile would go stale with every change.
+
+### What failed, and wrong guesses
+
+- **A thread for TLS and socket writes** was not built. The three cores that looked idle at 130,000/s are not at the
+  target: checkpoints, compaction and log syncs take 8 to 10 µs per transaction, 2 to 2.5 cores at 245,000/s.
+- **Fat LTO with one codegen unit:** 40.7 and 44.2 µs against 42.2 and 43.1 µs at 200,000/s, which is no clear gain, for a
+  build of 8 minutes on busy cores.
+- **Short iterations with a fixed flush interval** of 2 or 3 ms committed 150,000/s of an offered 170,000/s, where long
+  iterations committed 169,000/s in one trial and 140,000/s in another. I concluded that a node that falls behind must
+  be able to batch more, so the interval grows with the backlog.
+- **`SCHED_IDLE` for checkpoints and compaction** cut the log thread's time in the run queue from 14 to 4 s per trial,
+  and did not clearly change latency. A longer pause (1.5 ms) saved 10% of the CPU and raised the hot p50 from 32 to 57 ms.
+- **Huge pages for the code** were refused by this kernel.
+- I took a slow node for an imbalance of leaders. It moved between nodes from trial to trial, with equal request counts,
+  so it is probably the speed of the host's cores. Once a node refuses calls, the generator's repeats triple its requests.
+- Running two or three clusters at once gave CPU figures that agreed within 4% for two equal binaries, but with three
+  the differences in batching hid those between the binaries.
+
 ## What remains
 
-| Part of the protocol thread, at 80,000/s on the shared machine | Share |
+| Part of the protocol thread, at 230,000/s on the shared machine | Share |
 |---|---|
-| Engine, with its reads and writes of the workspace | 22% |
-| The rest of the transaction layer | 33% |
-| Replication | 14% |
-| Sockets and TLS | 16% |
-| Encoding and decoding | 7% |
+| Engine, with its reads and writes of the workspace | 17% |
+| The rest of the transaction layer, with the row cache | 38% |
+| Replication, with the encoding of its messages | 12% |
+| Sockets, TLS and wake-ups | 23% |
+| Other encoding and decoding | 6% |
 
-- No function but `memmove` (5 to 6%) has more than 2.5% in user space. Profile-guided optimization suits such a profile,
-  and was not tried, because `cargo install` cannot use it.
-- By a rough split of the profile, the 8% of purchases take half of the time. Each runs an incomplete pass, and a hot
-  one runs again at the hot leader.
-- Three of the 12 cores are mostly idle. TLS and socket writes could move there.
-- Leaders are also shed while the data set loads, which leaves an imbalance and starts the 60 s cool-down.
+- A purchase sends about 27 messages between transaction layers. Fewer of them is the largest remaining gain.
+- The cost of sockets shrinks with load. At an offered 400,000/s, one trial committed 329,000/s at 26 µs.
+- A lookup in the row cache has three dependent misses. A table with inline slots would save about 2%.
+- Trimming the row history of a hot timeline stalls its leader for 4 to 9 ms.
+- Above the limit, a refusal reached the generator 1.2 s after its scheduled time at p50. Most of that is probably the
+  generator's own queue, whose slots are held by calls that wait to be repeated; the node's part was not measured.
 - The verification query still costs 70 to 130 µs per right. By its code it runs four times, once after each of three
   fetch rounds, and possibly again in the background lane. It could read its root's rows without a round.
