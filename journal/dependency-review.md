@@ -45,6 +45,11 @@ For the dropped class, an automatic rollback was rejected: the new code may have
 its own new classes by then. Retiring at the first search was rejected too, because every refused deploy would then delay
 creations. So the search runs twice.
 
+The retired classes were first kept in memory only, so a node that restarted during the deploy forgot them. Each timeline
+now commits them as a row before it answers, and its next leader reads that row. A record in the cluster map would not
+reach a node that is cut off from the directory. Timelines that are added during the search have no row, so the directory
+then makes the deploy search again, and adds none for up to 2 s, so that the second search is the last.
+
 ## What held
 
 - `lsm-tree` syncs each table and its directory, then the manifest and its directory, and then replaces `current`
@@ -60,7 +65,6 @@ release rejects nested raw values. The substituted value was the real fault.
 
 ## Left as it is
 
-- A node that restarts during a deploy forgets the retired classes. The warning remains for that case.
 - A numbered id that another client repeats without `Retained`, after its owner has acknowledged the result, reads
   `undefined`. The root cannot tell that from a result that it never stored.
 - A built-in function that neither polls nor allocates stalls the protocol thread, which has no watchdog. The list in

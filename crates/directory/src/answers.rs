@@ -45,6 +45,7 @@ impl Answerer {
         load: Load,
         get_transaction_report: impl FnOnce() -> TransactionReport,
     ) {
+        self.retirement.remove_expired_classes(context, replicator);
         // An installation is confirmed only after the node has taken the event.
         if !context.events.is_empty() && !self.questions.is_empty() {
             return context.wake_now();
@@ -66,9 +67,9 @@ impl Answerer {
                 },
                 Question::StoredClasses(classes) => find_stored_classes(replicator, list_led_vats(context), &classes),
                 Question::RetireClasses(classes) => {
-                    self.retirement.set_classes(context, &classes);
+                    self.retirement.retire_classes(context, replicator, &classes);
                     let mut vats = list_led_vats(context);
-                    vats.retain(|&vat| !classes.is_empty() && self.retirement.is_timeline_settled(replicator, vat));
+                    vats.retain(|&vat| !classes.is_empty() && self.retirement.poll_search(replicator, vat));
                     find_stored_classes(replicator, vats, &classes)
                 }
                 Question::Installation(deploy) => Answer::Installation(match &self.install_failure {

@@ -194,15 +194,21 @@ impl Directory {
 
     /// Takes the events of **all** timelines. It is cheap for the `Committed` events of vats.
     #[inline]
-    pub fn handle_timeline_event(&mut self, now: Now, event: TimelineEvent) {
+    pub fn handle_timeline_event(&mut self, now: Now, replicator: &mut Replicator, event: TimelineEvent) {
         match event {
             TimelineEvent::Committed { timeline: TimelineId::DIRECTORY, batch } => {
                 self.leader.iter_mut().for_each(|leader| leader.handle_commit(batch));
                 self.context.wake_now();
             }
-            TimelineEvent::Committed { .. } => {}
-            TimelineEvent::LeadershipGained { timeline, .. } => self.handle_leadership(now, timeline, true),
-            TimelineEvent::LeadershipLost { timeline } => self.handle_leadership(now, timeline, false),
+            TimelineEvent::Committed { timeline, batch } => self.answerer.retirement.handle_commit(timeline, batch),
+            TimelineEvent::LeadershipGained { timeline, .. } => {
+                self.handle_leadership(now, timeline, true);
+                self.answerer.retirement.handle_leadership_gain(&self.context, replicator, timeline);
+            }
+            TimelineEvent::LeadershipLost { timeline } => {
+                self.handle_leadership(now, timeline, false);
+                self.answerer.retirement.handle_leadership_loss(timeline);
+            }
         }
     }
 

@@ -93,9 +93,11 @@ pub enum Command {
         requested_replica_count: u8,
         count: u32,
     },
-    /// Takes effect only if `previous` is still the latest deploy.
+    /// Takes effect only if `previous` is still the latest deploy, and no timeline has escaped the search.
     Deploy {
         previous: DeployNumber,
+        /// The number of timelines that were searched for objects of dropped classes. `None` if it drops none.
+        searched_timeline_count: Option<u32>,
         nonce: u64,
         root_object: ObjectId,
         application: Application,
@@ -123,7 +125,7 @@ pub enum Reply {
     Done,
     Spares(Vec<TimelineId>),
     Progress(Progress),
-    /// Another deploy came first.
+    /// Another deploy came first, or timelines were added after the search.
     DeployConflict,
 }
 
@@ -135,7 +137,7 @@ pub enum Question {
     StoredClasses(Vec<String>),
     Installation(DeployNumber),
     Load,
-    /// Like `StoredClasses`, and the receiver stops creating objects of exactly these classes.
+    /// Like `StoredClasses`, and the receiver stops creating objects of these classes. An empty list reverts that.
     RetireClasses(Vec<String>),
 }
 

@@ -1,56 +1,125 @@
 //! Keeps the old code from creating objects of the classes that a deploy drops.
 //!
 //! A search for such objects is out of date as soon as it ends. So the deploy repeats it while every leader refuses to
-//! create them, and a leader answers for a timeline only when the attempts that it had prepared before are decided.
+//! create them. A leader answers for a timeline only when the attempts that it had prepared before are decided, and the
+//! retirement is committed as a row of that timeline. Every later leader reads the row, also after a restart.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{DeployNumber, Key, KeyRange, KeySpace, Scan, TimelineId, Timelines};
+use vatline_model::{
+    BatchNumber, DeployNumber, Key, KeyRange, KeySpace, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
+    decode_counter, encode_counter,
+};
 
 use crate::context::Context;
 
 /// Outlasts the deploy and every execution of the old code. It also ends the retirement if the deploying node fails.
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// What a timeline must finish before its class counts can be trusted.
+struct Search {
+    /// The batch that writes the row, until it is committed.
+    pending_batch: Option<BatchNumber>,
+    /// The prepared attempts that may precede the retirement.
+    earlier_attempts: Vec<Key>,
+}
+
 #[derive(Default)]
 pub struct Retirement {
-    classes: Vec<String>,
-    /// The deploy that still has the classes.
-    deploy: DeployNumber,
+    /// Each class name, with the last deploy that has the class.
+    classes: BTreeMap<Vec<u8>, DeployNumber>,
     expiry_time: Duration,
-    /// For each searched timeline, the prepared attempts that may precede the retirement.
-    earlier_attempts: BTreeMap<TimelineId, Vec<Key>>,
+    /// The led timelines that have the row.
+    timelines: BTreeMap<TimelineId, Option<Search>>,
 }
 
 impl Retirement {
-    /// Replaces the retired classes. An empty list ends the retirement.
-    pub fn set_classes(&mut self, context: &Context, classes: &[String]) {
+    /// Retires `classes`. An empty list reinstates those that the current deploy has.
+    pub fn retire_classes(&mut self, context: &Context, timelines: &mut impl Timelines, classes: &[String]) {
         let deploy = context.map.deploy_number();
-        if self.classes != classes || self.deploy != deploy || context.now >= self.expiry_time {
-            *self = Self { classes: classes.to_vec(), deploy, ..Self::default() };
+        if classes.is_empty() {
+            self.classes.retain(|_, last_deploy| *last_deploy < deploy);
+            return self.rewrite_rows(timelines);
         }
-        self.expiry_time = context.now + RETIREMENT_TIMEOUT;
+        classes.iter().for_each(|class| self.add_class(context, class.as_bytes(), deploy));
     }
 
     pub fn contains(&self, context: &Context, class_name: &[u8]) -> bool {
-        let is_deployed_again = || {
-            let later_deploy = context.map.deploy().filter(|deploy| deploy.number > self.deploy);
-            later_deploy.is_some_and(|deploy| {
-                deploy.application.classes.iter().any(|class| class.name.as_bytes() == class_name)
-            })
-        };
-        context.now < self.expiry_time
-            && self.classes.iter().any(|class| class.as_bytes() == class_name)
-            && !is_deployed_again()
+        self.classes.get(class_name).is_some_and(|&last_deploy| {
+            let later_deploy = context.map.deploy().filter(|deploy| deploy.number > last_deploy);
+            let mut later_classes = later_deploy.into_iter().flat_map(|deploy| &deploy.application.classes);
+            !later_classes.any(|class| class.name.as_bytes() == class_name)
+        })
     }
 
-    /// Returns true if the led `timeline` has no undecided attempt that could create an object of a retired class.
-    pub fn is_timeline_settled(&mut self, timelines: &mut impl Timelines, timeline: TimelineId) -> bool {
-        let attempts = self.earlier_attempts.entry(timeline).or_insert_with(|| {
+    /// Starts the search of the led `timeline`. Returns true once it can create no further object of a retired class.
+    pub fn poll_search(&mut self, timelines: &mut impl Timelines, timeline: TimelineId) -> bool {
+        let row = self.encode_row();
+        let is_stored = timelines.read_row(timeline, &get_key()) == row;
+        let entry = self.timelines.entry(timeline).or_default();
+        let Some(Search { pending_batch, earlier_attempts }) = entry.as_mut().filter(|_| is_stored) else {
             let scan = Scan::forward(KeyRange::from_space(KeySpace::Prepared), u32::MAX);
-            timelines.scan_rows(timeline, &scan).into_iter().map(|(key, _)| key).collect()
-        });
-        attempts.retain(|key| !timelines.read_row(timeline, key).is_empty());
-        attempts.is_empty()
+            let earlier_attempts = timelines.scan_rows(timeline, &scan).into_iter().map(|(key, _)| key).collect();
+            *entry = Some(Search { pending_batch: Some(write_row(timelines, timeline, row)), earlier_attempts });
+            return false;
+        };
+        earlier_attempts.retain(|key| !timelines.read_row(timeline, key).is_empty());
+        pending_batch.is_none() && earlier_attempts.is_empty()
     }
+
+    #[inline]
+    pub fn handle_commit(&mut self, timeline: TimelineId, batch: BatchNumber) {
+        if let Some(Some(search)) = self.timelines.get_mut(&timeline) {
+            search.pending_batch.take_if(|pending| *pending <= batch);
+        }
+    }
+
+    /// Takes over the retirement that `timeline` stores, for a whole [`RETIREMENT_TIMEOUT`].
+    pub fn handle_leadership_gain(&mut self, context: &Context, timelines: &mut impl Timelines, timeline: TimelineId) {
+        for (class, last_deploy) in timelines.read_row(timeline, &get_key()).columns() {
+            self.add_class(context, class, DeployNumber(decode_counter(Some(last_deploy)) as u32));
+            self.timelines.insert(timeline, None);
+        }
+    }
+
+    pub fn handle_leadership_loss(&mut self, timeline: TimelineId) {
+        self.timelines.remove(&timeline);
+    }
+
+    pub fn remove_expired_classes(&mut self, context: &Context, timelines: &mut impl Timelines) {
+        if !self.classes.is_empty() && context.now >= self.expiry_time {
+            self.classes.clear();
+            self.rewrite_rows(timelines);
+        }
+    }
+
+    fn add_class(&mut self, context: &Context, class_name: &[u8], deploy: DeployNumber) {
+        let last_deploy = self.classes.entry(class_name.to_vec()).or_default();
+        *last_deploy = deploy.max(*last_deploy);
+        self.expiry_time = context.now + RETIREMENT_TIMEOUT;
+    }
+
+    /// Follows the removal of classes, which also invalidates every search.
+    fn rewrite_rows(&mut self, timelines: &mut impl Timelines) {
+        let row = self.encode_row();
+        self.timelines.retain(|&timeline, search| {
+            *search = None;
+            write_row(timelines, timeline, row.clone());
+            !row.is_empty()
+        });
+    }
+
+    fn encode_row(&self) -> Row {
+        let cells: Vec<_> = self.classes.iter().map(|(name, deploy)| (name, encode_counter(deploy.0.into()))).collect();
+        Row::default().with_changes(cells.iter().map(|(name, cell)| (&name[..], Some(&cell[..]))))
+    }
+}
+
+fn get_key() -> Key {
+    Key::new(KeySpace::RetiredClasses)
+}
+
+fn write_row(timelines: &mut impl Timelines, timeline: TimelineId, row: Row) -> BatchNumber {
+    timelines.write_row(timeline, get_key(), row);
+    timelines.request_commit(timeline, Timestamp::default(), Urgency::Immediate)
 }

@@ -31,6 +31,8 @@ pub enum KeySpace {
     Result = 0x0a,
     /// One row, whose key is this byte alone. It exists once a transaction has claimed the timeline as a vat.
     VatClaim = 0x0b,
+    /// One row, with a column for each class that a recent deploy drops.
+    RetiredClasses = 0x0c,
     /// One row per object, with one column per field. This space and those above it belong to the [`crate::Engine`].
     Object = 0x10,
     /// Entries of collections.

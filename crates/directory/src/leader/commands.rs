@@ -1,5 +1,7 @@
 //! The effect of each command on the leader's map. A command that is refused changes nothing.
 
+use std::time::Duration;
+
 use vatline_model::{
     DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId,
     admin::directory::{Application, Member, MemberState, Membership, Progress},
@@ -21,6 +23,8 @@ use crate::{
 
 /// Every node keeps 8 bytes per timeline in memory, and each timeline costs its hosts a few kilobytes.
 const MAX_TIMELINE_COUNT: u32 = 10_000_000;
+/// How long a deploy that must repeat its search keeps further timelines from being added.
+const MAX_GRANT_PAUSE: Duration = Duration::from_secs(2);
 
 impl Leader {
     pub(super) fn execute_command(
@@ -34,8 +38,8 @@ impl Leader {
             Command::GrantSpares { requested_replica_count, count } => {
                 return self.grant_spares(context, requested_replica_count, count as usize);
             }
-            Command::Deploy { previous, nonce, root_object, application } => {
-                return self.store_deploy(previous, nonce, root_object, application);
+            Command::Deploy { previous, searched_timeline_count, nonce, root_object, application } => {
+                return self.store_deploy(context, previous, searched_timeline_count, nonce, root_object, application);
             }
             Command::MoveTimeline { timeline, replicas } => return self.move_timeline(timeline, &replicas),
             Command::FinishMoves(moves) => self.finish_moves(&moves),
@@ -100,7 +104,9 @@ impl Leader {
 
     fn store_deploy(
         &mut self,
+        context: &Context,
         previous: DeployNumber,
+        searched_timeline_count: Option<u32>,
         nonce: u64,
         root_object: ObjectId,
         application: Application,
@@ -111,6 +117,11 @@ impl Leader {
         if self.map.deploy_number() != previous {
             return Ok(Reply::DeployConflict);
         }
+        if searched_timeline_count.is_some_and(|count| count < self.map.timeline_count()) {
+            self.grants_paused_until = context.now + MAX_GRANT_PAUSE;
+            return Ok(Reply::DeployConflict);
+        }
+        self.grants_paused_until = Duration::ZERO;
         let class = check_application(&application, self.map.deploy())?;
         let first_root = Reference { timeline: ROOT_TIMELINE, object: root_object, class, facet: None };
         let root = self.map.deploy().map_or(first_root, |deploy| deploy.root);

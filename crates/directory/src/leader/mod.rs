@@ -51,6 +51,8 @@ pub struct Leader {
     replies: Replies,
     proposal: Option<Proposal>,
     next_version_time: Duration,
+    /// Until then, requests for spares are ignored. Their senders repeat them.
+    grants_paused_until: Duration,
 }
 
 impl Leader {
@@ -71,8 +73,15 @@ impl Leader {
             Spares::load(context, &map, timelines)
         };
         let health = Health::new(context.now);
-        let mut leader =
-            Self { map, spares, health, replies: Replies::new(), proposal: None, next_version_time: context.now };
+        let mut leader = Self {
+            map,
+            spares,
+            health,
+            replies: Replies::new(),
+            proposal: None,
+            next_version_time: context.now,
+            grants_paused_until: Duration::ZERO,
+        };
         leader.propose_edits(context, timelines);
         leader
     }
@@ -85,7 +94,8 @@ impl Leader {
         command: Command,
     ) {
         let is_proposed = self.proposal.as_ref().is_some_and(|proposal| proposal.replies.contains_key(&(sender, id)));
-        if !is_proposed && !self.replies.contains_key(&(sender, id)) {
+        let is_paused = matches!(command, Command::GrantSpares { .. }) && context.now < self.grants_paused_until;
+        if !is_proposed && !is_paused && !self.replies.contains_key(&(sender, id)) {
             let result = self.execute_command(context, sender, command);
             self.replies.insert((sender, id), (version, result));
         }

@@ -40,7 +40,7 @@ enum Step {
         survey: ExchangeId,
         failure: Failure,
     },
-    /// A node that has restarted or was unreachable knows of no retirement, and can have run the old code.
+    /// Verifies the result, since a retirement ends after a timeout.
     RecheckClasses {
         survey: ExchangeId,
         unreachable_nodes: Vec<NodeId>,
@@ -54,6 +54,8 @@ pub struct Deployment {
     /// The deploy that this one replaces.
     previous: DeployNumber,
     dropped_classes: Vec<String>,
+    /// The number of timelines at the start of the last search for objects of `dropped_classes`.
+    searched_timeline_count: Option<u32>,
     is_retiring: bool,
     step: Step,
 }
@@ -103,6 +105,7 @@ impl Deployment {
             nonce,
             previous: DeployNumber(0),
             dropped_classes: Vec::new(),
+            searched_timeline_count: None,
             is_retiring: false,
             step,
         }
@@ -229,6 +232,7 @@ impl Deployment {
         let is_kept = |name: &String| self.application.classes.iter().any(|class| class.name == *name);
         self.dropped_classes = deployed_classes.map(|class| class.name.clone()).filter(|name| !is_kept(name)).collect();
         if self.dropped_classes.is_empty() {
+            self.searched_timeline_count = None;
             self.start_storing(context, exchanges);
         } else {
             self.start_class_check(context);
@@ -238,6 +242,7 @@ impl Deployment {
 
     fn start_class_check(&mut self, context: &mut Context) {
         let unchecked = context.map.live_assignments().skip(1).map(|(timeline, _)| timeline).collect();
+        self.searched_timeline_count = Some(context.map.timeline_count());
         let deadline = context.now + CLASS_CHECK_TIMEOUT;
         self.step = Step::CheckClasses { survey: None, unchecked, next_round: context.now, deadline };
         context.wake_now();
@@ -255,8 +260,14 @@ impl Deployment {
     }
 
     fn start_storing(&mut self, context: &Context, exchanges: &mut Exchanges) {
-        let Self { previous, nonce, root_object, .. } = *self;
-        let command = Command::Deploy { previous, nonce, root_object, application: self.application.clone() };
+        let Self { previous, searched_timeline_count, nonce, root_object, .. } = *self;
+        let command = Command::Deploy {
+            previous,
+            searched_timeline_count,
+            nonce,
+            root_object,
+            application: self.application.clone(),
+        };
         self.step = Step::Store(exchanges.start_call(context, command, CALL_TIMEOUT + self.get_transfer_time()));
     }
 }

@@ -189,3 +189,79 @@ fn a_dropped_class_is_retired_before_the_deploy_and_its_prepared_objects_are_fou
     deploy(&mut cluster, "three", &["Root", "Account"]).unwrap();
     assert_eq!(count_retirements(&mut cluster, "Account"), 0);
 }
+
+/// Starts a deploy that drops `Account`, and that waits for a prepared attempt in timeline 2.
+fn start_blocked_deploy(cluster: &mut Cluster) {
+    deploy(cluster, "one", &["Root", "Account"]).unwrap();
+    let prepared_key = Key::new(KeySpace::Prepared).with_suffix(b"attempt");
+    assert!(cluster.write_row(TimelineId(2), prepared_key, Row::from_value(b"creates no account")));
+    cluster.send_request(NodeId(1), build_request(1, "two", &["Root"]));
+    cluster.run_for(SECOND);
+}
+
+fn is_retired_at_leader(cluster: &mut Cluster, vat: TimelineId) -> bool {
+    cluster.wait_until(5 * SECOND, |cluster| cluster.find_leader(vat).is_some());
+    cluster.run_for(SECOND / 10);
+    cluster.get_process(cluster.find_leader(vat).unwrap()).directory.is_class_retired(b"Account")
+}
+
+#[test]
+fn a_retirement_survives_a_restart_of_every_node_and_then_expires() {
+    let mut cluster = Cluster::start(5, 10);
+    start_blocked_deploy(&mut cluster);
+    let restart_nodes = |cluster: &mut Cluster| {
+        (1..=5).for_each(|id| cluster.crash_node(NodeId(id)));
+        (1..=5).for_each(|id| cluster.start_node(NodeId(id)));
+    };
+    let vats = (1..=5).map(TimelineId);
+    restart_nodes(&mut cluster);
+    assert!(vats.clone().all(|vat| is_retired_at_leader(&mut cluster, vat)));
+
+    cluster.run_for(90 * SECOND);
+    assert_eq!(count_retirements(&mut cluster, "Account"), 0);
+    restart_nodes(&mut cluster);
+    assert!(!vats.clone().any(|vat| is_retired_at_leader(&mut cluster, vat)));
+}
+
+#[test]
+fn a_deploy_that_drops_a_class_ends_while_vats_are_being_added() {
+    let mut cluster = Cluster::start(5, 12);
+    deploy(&mut cluster, "one", &["Root", "Account"]).unwrap();
+    let start_time = cluster.time;
+    let request = cluster.send_request(NodeId(1), build_request(1, "two", &["Root"]));
+    while cluster.get_process(NodeId(2)).directory.get_report().deploy < 2 {
+        assert!(cluster.time < start_time + 3 * SECOND);
+        cluster.get_process(NodeId(2)).directory.take_spare_vat(None);
+        cluster.run_for(SECOND / 1000);
+    }
+    cluster.wait_for_reply::<DeployReply>(request).unwrap();
+}
+
+/// Pauses the deploying node at each millisecond around the end of its search. The leader of a vat that is added then
+/// could have restarted, and would know of no retirement.
+#[test]
+fn a_deploy_searches_again_if_a_vat_was_added_after_its_search() {
+    let mut stored_count = 0;
+    let delays = (195..230).map(|delay_ms| SECOND / 1000 * delay_ms);
+    for delay in delays.clone() {
+        let mut cluster = Cluster::start(5, 11);
+        deploy(&mut cluster, "one", &["Root", "Account"]).unwrap();
+        let (gateway, node) = (cluster.find_leader(TimelineId::DIRECTORY).unwrap(), NodeId(5));
+        let request = cluster.send_request(node, build_request(1, "two", &["Root"]));
+        cluster.run_for(delay);
+        cluster.get_process(node).is_paused = true;
+        cluster.run_for(SECOND / 10);
+        let report = cluster.get_process(gateway).directory.get_report();
+        if report.deploy == 2 {
+            stored_count += 1;
+            continue;
+        }
+        let vat = cluster.create_vats(gateway, report.timeline_count as usize, None).into_iter().max().unwrap();
+        assert!(u64::from(vat.0) >= report.timeline_count);
+        set_class_count(&mut cluster, vat, "Account", 1);
+        cluster.get_process(node).is_paused = false;
+        let failure = cluster.wait_for_reply::<DeployReply>(request).unwrap_err();
+        assert!(failure.message.starts_with("the deploy drops class Account, which"), "delay={delay:?}: {failure}");
+    }
+    assert!((1..delays.len()).contains(&stored_count), "the sweep missed the end of the search");
+}

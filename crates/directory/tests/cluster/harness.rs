@@ -383,7 +383,7 @@ impl Process {
 
     fn deliver_events(&mut self, now: Now, responses: &mut BTreeMap<u64, ResponseBody>) {
         while let Some(event) = self.replicator.poll_event() {
-            self.directory.handle_timeline_event(now, event);
+            self.directory.handle_timeline_event(now, &mut self.replicator, event);
         }
         while let Some(event) = self.directory.poll_event() {
             match event {
