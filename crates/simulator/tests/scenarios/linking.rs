@@ -272,6 +272,19 @@ fn others_resume_within_2_s_when_any_timeline_loses_its_majority() -> TestResult
 }
 
 #[test]
+fn root_that_missed_the_last_announcement_gets_it_from_another_node() -> TestResult {
+    let mut simulation = start_linking_cluster(1)?;
+    // The partition is too short for an election. The hot timeline is quiet, so it stops announcing meanwhile.
+    simulation.run_for(100 * MILLISECOND)?;
+    simulation.cluster.isolate_node(get_first_leader(&simulation, get_buyer(1)));
+    simulation.run_for(700 * MILLISECOND)?;
+    simulation.cluster.network.heal();
+    let task = submit_purchase(&mut simulation, 1, Duration::ZERO, Vec::new());
+    expect_commit_within(&mut simulation, task, 300 * MILLISECOND)?;
+    simulation.verify()
+}
+
+#[test]
 fn member_whose_keys_depend_on_the_hot_value_commits_without_its_link() -> TestResult {
     let mut simulation = start_linking_cluster(1)?;
     let initial_count = count_linked_members(&simulation);

@@ -14,4 +14,5 @@ mod disks;
 mod group_commit;
 mod linking;
 mod messages;
+mod peak;
 mod support;

@@ -1,0 +1,42 @@
+//! The failure of a saturated hot leader, on machines that pay for each frame.
+//!
+//! Each test has the smallest of 60, 100 and 125 nodes at which its backlog never drains without aggregators.
+
+use std::{ops::Range, time::Duration};
+
+use vatline_simulator::scenario::{PeakFault, PeakOptions, RequestKind, run_peak_scenario};
+
+use crate::support::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Asserts that hot purchases are about as fast `recovery_seconds` after `fault` as before it.
+fn check_recovery(node_count: u32, fault: PeakFault, recovery_seconds: u32) -> TestResult {
+    let fault_offset = PeakOptions::FAULT_OFFSET;
+    let seconds = fault_offset.as_secs() as u32 + recovery_seconds + 1;
+    let options =
+        PeakOptions { node_count, hot_rate: 1200, cold_rate: 0, extra_rate: 500, seconds, fault: Some(fault) };
+    let mut run = run_peak_scenario(0, &options)?;
+    println!("{run}");
+    let get_latency = |percent, offsets: Range<Duration>| {
+        run.get_latency(percent, |sample| sample.kind == RequestKind::HotPurchase && offsets.contains(&sample.offset))
+    };
+    for percent in [50, 99] {
+        let before = get_latency(percent, fault_offset - SECOND..fault_offset - SECOND / 4);
+        let after = get_latency(percent, fault_offset + SECOND * recovery_seconds..Duration::MAX);
+        assert!((Duration::from_millis(1)..SECOND / 5).contains(&before), "percent={percent} before={before:?}");
+        assert!((before / 2..before * 3 / 2).contains(&after), "percent={percent} before={before:?} after={after:?}");
+    }
+    assert!(run.samples.iter().all(|sample| sample.is_successful));
+    run.simulation.verify()
+}
+
+#[test]
+fn hot_purchases_return_to_their_latency_after_the_hot_leader_is_killed() -> TestResult {
+    check_recovery(125, PeakFault::KillHotLeader, 1)
+}
+
+#[test]
+fn hot_purchases_return_to_their_latency_while_the_hot_leader_is_paused() -> TestResult {
+    check_recovery(60, PeakFault::PauseHotLeader, 3)
+}
