@@ -52,6 +52,28 @@ Seeds 200,000 to 299,999 ran on 345c6ce in 397 s. None gave a wrong answer, and 
 
 With both fixes, seeds 500,000 to 599,999 all passed on the code of 88fb184, in 383 s.
 
+## Stalls of a hot cell after a lost majority
+
+`others_resume_within_2_s_when_any_timeline_loses_its_majority` failed with a call of 2,067 ms. The cause was none of the
+suspected waits, but a lost announcement. A sweep of that test, with its five victims per seed, then found four more causes.
+
+| Cause | Fix | Runs | Slowest call | Above 1.5 s |
+|---|---|---|---|---|
+| Before | | 115 | 2,067 ms | 8 |
+| An announcement was lost with a failed relay. A root that missed the last one waited 1.4 s for the next, and one that missed new acceptors kept linking members with the failed ones | A waiting node asks random other nodes. The leader answers such a member with its announcement. A failed aggregator is no relay | 115 | 2,371 ms | 6 |
+| A release overtook its reservation on another aggregator, and the queue waited 500 ms for its own abandoned reservation. Also, a batch whose vote had gone to a failed leader waited for its timeout | One aggregator per reservation. Such a batch is recovered when the successor is known | 115 | 1,873 ms | 4 |
+| After a stall, the failed node that had caused it was the relay of the replies, so a root's members waited for their link timeout | Relays are the nodes with a recent request | 215 | 2,585 ms | 2 |
+| The replacement of a link acceptor was on the same failed nodes, and its leader still answered probes | Acceptors avoid failed nodes, and those of the failed acceptor | 215 | 1,387 ms | 0 |
+
+The remaining 1.39 s is the link timeout, which a member pays if a relay fails just before it gets the reply. The three
+fault tests of `contention.rs` missed their limits in 8 of 63 runs after the first fix, and in none after the last. With
+a paused hot leader on 600 nodes (seed 0), the median hot purchase fell from 433 to 146 ms, and the p99 from 2,106 to 1,873 ms.
+
+Letting a root ask the hot leader for its announcement was rejected: all roots would ask during its election.
+
+`peak.rs` guards aggregation itself. Without it, 1,200 hot purchases per second never drained after a kill on 125 nodes,
+or after a pause on 60. A kill on 60, 100 or 175 nodes did drain, so the size at which it collapses is not a threshold.
+
 ## Options for two voters
 
 Not founding a vat on two nodes would have been one line. But a cluster of three with one node down could then create no
