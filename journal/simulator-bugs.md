@@ -55,7 +55,7 @@ With both fixes, seeds 500,000 to 599,999 all passed on the code of 88fb184, in 
 ## Stalls of a hot cell after a lost majority
 
 `others_resume_within_2_s_when_any_timeline_loses_its_majority` failed with a call of 2,067 ms. The cause was none of the
-suspected waits, but a lost announcement. A sweep of that test, with its five victims per seed, then found four more causes.
+suspected waits, but a lost announcement. A sweep of that test, with its five victims per seed, then found five more causes.
 
 | Cause | Fix | Runs | Slowest call | Above 1.5 s |
 |---|---|---|---|---|
@@ -64,10 +64,12 @@ suspected waits, but a lost announcement. A sweep of that test, with its five vi
 | A release overtook its reservation on another aggregator, and the queue waited 500 ms for its own abandoned reservation. Also, a batch whose vote had gone to a failed leader waited for its timeout | One aggregator per reservation. Such a batch is recovered when the successor is known | 115 | 1,873 ms | 4 |
 | After a stall, the failed node that had caused it was the relay of the replies, so a root's members waited for their link timeout | Relays are the nodes with a recent request | 215 | 2,585 ms | 2 |
 | The replacement of a link acceptor was on the same failed nodes, and its leader still answered probes | Acceptors avoid failed nodes, and those of the failed acceptor | 215 | 1,387 ms | 0 |
+| One of 500 further runs took 2,277 ms. An ordinary timeline that had announced itself lost its majority, and nobody probes such a timeline for 1.2 s, so a batch waited for it | It is suspected once a replica has returned a request and no announcement follows | 1,015 | 1,736 ms | 3 |
 
-The remaining 1.39 s is the link timeout, which a member pays if a relay fails just before it gets the reply. The three
+Most slow calls take 1.39 s. That is the link timeout, which a member pays if a relay fails just before it gets the reply. The three
 fault tests of `contention.rs` missed their limits in 8 of 63 runs after the first fix, and in none after the last. With
 a paused hot leader on 600 nodes (seed 0), the median hot purchase fell from 433 to 146 ms, and the p99 from 2,106 to 1,873 ms.
+The p99 rose from 180 to 210 ms with a killed hot leader, and from 118 to 189 ms with a stalled disk, in one run each.
 
 Letting a root ask the hot leader for its announcement was rejected: all roots would ask during its election.
 

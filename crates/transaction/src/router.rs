@@ -340,6 +340,10 @@ impl Shared {
             return;
         }
         if now < probe.asked_at {
+            // A replica has returned a request, and no successor has announced itself. A batch must not wait for one.
+            if !probe.parked.is_empty() && now >= started_at + settings.suspicion_timeout {
+                probe.health = Health::Suspected;
+            }
             let delay = settings.probe_delay.min(probe.asked_at - now);
             self.schedule(host.now, delay, Timer::Probe { timeline, started_at });
             return self.request_announcement(host, timeline);
