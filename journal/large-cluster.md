@@ -42,7 +42,7 @@ further ablation.
 - **30 machines cannot stand in for 600.** To get 1,200 hot purchases a second there, every machine ran at six times its
   share and was saturated itself. That run was a good stress test and a useless model.
 
-## What sets the limit
+## What set the limit then
 
 In the sixth run, the hot leader's machine was 0 to 13% idle. It received about 2,150 segments a second: 750 from its
 two followers and three aggregators, 330 from the other nodes of its copysets, 480 from all remaining nodes (mostly
@@ -51,20 +51,49 @@ queries), and an estimated 580 from clients, which is the workload's turns in th
 A purchase takes 11 one-way trips and two syncs in sequence, and a turn in one timeline takes 4 and one. With this
 network's median trip of about 1 ms, the medians of 14 ms and 4.5 ms on 30 machines are within a third of that bound.
 
-## The collapse that remains
+## A simulator that can collapse
 
-With the last step, a power loss of one ordinary node collapsed the hot object for the remaining 110 s of a run
-([performance.md](../docs/performance.md#under-faults)). The counts were 213 members per batch, 2.0 executions per
-transaction and 26 frames per hot commit at the leader. From the code, not from a trace: a batch with the failed node ends
-without a verdict, a backlog forms, and members older than 600 ms are ejected. An ejected member reserves every timeline
-that it used, and later releases them, so it sends the hot leader frames directly and not through an aggregator. Members
-in doubt are also exempt from the root's window. The leader's machine has no spare capacity for either.
+With the last step, a power loss of one ordinary node collapsed the hot object for the remaining 110 s of a run: 77,109
+requests got no answer. We had a theory from the code, about the reservations of ejected members, and no way to test it.
 
-## What to try next
+So the simulator got a processor: 240 µs for each frame at both ends, 60 ns per byte, and a stall of up to 32 ms twice a
+second. `--peak 600` runs Furlong's purchases on it in about 30 s. With 190 µs and rare stalls it was far too kind (hot
+p50 / p99 of 45 / 69 ms against the real 113 / 270). With these costs a killed or paused hot leader never recovered. The
+power loss of an ordinary node did not collapse it, so **our theory of the real collapse remains unconfirmed.** What it
+showed was more general: probes, fetches and retries each had their own way to the hot leader, and only members had aggregators.
 
-1. Let no retry of a member reach the hot leader directly: leave the hot timeline out of its reservation, and have an
-   expired member wait at its root instead of joining again at once.
-2. Move the hot leader's other replicas away, not only its leaderships, and send queries through the aggregators.
-3. Prepare the next batch's participants before the last batch is decided, and let the hot timeline hold back only its
-   vote. The serial part of a batch falls from 8 trips with the slowest of 25 nodes to 4 with fixed ones.
-4. Give the simulator a cost per frame, so that this kind of collapse can be found from a seed.
+| Step | Result in the simulator |
+|---|---|
+| Every request for a busy timeline goes through announced aggregators, and the announcement replaces probes | Killed leader: slowest purchase 0.2 s instead of a collapse. Paused leader: 1.9 s. No gain without a fault, against aggregators for members only |
+| [Linked members](linked-members.md) | Hot p50 / p99 from 71 / 117 to 45 / 83 ms |
+| A second copy of a queued member is dropped, and a batch has at most 768 participants | Not measured alone. A copy aborted its whole batch |
+| Roots wait for a silent leader, instead of sending members that would form one huge batch | No gain that we could separate |
+
+A paused leader remains the hardest case, because its successor starts with 1,400 members and 650 other calls on a
+machine that is 80% busy anyway. Over four seeds the hot p99 of the run was 2.1 to 4.0 s, and all drained. Two earlier
+versions of the simulated clients made it collapse: they repeated requests to a node that was only slow, and paid a frame
+for each response. The real client does neither. We changed the model, and checked the result on real machines.
+
+Aggregators were a new thing that can fail. A leader first replaced one when the others had sent 24 frames, which never
+happens once traffic stops; see [commit-model.md](commit-model.md). Their announcement also shared relays with a batch's
+votes, and a relay that had been dead for 2 s took those with it.
+
+## Packets, not frames
+
+On 150 machines, 45% of the TCP segments were bare acknowledgements, and each costs a tunnel as much as a frame. Both
+changes were measured in one run, on different machines, at 12,500/s with 1,000 hot purchases/s:
+
+| Change | Before | After |
+|---|---|---|
+| A busy leader sends a batch's replies through one relay, and keeps 7 ms between entries for its own turns | 3,557 segments/s, 24% idle | 2,640 segments/s, 40% idle |
+| Quiet connections are put back into delayed-acknowledgement mode | 8,368 segments/s on an ordinary machine, with the tunnel's | 7,337 |
+
+Purchases did not get faster (34 / 87 and 36 / 90 ms), and the hot timeline's own turns went from 5.5 / 35 to 8.5 / 28 ms.
+The gain is headroom for the four times as many client requests that the hot leader gets at 50,000/s.
+
+With four nodes on each of those machines, the same load gave 82 / 315 ms. The hot leader shared its core with replicas
+of its own acceptors.
+
+## What sets the limit now
+
+LIMIT

@@ -39,7 +39,15 @@ It takes 19 one-way trips instead of 17, and only 6 of them, among fixed nodes, 
 
 ## Measurements
 
-ABLATION
+`vatline-simulator --peak 600`, seeds 0 to 2, with temporary switches in one binary:
+
+| Variant | Hot purchase p50 / p99 ms | Other turns of the hot timeline |
+|---|---|---|
+| Neither aggregators nor links | collapse, 100 / 405, 97 / 477 | collapse, 39 / 191, 32 / 280 |
+| Aggregators | 72 / 125, 71 / 116, 69 / 117 | 13 / 45, 11 / 26, 10 / 30 |
+| Aggregators and links | 48 / 91, 45 / 83, 44 / 83 | 11 / 42, 10 / 23, 9 / 26 |
+
+A purchase without the hot cell took 15 / 38 ms in all of them.
 
 | Real machines with one core, p50 / p99 ms | Ordinary batches | Linked |
 |---|---|---|
