@@ -30,7 +30,8 @@ marked hot. Frames are all those of the hot leader, including its share of the o
   thousands of attempts, and unrelated turns of that node time out too.
 - **`Counter`** has the lowest median, since no purchase waits for another, but it has no limit check and no serial number.
   Each purchase is its own attempt at the hot timeline. One run at 4,000/s collapsed, with 26 attempts per commit and 558
-  `timeline_unavailable` aborts. Its cause was not found; the machine's load average was 31.
+  `timeline_unavailable` aborts. Its cause was not found; the machine's load average was 31. Four later runs, at
+  6069ac0, had a p99 of 21 to 43 ms.
 - **Group commit** costs about 3 ms more than `Counter` at 1,200/s and needs no change to the application, so it is the
   default, and `Counter` remains for code that commutes.
 - **The one-round commit** makes each timeline its own acceptor: the executor decides when every vote is durable. It saves

@@ -96,4 +96,30 @@ of its own acceptors.
 
 ## What sets the limit now
 
-LIMIT
+At 50,000/s on 600 machines, over 10 minutes, hot purchases took 67 / 251 ms. Within a typical second their p99 was about
+135 ms; the rest comes from stalls of 300 to 670 ms, in most minutes, which we did not trace. The hot leader's
+machine was 6% idle, with 23% steal. A batch had 26 members, so it took 22 ms instead of the 9 ms on 150 machines.
+
+| The hot leader's segments per second, in and out | |
+|---|---|
+| Clients: the workload's 500 turns in the hot timeline | 1,250 |
+| Relays, announcements and all other nodes | 710 |
+| Aggregators | 500 |
+| Followers | 430 |
+| Acceptors | 150 |
+
+It sent 4.4 MB/s, mostly amendments. The one-timeline p99 of 34 ms is probably that of the most popular right, whose leader
+gets 2,800 requests a second from 20 clients; we did not measure that node.
+
+Single faults no longer collapse the hot object. Two cases still take long, and neither was traced: the return of the
+hot leader (6 s, then 1 s after the fixes in [simulator-bugs.md](simulator-bugs.md)), and a partition of 10 nodes (35 s, then
+15 s and 17 s more at its end). In the first partition the other turns of the hot timeline recovered within about 6 s, so the
+leader was available and its queue was not.
+
+## What to try next
+
+1. Add a partition that spreads link by link to the peak scenario, and a leader that returns. Suspects are retried members,
+   which are not linked, so one unreachable participant costs their batch 450 ms; and acceptors or aggregators among the 10.
+2. Send amendments as differences.
+3. Have clients keep a minimum distance between frames to a saturated node.
+4. Trace the stalls of the 10-minute run. The hot leader's checkpoints are the first suspect.

@@ -51,14 +51,15 @@ A purchase without the hot cell took 15 / 38 ms in all of them.
 
 | Real machines with one core, p50 / p99 ms | Ordinary batches | Linked |
 |---|---|---|
-| 600 nodes, Furlong at 50,000/s | 113 / 270 (60 s, f018ecd) | REAL600 |
+| 600 nodes, Furlong at 50,000/s | 113 / 270 (60 s, f018ecd) | 67 / 251 (600 s, 2d529ca) |
 | 150 nodes, 12,500/s with 1,000 hot purchases/s | Not measured | 34 / 87, 36 / 90 |
 | 150 nodes, `bench hot-object`, 1,200/s | Not measured | 32 / 49, 31 / 56, 29 / 47 |
 | The same, 4,000/s | Not measured | 86 / 687, 29 / 62, 35 / 98 |
 | 30 nodes, `bench hot-object` | 69 / 158 at 4,000/s | 30 / 57, 27 / 53 at 1,200/s |
 
 The first row also includes the other changes in [large-cluster.md](large-cluster.md). Each run of `bench hot-object`
-has a new hot timeline on another machine; we did not examine the one with 687 ms.
+has a new hot timeline on another machine; we did not examine the one with 687 ms. **On 600 machines the p99 barely
+moved,** although the simulator had promised a third less. The hot leader was saturated there, by bytes that linking added.
 
 ## Costs
 
