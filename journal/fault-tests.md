@@ -173,3 +173,19 @@ once a node has crashed, and gives later steps 10 s after the first incident, so
 **Promises without a check** were found by listing those of the README and the docs: dead letters, timers that fire early,
 phantoms, backups, planned operations that fail no request, repair, drains and a lost directory. The creation of vats stays
 with the simulator: a new vat could land on the two nodes that `lose-majority` stops.
+
+## Nine separate machines, at 16031f2
+
+One run of `vatline-faults load` on 9 one-core machines, with a fault plan that the reviewer of this entry wrote: 168,002
+operations, and no violation in any of the 14 checks. It included real power loss of one and of all nodes, partitions, empty,
+old and rolled-back disks, a lost node, a slow disk, packet loss and a clock step.
+
+| Fault of the hot leader | Commit gap, ms | Slowest write over several timelines, ms |
+|---|---|---|
+| Kill | 160 | 356 |
+| Pause | 1,313 | 1,697 |
+| Power loss | 1,020 | 1,964 |
+| Isolation | 1,349 | 1,968 |
+
+Nine nodes never use aggregators or linked members. Those are covered by the model, by Furlong's verification on 150 and
+600 machines under faults, and by the simulator: seeds 700000 to 799999 passed on this commit, with 127,888 linked members.
