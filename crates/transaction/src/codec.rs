@@ -1,14 +1,15 @@
 //! The disk format of this layer's own rows: one column that holds a format version and a postcard value.
 
 use serde::{Serialize, de::DeserializeOwned};
-use vatline_model::Row;
+use vatline_model::{Row, append_encoded};
 
 const FORMAT_VERSION: u8 = 1;
 
 pub(crate) fn encode_cell(value: &impl Serialize) -> Vec<u8> {
     let mut encoded = Vec::with_capacity(256);
     encoded.push(FORMAT_VERSION);
-    postcard::to_extend(value, encoded).expect("serializing to memory cannot fail")
+    append_encoded(&mut encoded, value);
+    encoded
 }
 
 /// # Panics

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatline_model::{
     Epoch, ErrorCode, Failure, Invocation, InvocationKind, Lane, LeaderStatus, Message, Reference, SessionId,
     TimelineId, TransactionId, Urgency,
-    client::{CallKind, ResponseBody},
+    client::{CallKind, MAX_ACKNOWLEDGED_COUNT, ResponseBody},
 };
 
 use super::{Origin, Phase, Snapshot, Transaction};
@@ -17,9 +17,6 @@ use crate::{
     outcomes::OutcomeId,
     router::Health,
 };
-
-/// Further numbers of one request are ignored, and their results expire.
-const MAX_ACKNOWLEDGED_COUNT: usize = 16_384;
 
 /// What a transaction invokes.
 pub(crate) struct Target {
