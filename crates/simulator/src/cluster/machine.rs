@@ -69,6 +69,8 @@ pub struct Machine {
     pub wall_clock_origin: Duration,
     /// With `None`, frames and syncs take no CPU time.
     pub processor: Option<Processor>,
+    /// While true, the requests of clients are lost.
+    pub is_unreachable_by_clients: bool,
     /// While true, log syncs and checkpoints do not complete.
     pub(super) is_disk_stalled: bool,
     /// True once the disk may have been damaged on purpose. Otherwise a report of damage is a bug.
@@ -135,6 +137,7 @@ impl Machine {
             data_directory: DataDirectory::new(seed),
             wall_clock_origin: WALL_CLOCK_ORIGIN,
             processor: None,
+            is_unreachable_by_clients: false,
             is_disk_stalled: false,
             may_be_damaged: false,
             is_powered: true,
@@ -148,7 +151,7 @@ impl Machine {
     }
 
     pub fn is_responsive(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| !process.is_paused)
+        !self.is_unreachable_by_clients && self.process.as_ref().is_some_and(|process| !process.is_paused)
     }
 
     /// Executes the outstanding checkpoint, if there is one.

@@ -174,6 +174,9 @@ impl Cluster {
 
     /// Returns false, as for a refused connection, if the node is not running.
     pub fn send_request(&mut self, node: NodeId, is_operator: bool, request: Request) -> bool {
+        if self.get_machine(node).is_unreachable_by_clients {
+            return true;
+        }
         let latency = self.network.draw_latency(&mut self.rng);
         self.schedule(node, latency, ProcessEvent::Input(Input::Request { is_operator, request: Box::new(request) }));
         self.get_machine(node).is_running()

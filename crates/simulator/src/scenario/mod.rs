@@ -2,6 +2,7 @@
 
 mod outage;
 mod peak;
+mod peak_fault;
 mod scale;
 mod settings;
 mod statistics;
@@ -9,7 +10,8 @@ mod statistics;
 use std::time::Duration;
 
 pub use outage::run_outage_scenario;
-pub use peak::{PeakFault, PeakOptions, PeakRun, RequestKind, Sample, run_peak_scenario};
+pub use peak::{PeakOptions, PeakRun, RequestKind, Sample, run_peak_scenario};
+pub use peak_fault::PeakFault;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 pub use scale::run_scale_scenario;
 pub use statistics::Statistics;

@@ -8,11 +8,12 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use rand::{Rng, seq::IndexedRandom};
 use vatline_model::{NodeId, TimelineId, client::ResponseBody};
 
+use super::peak_fault::{FaultInjector, PeakFault};
 use crate::{
     Simulation,
     checker::Violation,
     clients::TaskId,
-    cluster::{ClusterOptions, Crash, Processor, Usage},
+    cluster::{ClusterOptions, Processor, Usage},
     workload::{Field, ObjectAddress, Step},
 };
 
@@ -20,18 +21,6 @@ const HOT_CELL: Field = Field { object: ObjectAddress { timeline: TimelineId(7),
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The requests of this first period are not in the summary.
 const WARMUP_TIME: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum PeakFault {
-    KillHotLeader,
-    PauseHotLeader,
-    StallHotLeaderDisk,
-    /// One in a hundred nodes, none with a replica of the hot timeline, loses power.
-    CutPowerOfOthers,
-    /// Two replicas of another timeline lose power.
-    LoseOtherMajority,
-    LoseHotMajority,
-}
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct PeakOptions {
@@ -49,9 +38,15 @@ pub struct PeakOptions {
     pub extra_rate: u32,
     #[arg(long, default_value_t = 4)]
     pub seconds: u32,
-    /// A fault that begins after 2 s, and lasts to the end.
+    /// A fault that begins after 2 s.
     #[arg(long)]
     pub fault: Option<PeakFault>,
+    /// By default the fault lasts to the end.
+    #[arg(long)]
+    pub fault_seconds: Option<u32>,
+    /// Each node applies the start and the end of a partition up to this much later.
+    #[arg(long, default_value_t = 0)]
+    pub spread_seconds: u32,
 }
 
 impl PeakOptions {
@@ -98,10 +93,14 @@ pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Vi
         simulation.cluster.get_machine(node).processor = Some(Processor::new(simulation.rng.random(), start));
     }
 
-    let (mut tasks, mut busiest_nodes) = (Vec::new(), Vec::new());
-    while simulation.time() < start + Duration::from_secs(options.seconds.into()) {
-        if let Some(fault) = options.fault.filter(|_| simulation.time() == start + PeakOptions::FAULT_OFFSET) {
-            inject_fault(&mut simulation, fault, hot_leader);
+    let (mut tasks, mut busiest_nodes, mut injector) = (Vec::new(), Vec::new(), None);
+    let from_seconds = |seconds: u32| Duration::from_secs(seconds.into());
+    while simulation.time() < start + from_seconds(options.seconds) {
+        if let Some((fault, age)) = options.fault.zip(simulation.time().checked_sub(start + PeakOptions::FAULT_OFFSET))
+        {
+            let (hot, max_delay) = ((HOT_CELL.object.timeline, hot_leader), from_seconds(options.spread_seconds));
+            let injector = injector.get_or_insert_with(|| FaultInjector::new(&mut simulation, fault, hot, max_delay));
+            injector.update_cluster(&mut simulation, age, options.fault_seconds.map(from_seconds));
         }
         submit_traffic(&mut simulation, options, &timelines, &mut tasks);
         simulation.run_for(INTERVAL)?;
@@ -159,28 +158,6 @@ fn submit_traffic(
         let time = cluster.time() + rng.random_range(Duration::ZERO..INTERVAL);
         tasks.push((RequestKind::HotTimelineTurn, clients.submit_call(cluster, time, object.timeline, &turn)));
     }
-}
-
-fn inject_fault(simulation: &mut Simulation, fault: PeakFault, hot_leader: NodeId) {
-    let Simulation { rng, clients, cluster, .. } = simulation;
-    let hot_replicas = &clients.placement[HOT_CELL.object.timeline.0 as usize];
-    let is_unrelated = |node: &NodeId| !hot_replicas.contains(node);
-    let unpowered_nodes: Vec<NodeId> = match fault {
-        PeakFault::KillHotLeader => return cluster.crash_node(hot_leader, Crash::Process),
-        PeakFault::PauseHotLeader => return cluster.set_paused(hot_leader, true),
-        PeakFault::StallHotLeaderDisk => return cluster.set_disk_stalled(hot_leader, true),
-        PeakFault::CutPowerOfOthers => {
-            let candidates: Vec<_> = cluster.list_nodes().filter(is_unrelated).collect();
-            candidates.choose_multiple(rng, candidates.len().div_ceil(100)).copied().collect()
-        }
-        PeakFault::LoseOtherMajority => {
-            let candidates: Vec<_> =
-                clients.placement[1..].iter().filter(|nodes| nodes.iter().all(is_unrelated)).collect();
-            candidates.choose(rng).expect("a timeline shares no node with the hot one")[..2].to_vec()
-        }
-        PeakFault::LoseHotMajority => hot_replicas[..2].to_vec(),
-    };
-    unpowered_nodes.into_iter().for_each(|node| cluster.crash_node(node, Crash::PowerLoss));
 }
 
 /// Resets the usage of every node.

@@ -14,8 +14,16 @@ const SECOND: Duration = Duration::from_secs(1);
 fn check_recovery(node_count: u32, fault: PeakFault, recovery_seconds: u32) -> TestResult {
     let fault_offset = PeakOptions::FAULT_OFFSET;
     let seconds = fault_offset.as_secs() as u32 + recovery_seconds + 1;
-    let options =
-        PeakOptions { node_count, hot_rate: 1200, cold_rate: 0, extra_rate: 500, seconds, fault: Some(fault) };
+    let options = PeakOptions {
+        node_count,
+        hot_rate: 1200,
+        cold_rate: 0,
+        extra_rate: 500,
+        seconds,
+        fault: Some(fault),
+        fault_seconds: None,
+        spread_seconds: 0,
+    };
     let mut run = run_peak_scenario(0, &options)?;
     println!("{run}");
     let get_latency = |percent, offsets: Range<Duration>| {
