@@ -311,6 +311,7 @@ impl Shared {
     }
 
     pub fn aggregate_request(&mut self, host: &Host, leader: NodeId, routed: Routed) {
+        self.counters.aggregated_requests_total += 1;
         let aggregation = &mut self.aggregation;
         let is_scheduled = !aggregation.held_requests.is_empty();
         aggregation.held_requests.entry(leader).or_default().push(routed);

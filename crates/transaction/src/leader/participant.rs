@@ -261,6 +261,8 @@ impl Leader {
                     let attempt = record.descriptor.id;
                     let key = get_attempt_key(KeySpace::Acceptor, attempt);
                     if is_new {
+                        shared.counters.accepted_batches_total +=
+                            u64::from(matches!(record.descriptor.role, Role::Batch(_)));
                         host.timelines.insert_row(self.timeline, key, encode_row(&record));
                         self.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(attempt));
                     } else {
