@@ -2,7 +2,7 @@
 
 use vatline_model::TimelineId;
 
-use crate::{Ballot, Decision};
+use crate::{Ballot, CommitMessage, Decision, Descriptor};
 
 /// With three acceptors, a phase ends when a second one answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -14,12 +14,23 @@ enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Recovery {
     pub ballot: Ballot,
+    /// An acceptor has promised a higher ballot, or knows the attempt under another name.
+    pub is_superseded: bool,
     phase: Phase,
 }
 
 impl Recovery {
     pub fn new(ballot: Ballot) -> Self {
-        Self { ballot, phase: Phase::Promising { first: None } }
+        Self { ballot, is_superseded: false, phase: Phase::Promising { first: None } }
+    }
+
+    /// Returns what the current phase asks of each acceptor.
+    pub fn create_request(&self, descriptor: &Descriptor) -> CommitMessage {
+        let (descriptor, ballot) = (descriptor.clone(), self.ballot);
+        match self.phase {
+            Phase::Promising { .. } => CommitMessage::Phase1a { descriptor, ballot },
+            Phase::Accepting { decision, .. } => CommitMessage::Phase2a { descriptor, ballot, decision },
+        }
     }
 
     /// Returns the value for phase 2 when a quorum has promised. It does so at most once.

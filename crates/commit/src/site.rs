@@ -233,21 +233,19 @@ impl Site {
         effects.push(Effect::Report { attempt, report: Report::Refused, gate: Gate::Commit });
     }
 
-    /// Starts a new ballot, if `attempt` is prepared here.
+    /// Starts a ballot, if `attempt` is prepared here. A ballot that can still succeed is repeated instead, so that a slow
+    /// site keeps its progress.
     pub fn start_recovery(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
         let Some(prepared) = self.prepared.get_mut(&attempt) else { return };
-        self.highest_round += 1;
-        let ballot = Ballot { round: self.highest_round, timeline: self.timeline, epoch: self.epoch };
-        prepared.recovery = Some(Recovery::new(ballot));
+        let recovery = prepared.recovery.take().filter(|recovery| !recovery.is_superseded).unwrap_or_else(|| {
+            self.highest_round += 1;
+            Recovery::new(Ballot { round: self.highest_round, timeline: self.timeline, epoch: self.epoch })
+        });
         // If the vote for a batch is lost with this leadership, the next leader may link its members in another.
         let gate = if prepared.vote.descriptor.links().is_empty() { Gate::Open } else { Gate::Commit };
         let descriptor = prepared.get_instance();
-        broadcast(
-            descriptor.acceptors,
-            &CommitMessage::Phase1a { descriptor: descriptor.clone(), ballot },
-            gate,
-            effects,
-        );
+        broadcast(descriptor.acceptors, &recovery.create_request(descriptor), gate, effects);
+        prepared.recovery = Some(recovery);
     }
 
     /// Asks the participants that are not known to have finished, if this site has an acceptor record for `attempt`.
@@ -291,12 +289,12 @@ impl Site {
                 self.highest_round = self.highest_round.max(promised.round);
                 // A hot row is locked meanwhile. Every other proposer waits for its timeout, so no two keep interrupting each other.
                 let is_linker = self.get_vote(attempt).is_some_and(|vote| !vote.descriptor.links().is_empty());
-                if is_linker && self.find_proposer(attempt, ballot).is_some() {
+                if self.supersede_ballot(attempt, ballot).is_some() && is_linker {
                     self.start_recovery(attempt, effects);
                 }
             }
             CommitMessage::Linked { member, ballot, batch } => {
-                if let Some(prepared) = self.find_proposer(member, ballot) {
+                if let Some(prepared) = self.supersede_ballot(member, ballot) {
                     prepared.batch = Some(batch);
                     self.start_recovery(member, effects);
                 }
@@ -370,6 +368,13 @@ impl Site {
         } else {
             self.prepared.values_mut().find(has_ballot)
         }
+    }
+
+    /// Like [`Self::find_proposer`], for a ballot that an acceptor has refused.
+    fn supersede_ballot(&mut self, instance: AttemptId, ballot: Ballot) -> Option<&mut Prepared> {
+        let prepared = self.find_proposer(instance, ballot)?;
+        prepared.recovery.as_mut()?.is_superseded = true;
+        Some(prepared)
     }
 
     /// Ends a recovery.

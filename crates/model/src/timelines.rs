@@ -118,4 +118,7 @@ pub trait Timelines {
 
     /// Returns true if the failure detector watches `node` and currently suspects it.
     fn is_suspected(&self, node: NodeId) -> bool;
+
+    /// Transfers the leadership of `timeline`, if another replica can take it now.
+    fn request_handover(&mut self, _timeline: TimelineId) {}
 }

@@ -61,8 +61,8 @@ struct PeerBuffer {
 }
 
 /// Concatenates the messages for each peer, in order, into one frame per flush.
-#[derive(Default)]
 pub(crate) struct Outbox {
+    deferral: Duration,
     buffers: FxHashMap<NodeId, PeerBuffer>,
     due_peers: Vec<NodeId>,
     deferred_peers: BTreeSet<(Duration, NodeId)>,
@@ -71,6 +71,19 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    /// Each node defers for another time, down to half of [`MAX_DEFERRAL`]. Otherwise all nodes that began to defer at one event
+    /// would keep sending to a shared peer at the same moments.
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            deferral: MAX_DEFERRAL - MAX_DEFERRAL / 2048 * (node.0.reverse_bits() >> 22),
+            buffers: FxHashMap::default(),
+            due_peers: Vec::new(),
+            deferred_peers: BTreeSet::new(),
+            full_frames: Vec::new(),
+            report: FrameReport::default(),
+        }
+    }
+
     pub fn push(&mut self, peer: NodeId, message: &impl Serialize) {
         let buffer = self.encode_message(peer, message);
         match std::mem::replace(&mut buffer.schedule, Schedule::Due) {
@@ -81,12 +94,13 @@ impl Outbox {
         self.due_peers.push(peer);
     }
 
-    /// Adds a message that waits for the next [`Self::push`] to `peer`, or for [`MAX_DEFERRAL`].
+    /// Adds a message that waits for the next [`Self::push`] to `peer`, or for up to [`MAX_DEFERRAL`].
     pub fn push_deferrable(&mut self, now: Duration, peer: NodeId, message: &impl Serialize) {
+        let deadline = now + self.deferral;
         let buffer = self.encode_message(peer, message);
         if buffer.schedule == Schedule::Empty {
-            buffer.schedule = Schedule::Deferred(now + MAX_DEFERRAL);
-            self.deferred_peers.insert((now + MAX_DEFERRAL, peer));
+            buffer.schedule = Schedule::Deferred(deadline);
+            self.deferred_peers.insert((deadline, peer));
         }
     }
 
@@ -147,7 +161,7 @@ mod tests {
 
     #[test]
     fn messages_to_one_peer_share_a_frame() {
-        let mut outbox = Outbox::default();
+        let mut outbox = Outbox::new(NodeId(0));
         outbox.push(PEER, &300_u32);
         outbox.push(NodeId(3), &5_u32);
         outbox.push(PEER, &7_u32);
@@ -160,7 +174,7 @@ mod tests {
 
     #[test]
     fn deferrable_message_waits_for_another_message_or_its_deadline() {
-        let mut outbox = Outbox::default();
+        let mut outbox = Outbox::new(NodeId(0));
         outbox.push_deferrable(Duration::ZERO, PEER, &10_u8);
         assert_eq!(drain_frames(&mut outbox, Duration::from_secs(1)), []);
         outbox.push(PEER, &11_u8);
@@ -175,7 +189,7 @@ mod tests {
 
     #[test]
     fn full_frame_is_split_between_messages_in_order() {
-        let mut outbox = Outbox::default();
+        let mut outbox = Outbox::new(NodeId(0));
         let messages = ["a", "b", "c"].map(|letter| letter.repeat(FULL_FRAME_BYTES * 2 / 3));
         messages.iter().for_each(|message| outbox.push(PEER, message));
         let frames = drain_frames(&mut outbox, Duration::ZERO);

@@ -65,7 +65,7 @@ impl Node {
             replicator,
             transactions: Transactions::new(node_id, settings.transaction, derive_seed(&seed, "transactions")),
             engine,
-            outbox: Outbox::default(),
+            outbox: Outbox::new(config.node_id),
             responses: Vec::new(),
             export_jobs: Vec::new(),
             deploy_check_tickets: Vec::new(),

@@ -11,6 +11,7 @@
 
 mod admin;
 mod aggregation;
+mod amendment;
 mod api;
 mod cells;
 mod claim;
@@ -52,6 +53,11 @@ const MAX_RUN_TIME: Duration = Duration::from_millis(2);
 /// About a millisecond of ordinary turns. Messages that have arrived by then overtake the turns that are still queued.
 const MAX_RUN_STEPS: usize = 64;
 
+/// If turns have waited for n times this long since the last run, the next has n times the limits above. A node whose
+/// sockets take most of its time would otherwise execute almost nothing.
+const MAX_RUN_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_RUN_SCALE: u32 = 16;
+
 pub struct Transactions {
     shared: Shared,
     leaders: FxHashMap<TimelineId, Box<Leader>>,
@@ -59,6 +65,8 @@ pub struct Transactions {
     inputs: Inputs,
     /// `None` until the first call of `run`.
     expiry: Option<Expiry>,
+    /// When `run` last returned with turns still ready.
+    interrupted_at: Option<Duration>,
 }
 
 impl Transactions {
@@ -77,6 +85,7 @@ impl Transactions {
             executor: Executor::new(first_task, random_bytes),
             inputs: Inputs::default(),
             expiry: None,
+            interrupted_at: None,
         }
     }
 
@@ -98,7 +107,9 @@ impl Transactions {
             TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
                 let leader = Box::new(Leader::start(&mut self.shared, host, timeline, epoch, clock));
                 assert!(self.leaders.insert(timeline, leader).is_none(), "timeline={timeline} was gained twice");
-                self.shared.announce_leadership(host, timeline, epoch);
+                let progress = self.compute_progress(host, timeline);
+                self.shared.announce_takeover(host, timeline, epoch, progress);
+                self.shared.announce_leadership(host, timeline);
             }
             TimelineEvent::LeadershipLost { timeline } => {
                 let successor = self.find_other_leader(host, timeline);
@@ -140,21 +151,23 @@ impl Transactions {
         while let Some(mut timers) = self.shared.timers.pop_due(host.now.monotonic) {
             self.drain_in_groups(host, &mut timers, Self::prefetch_timers, Self::handle_timer);
         }
-        self.run_steps(host, EARLY_SLICE_TIME, Self::run_queue);
+        let waiting_time = self.interrupted_at.map_or(Duration::ZERO, |time| host.now.monotonic - time);
+        let scale = (waiting_time.div_duration_f32(MAX_RUN_INTERVAL) as u32).clamp(1, MAX_RUN_SCALE);
+        self.run_steps(host, EARLY_SLICE_TIME, scale, Self::run_queue);
         // A hot row is locked while the messages of its batch wait here.
         let time_budget = if self.shared.is_relaying { MAX_RUN_TIME / 16 } else { MAX_RUN_TIME };
         let mut unprefetched_count = self.executor.iter_admitted().len();
-        self.run_steps(host, time_budget, |this, host| {
+        self.run_steps(host, time_budget, scale, |this, host| {
             if (1..=unprefetched_count).contains(&this.executor.iter_admitted().len()) {
                 this.prefetch_transactions(host);
                 unprefetched_count = this.executor.iter_admitted().len().saturating_sub(PREFETCH_GROUP_SIZE);
             }
             this.run_transaction(host)
         });
+        self.interrupted_at = self.executor.has_ready_work().then_some(host.now.monotonic);
         self.shared.detour_outputs(host);
-        let is_busy = self.shared.aggregation.is_announcing(host, self.shared.node);
-        if std::mem::take(&mut self.shared.is_relaying) || is_busy {
-            self.shared.relay_outputs(host, is_busy);
+        if std::mem::take(&mut self.shared.is_relaying) || self.shared.aggregation.is_announcing() {
+            self.shared.relay_outputs(host);
             return false;
         }
         self.executor.has_ready_work()
@@ -171,16 +184,17 @@ impl Transactions {
         self.shared.outputs.drain(..)
     }
 
-    /// Repeats `step` until it returns false or the engine has run for `time_budget`.
+    /// Repeats `step` until it returns false or the engine has run for `scale` times `time_budget`.
     fn run_steps(
         &mut self,
         host: &mut Host,
         time_budget: Duration,
+        scale: u32,
         mut step: impl FnMut(&mut Self, &mut Host) -> bool,
     ) {
-        let time_limit = host.engine.get_busy_time() + time_budget;
+        let time_limit = host.engine.get_busy_time() + time_budget * scale;
         self.dispatch_loopback(host);
-        for _ in 0..MAX_RUN_STEPS {
+        for _ in 0..MAX_RUN_STEPS * scale as usize {
             let has_run = step(self, host);
             self.dispatch_loopback(host);
             if !has_run || host.engine.get_busy_time() > time_limit {
@@ -213,7 +227,7 @@ impl Transactions {
             Body::Reply(Reply::Announcement(announcement)) => self.shared.handle_announcement(host, announcement),
             Body::Aggregate { leader, routed } => self.shared.aggregate_request(host, leader, routed),
             Body::Aggregated { aggregator, requests } => {
-                self.shared.record_aggregate(aggregator);
+                self.shared.aggregation.record_aggregate(aggregator);
                 requests.into_iter().for_each(|routed| self.serve_request(host, routed));
             }
             Body::AggregatorCheck { leader } => self.shared.answer_aggregator_check(leader),
@@ -228,7 +242,7 @@ impl Transactions {
             Body::Reply(Reply::LeaderReport { timeline, reporter, status, is_serving }) => {
                 self.shared.handle_leader_report(host, timeline, reporter, status, is_serving);
             }
-            Body::Relay(messages) => self.shared.pass_on_messages(messages),
+            Body::Relay(messages) => self.shared.pass_on_messages(host, messages),
         }
     }
 
@@ -267,7 +281,9 @@ impl Transactions {
             }
             Timer::ForwardAggregates => self.shared.forward_aggregates(host),
             Timer::CheckAggregators(timeline) => {
-                self.shared.check_aggregators(host, timeline, self.leaders.get(&timeline).map(|leader| leader.epoch))
+                let progress = self.compute_progress(host, timeline);
+                let epoch = self.leaders.get(&timeline).map(|leader| leader.epoch);
+                self.shared.check_aggregators(host, timeline, epoch, progress)
             }
             Timer::ExpireResults => self.expire_results(host),
         }

@@ -2,17 +2,20 @@
 //!
 //! A batch of n transactions has about 2.5 n participants, and on a large cluster each is on another node. A frame
 //! costs a small machine about 100 µs, so the hot leader would spend most of its time writing sockets. Instead it
-//! writes to about the square root of the destinations, each of which passes on the messages of its group.
+//! writes to about the square root of the destinations, each of which passes on the messages of its group. A busy
+//! leader uses its aggregators for that, because it knows that their links work. The messages to one node keep their order
+//! within one call, but may overtake earlier ones.
 
 use std::collections::BTreeMap;
 
 use rand::seq::{IteratorRandom, SliceRandom};
+use vatline_commit::CommitMessage;
 use vatline_model::{NodeId, TimelineId};
 
 use crate::{
     Host, Output,
     shared::Shared,
-    wire::{Body, PeerMessage, Relayed, Reply},
+    wire::{Body, PeerMessage, Relayed, Reply, Request},
 };
 
 impl From<Relayed> for Body {
@@ -25,11 +28,19 @@ impl From<Relayed> for Body {
     }
 }
 
+/// The messages for each destination, in order.
+type Queues = BTreeMap<NodeId, Vec<Relayed>>;
+
+/// Returns true if a hot row waits for `message` while nothing has failed.
+fn is_urgent(message: &Relayed) -> bool {
+    let Relayed::Request(routed) = message else { return false };
+    !matches!(routed.request, Request::Commit(CommitMessage::Phase1a { .. } | CommitMessage::Phase2a { .. }))
+}
+
 impl Shared {
-    /// Regroups the pending outputs if they go to many nodes. The messages to one node keep their order.
-    /// `is_busy` says that this node leads a timeline with aggregators.
-    pub fn relay_outputs(&mut self, host: &Host, is_busy: bool) {
-        let mut queues: BTreeMap<NodeId, Vec<Relayed>> = BTreeMap::new();
+    /// Regroups the pending outputs if they go to many nodes, or if this node is a busy leader.
+    pub fn relay_outputs(&mut self, host: &Host) {
+        let mut queues = Queues::new();
         for output in std::mem::take(&mut self.outputs) {
             match output {
                 Output::Send {
@@ -45,19 +56,55 @@ impl Shared {
                 other => self.outputs.push(other),
             }
         }
-        let mut group_size = queues.len().isqrt() + 1;
-        if queues.len() < self.settings.min_relay_destinations {
-            // Few frames are worth a further trip only to a busy leader, and not for a request that its hot row waits for.
-            let is_direct = |_: &NodeId, messages: &mut Vec<Relayed>| {
-                !is_busy || messages.iter().any(|message| matches!(message, Relayed::Request(_)))
-            };
-            for (node, messages) in queues.extract_if(.., is_direct) {
-                messages.into_iter().for_each(|message| self.send(node, message.into(), false));
+        self.distribute_messages(host, queues);
+    }
+
+    /// Sends `reply` to the other `nodes`.
+    pub fn broadcast(&mut self, host: &Host, nodes: Vec<NodeId>, reply: &Reply) {
+        let others = nodes.into_iter().filter(|&node| node != self.node);
+        let queues = others.map(|node| (node, vec![Relayed::Reply(reply.clone())])).collect();
+        self.send_as_relayed(|this| this.distribute_messages(host, queues));
+    }
+
+    /// Passes on the messages of a [`Body::Relay`]. A further relay gets fewer destinations, so there is no cycle.
+    pub fn pass_on_messages(&mut self, host: &Host, messages: Vec<(NodeId, Relayed)>) {
+        let mut queues = Queues::new();
+        messages.into_iter().for_each(|(node, message)| queues.entry(node).or_default().push(message));
+        self.send_directly(queues.remove_entry(&self.node));
+        self.send_as_relayed(|this| {
+            if queues.len() < 3 * this.settings.min_relay_destinations {
+                this.send_directly(queues);
+            } else {
+                this.send_through_destinations(host, queues);
             }
-            group_size = queues.len();
-        } else if is_busy {
-            group_size = group_size.max(self.settings.min_relay_destinations);
+        });
+    }
+
+    /// Keeps what `send` outputs from being regrouped again.
+    fn send_as_relayed(&mut self, send: impl FnOnce(&mut Self)) {
+        let own_count = self.outputs.len();
+        send(self);
+        self.relayed_outputs.extend(self.outputs.drain(own_count..));
+    }
+
+    fn distribute_messages(&mut self, host: &Host, mut queues: Queues) {
+        let is_small = queues.len() < self.settings.min_relay_destinations;
+        let mut aggregators = self.aggregation.list_responsive_aggregators();
+        if aggregators.is_empty() {
+            return if is_small { self.send_directly(queues) } else { self.send_through_destinations(host, queues) };
         }
+        let is_direct = |_: &NodeId, messages: &mut Vec<Relayed>| is_small && messages.iter().any(is_urgent);
+        self.send_directly(queues.extract_if(.., is_direct).collect::<Queues>());
+        // An aggregator that has failed unnoticed must not take the messages of the same nodes each time.
+        aggregators.shuffle(&mut self.random);
+        let group_size = queues.len().div_ceil(aggregators.len()).max(self.settings.min_relay_destinations);
+        let mut queues = queues.into_iter();
+        aggregators.into_iter().for_each(|relay| self.send_through_relay(relay, queues.by_ref().take(group_size)));
+    }
+
+    /// Uses about the square root of the destinations as relays for the others.
+    fn send_through_destinations(&mut self, host: &Host, queues: Queues) {
+        let group_size = queues.len().isqrt();
         // A relay that has failed unnoticed must not take the messages of the same nodes each time.
         let mut queues: Vec<_> = queues.into_iter().collect();
         queues.shuffle(&mut self.random);
@@ -65,23 +112,26 @@ impl Shared {
         queues.sort_by_cached_key(|&(node, _)| (self.router.is_silent(node), !self.has_recent_arrival(host, node)));
         let mut queues = queues.into_iter();
         while let Some((relay, own_messages)) = queues.next() {
-            let group_size = if self.router.is_silent(relay) { 1 } else { group_size };
-            let address =
-                |(node, messages): (NodeId, Vec<Relayed>)| messages.into_iter().map(move |message| (node, message));
-            let passed_on: Vec<_> = queues.by_ref().rev().take(group_size - 1).flat_map(address).collect();
-            if !passed_on.is_empty() {
-                self.send(relay, Body::Relay(passed_on), false);
+            if !self.router.is_silent(relay) {
+                self.send_through_relay(relay, queues.by_ref().rev().take(group_size));
             }
-            own_messages.into_iter().for_each(|message| self.send(relay, message.into(), false));
+            self.send_directly([(relay, own_messages)]);
         }
     }
 
-    /// Sends `reply` to the other `nodes` through relays of its own, because any of those may have failed long ago.
-    pub fn broadcast(&mut self, host: &Host, nodes: Vec<NodeId>, reply: &Reply) {
-        let (own_outputs, sender) = (std::mem::take(&mut self.outputs), self.node);
-        nodes.into_iter().filter(|&node| node != sender).for_each(|node| self.reply(node, reply.clone()));
-        self.relay_outputs(host, false);
-        self.relayed_outputs.append(&mut std::mem::replace(&mut self.outputs, own_outputs));
+    fn send_through_relay(&mut self, relay: NodeId, queues: impl Iterator<Item = (NodeId, Vec<Relayed>)>) {
+        let address =
+            |(node, messages): (NodeId, Vec<Relayed>)| messages.into_iter().map(move |message| (node, message));
+        let messages: Vec<_> = queues.flat_map(address).collect();
+        if !messages.is_empty() {
+            self.send(relay, Body::Relay(messages), false);
+        }
+    }
+
+    fn send_directly(&mut self, queues: impl IntoIterator<Item = (NodeId, Vec<Relayed>)>) {
+        for (node, messages) in queues {
+            messages.into_iter().for_each(|message| self.send(node, message.into(), false));
+        }
     }
 
     /// Sends the pending messages for suspected nodes through a third node, because only the link may have failed.
@@ -105,12 +155,5 @@ impl Shared {
                 message.body = Body::Relay(vec![(std::mem::replace(node, relay), relayed)]);
             }
         }
-    }
-
-    /// Passes on the messages of a [`Body::Relay`]. They are not relayed again, which could form a cycle.
-    pub fn pass_on_messages(&mut self, messages: Vec<(NodeId, Relayed)>) {
-        let own_count = self.outputs.len();
-        messages.into_iter().for_each(|(node, message)| self.send(node, message.into(), false));
-        self.relayed_outputs.extend(self.outputs.drain(own_count..));
     }
 }

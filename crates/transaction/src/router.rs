@@ -239,10 +239,7 @@ impl Shared {
     }
 
     /// Tells the nodes that are looking for the leader of `timeline` that this node has become it.
-    pub fn announce_leadership(&mut self, host: &Host, timeline: TimelineId, epoch: Epoch) {
-        if self.aggregation.get_announcement(host, timeline).is_some() {
-            self.announce_aggregators(host, timeline, epoch);
-        }
+    pub fn announce_leadership(&mut self, host: &Host, timeline: TimelineId) {
         let (mut nodes, probed_at) = self.router.watchers.remove(&timeline).unwrap_or_default();
         if host.now.monotonic > probed_at + self.settings.unavailability_timeout {
             nodes.clear();
@@ -262,7 +259,15 @@ impl Shared {
             }
             nodes.insert(origin);
         }
-        self.report_leader(host, timeline, origin, is_serving);
+        // A report would make the node send its requests directly.
+        match self
+            .aggregation
+            .get_current_announcement(host, timeline)
+            .filter(|latest| is_serving && latest.leader == self.node)
+        {
+            Some(announcement) => self.reply(origin, Reply::Announcement(announcement.clone())),
+            None => self.report_leader(host, timeline, origin, is_serving),
+        }
     }
 
     fn report_leader(&mut self, host: &Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {

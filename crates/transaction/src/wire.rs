@@ -262,6 +262,8 @@ pub(crate) struct Member {
     pub hot_rows: Vec<(RowAddress, RowWork)>,
     /// `None` if its other timelines prepare with the batch.
     pub link: Option<MemberLink>,
+    /// Its root links it whenever it knows acceptors for that.
+    pub is_linkable: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -118,7 +118,7 @@ impl Replica {
         true
     }
 
-    fn request_any_transfer(&mut self, context: &mut Context) {
+    pub fn request_any_transfer(&mut self, context: &mut Context) {
         let target = &self.membership().target;
         let get_position =
             |member: &&Member| target.iter().position(|node| *node == member.id.node).unwrap_or(usize::MAX);

@@ -118,6 +118,12 @@ impl Timelines for Replicator {
     }
 
     /// A node suspects itself while its disk is stalled.
+    fn request_handover(&mut self, timeline: TimelineId) {
+        if let Some(replica) = self.replicas.get_mut(&timeline) {
+            replica.request_any_transfer(&mut self.context);
+        }
+    }
+
     fn is_suspected(&self, node: NodeId) -> bool {
         self.context.peers.is_suspected(node) || (self.context.is_disk_stalled && node == self.context.config.node)
     }

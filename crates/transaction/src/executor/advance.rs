@@ -9,8 +9,8 @@ use vatline_model::{
 };
 
 use super::{
-    JobId, Origin, Phase, Transaction, acceptors::Preference, admission::describe_unavailable,
-    attempts::plan_independent, source::LocalSource,
+    JobId, Origin, Phase, Transaction, acceptors::Preference, admission::describe_unavailable, attempts::Plan,
+    source::LocalSource,
 };
 use crate::{
     Host, Output, Transactions,
@@ -212,7 +212,7 @@ impl Transactions {
                 match self.start_attempt(
                     host,
                     transaction.id,
-                    plan_independent(Preference::Prefer(root)),
+                    Plan::Independent(Preference::Prefer(root)),
                     transaction.priority,
                     &works,
                 ) {

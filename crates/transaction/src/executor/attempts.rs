@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use vatline_commit::{AttemptId, Conclusion, Descriptor, Learner, Participants, QUORUM_SIZE, Report, Role};
-use vatline_model::TimelineId;
+use vatline_model::{TimelineId, Timestamp};
 
 use super::{
     Amendments, Phase,
@@ -16,7 +16,6 @@ use crate::{
     cells::Works,
     leader::Freshness,
     router::{Health, Route},
-    shared::Shared,
     timers::Timer,
     wire::{Prepare, Priority, Refusal, Request, TaskId},
 };
@@ -30,22 +29,22 @@ pub(super) struct Attempt {
     routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
     started_at: Duration,
-    /// It is a member, and has been sent to its linker, which is then its only route.
-    is_enqueued: bool,
+    /// Set once it is a member that has been sent to its linker. Nothing waits for `routes` then.
+    enqueued: Option<Enqueued>,
 }
 
-pub(super) struct Plan {
-    pub acceptors: [TimelineId; 3],
-    pub role: Role,
+#[derive(Clone, Copy)]
+struct Enqueued {
+    linker: TimelineId,
+    route: Option<Route>,
+    sent_at: Timestamp,
 }
 
-/// Returns the planner of an attempt that is neither a member nor a batch of linked members.
-pub(super) fn plan_independent(
-    preference: Preference,
-) -> impl FnOnce(&mut Shared, &Host, &[TimelineId]) -> Option<Plan> {
-    move |shared, host, participants| {
-        Some(Plan { acceptors: choose_acceptors(shared, host, participants, preference)?, role: Role::Independent })
-    }
+pub(super) enum Plan {
+    /// Its acceptors are chosen for it.
+    Independent(Preference),
+    /// A linked member or their batch, with the announced acceptors.
+    Fixed([TimelineId; 3], Role),
 }
 
 impl Transactions {
@@ -54,22 +53,28 @@ impl Transactions {
         &mut self,
         host: &mut Host,
         owner: TaskId,
-        create_plan: impl FnOnce(&mut Shared, &Host, &[TimelineId]) -> Option<Plan>,
+        plan: Plan,
         priority: Priority,
         works: &Works,
     ) -> Result<AttemptId, Vec<(TimelineId, Refusal)>> {
-        let participants: SmallVec<[TimelineId; 8]> = works.keys().copied().collect();
-        let Some(Plan { acceptors, role }) = create_plan(&mut self.shared, host, &participants) else {
-            host.placement.request_refresh();
-            return Err(Vec::new());
-        };
-        let linker = if let Role::Member { linker } = role { Some(linker) } else { None };
+        let linker = if let Plan::Fixed(_, Role::Member { linker }) = plan { Some(linker) } else { None };
         for (&timeline, work) in works.iter().filter(|(timeline, _)| Some(**timeline) != linker) {
             if let Some(leader) = self.leaders.get_mut(&timeline) {
                 let checked = leader.check_work(&self.shared, host, work, priority, Freshness::Current);
                 checked.map_err(|refusal| vec![(timeline, refusal)])?;
             }
         }
+        let participants: SmallVec<[TimelineId; 8]> = works.keys().copied().collect();
+        let (acceptors, role) = match plan {
+            Plan::Fixed(acceptors, role) => (acceptors, role),
+            Plan::Independent(preference) => {
+                let Some(acceptors) = choose_acceptors(&mut self.shared, host, &participants, preference) else {
+                    host.placement.request_refresh();
+                    return Err(Vec::new());
+                };
+                (acceptors, Role::Independent)
+            }
+        };
         let id = self.shared.create_attempt_id(host.now);
         let vote_groups =
             if linker.is_none() { self.shared.assign_vote_groups(host, &participants) } else { Vec::new() };
@@ -105,7 +110,7 @@ impl Transactions {
             routes,
             refusals: Vec::new(),
             started_at: host.now.monotonic,
-            is_enqueued: false,
+            enqueued: None,
         };
         self.executor.attempts.insert(id, attempt);
         self.shared.schedule(host.now, self.shared.settings.probe_delay, Timer::Attempt(id));
@@ -122,7 +127,7 @@ impl Transactions {
         let Some(attempt) = self.executor.attempts.get_mut(&id) else { return };
         match attempt.learner.handle_report(report) {
             Some(conclusion) => self.conclude_attempt(host, id, conclusion),
-            None if !attempt.is_enqueued => self.send_prepared_member(host, id),
+            None if attempt.enqueued.is_none() => self.send_prepared_member(host, id),
             None => {}
         }
     }
@@ -135,29 +140,42 @@ impl Transactions {
             unreachable!("the owner of a member is linking");
         };
         let (linker, mut member) = (linking.hot.timeline, linking.member.clone());
-        member.link.iter_mut().for_each(|link| link.timestamp = timestamp);
-        attempt.routes = vec![(linker, self.shared.send_request(host, linker, Request::Enqueue(member), false))];
-        attempt.is_enqueued = true;
+        let sent_at = self.shared.clock.tick(host.now);
+        member.link.iter_mut().for_each(|link| (link.timestamp, link.sent_at) = (timestamp, sent_at));
+        let route = self.shared.send_request(host, linker, Request::Enqueue(member), false);
+        attempt.enqueued = Some(Enqueued { linker, route, sent_at });
+    }
+
+    fn poll_member(
+        &mut self,
+        host: &mut Host,
+        id: AttemptId,
+        started_at: Duration,
+        Enqueued { linker, route, sent_at }: Enqueued,
+    ) {
+        let shared = &mut self.shared;
+        let has_timed_out = host.now.monotonic > started_at + get_link_timeout(&shared.settings)
+            && !shared.is_member_in_backlog(host, linker, id);
+        if has_timed_out || shared.probe_timeline(host, linker) == Health::Unavailable {
+            return self.conclude_attempt(host, id, Conclusion::Unknown);
+        }
+        shared.schedule(host.now, shared.settings.probe_delay / 4, Timer::Attempt(id));
+        // A member is not repeated merely for being late, which would multiply the load of a slow linker.
+        if shared.has_queue_passed(host, linker, sent_at)
+            || (!shared.aggregation.is_stalled(host, linker)
+                && route.is_some_and(|route| shared.has_better_route(host, linker, route)))
+        {
+            self.send_prepared_member(host, id);
+        }
     }
 
     /// Gives up on ballot 0 when a timeline that it needs has failed, instead of leaving the locks to their timeout.
     pub(crate) fn handle_attempt_timer(&mut self, host: &mut Host, id: AttemptId) {
         let Some(attempt) = self.executor.attempts.get(&id) else { return };
-        let shared = &mut self.shared;
-        if attempt.is_enqueued {
-            let (linker, route) = attempt.routes[0];
-            if host.now.monotonic > attempt.started_at + get_link_timeout(&shared.settings)
-                || shared.probe_timeline(host, linker) == Health::Unavailable
-            {
-                return self.conclude_attempt(host, id, Conclusion::Unknown);
-            }
-            shared.schedule(host.now, shared.settings.probe_delay / 4, Timer::Attempt(id));
-            // A member is not repeated merely for being late, which would multiply the load of a slow linker.
-            if route.is_some_and(|route| shared.has_better_route(host, linker, route)) {
-                self.send_prepared_member(host, id);
-            }
-            return;
+        if let Some(enqueued) = attempt.enqueued {
+            return self.poll_member(host, id, attempt.started_at, enqueued);
         }
+        let shared = &mut self.shared;
         // Probing every participant of a large batch costs more than the batch. Its members bring fresh routes instead,
         // and their roots find a failed participant when they fetch from it again.
         let is_probed =

@@ -17,8 +17,7 @@ use vatline_model::{Execution, Key, Row, RowAddress, TimelineId, Urgency};
 use super::{
     Amendments, MemberLink,
     acceptors::Preference,
-    attempts::{Plan, plan_independent},
-    get_link_timeout,
+    attempts::Plan,
     queue::{Queue, Queued},
     source::{LinkedSource, LocalSource},
 };
@@ -40,7 +39,7 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 /// On a large cluster. Each participant gets a frame and stores the list of all, so more would outlast the timeouts.
 const MAX_BATCH_PARTICIPANTS: usize = 768;
 /// The descriptor of a batch holds their amendments, and every message of a recovery holds the descriptor.
-const MAX_LINKED_MEMBERS: usize = 512;
+const MAX_LINKED_MEMBERS: usize = 256;
 /// Linking is suspended when about one in 8 members is prepared in vain.
 const MISMATCH_COST: u32 = 8;
 const MAX_MISMATCH_SCORE: u32 = 4 * MISMATCH_COST;
@@ -89,6 +88,12 @@ pub(super) struct Committing {
     predicted_rows: Option<BTreeMap<RowAddress, Row>>,
 }
 
+impl Committing {
+    pub fn iter_queued(&self) -> impl Iterator<Item = &Queued> {
+        self.members.iter().map(|executed| &executed.queued)
+    }
+}
+
 impl Transactions {
     /// Adds members to the forming batch while `can_continue`. Returns true if it stopped only for lack of time.
     pub(super) fn execute_members(
@@ -133,8 +138,14 @@ impl Transactions {
     ) -> Result<(), (Queued, MemberResult)> {
         let ejected = MemberResult::Ejected { refused_rows: Vec::new() };
         let hot = queue.address.timeline;
-        if queued.member.link.as_ref().is_some_and(|link| !self.can_link(host, hot, link)) {
-            return Err((queued, MemberResult::Unknown));
+        match &queued.member.link {
+            Some(link) if !self.can_link(host, hot, link) => return Err((queued, MemberResult::Unknown)),
+            // A root that has missed the announcement is likely to have failed links, which would delay the whole batch.
+            None if queued.member.is_linkable && self.shared.aggregation.get_link_acceptors(host, hot).is_some() => {
+                self.shared.share_announcement(host, hot, queued.member.priority.executor, Default::default());
+                return Err((queued, ejected));
+            }
+            _ => {}
         }
         let Queue { forming, committing, copies, mismatch_score, .. } = queue;
         let Member { invocation, claim, inputs, may_assume_absence, link, .. } = &mut *queued.member;
@@ -203,9 +214,9 @@ impl Transactions {
             // A root that has missed their replacement would link its next member with them too.
             self.shared.share_announcement(host, hot, link.attempt.executor, Default::default());
         }
-        // A member whose root starts to recover it would abort the batch.
+        // A member that falls below the horizon of an acceptor would abort the batch.
         let age = Duration::from_nanos(self.shared.clock.get_latest().0.saturating_sub(link.attempt.start.0));
-        are_acceptors_healthy && age < get_link_timeout(&self.shared.settings) * 3 / 4 && leader.can_link(link.attempt)
+        are_acceptors_healthy && age < self.shared.settings.horizon_lag * 3 / 4 && leader.can_link(link.attempt)
     }
 
     /// Returns the result of a linked member that needs more than it has prepared. Its next try is not linked.
@@ -244,12 +255,12 @@ impl Transactions {
         let link_count = links.len() as u64;
         let started = match link_acceptors.flatten().filter(|_| !links.is_empty()) {
             Some(acceptors) => {
-                let plan = Plan { acceptors, role: Role::Batch(links) };
-                self.start_attempt(host, queue.id, |_, _, _| Some(plan), priority, &batch.works)
+                let plan = Plan::Fixed(acceptors, Role::Batch(links));
+                self.start_attempt(host, queue.id, plan, priority, &batch.works)
             }
             None if batch.works.keys().eq([&hot]) => return self.commit_local_batch(host, queue, batch, priority),
             None => {
-                self.start_attempt(host, queue.id, plan_independent(Preference::Avoid(hot)), priority, &batch.works)
+                self.start_attempt(host, queue.id, Plan::Independent(Preference::Avoid(hot)), priority, &batch.works)
             }
         };
         match started {
@@ -274,6 +285,7 @@ impl Transactions {
             return self.requeue_batch(host, queue, batch, vec![(hot, refusal)]);
         }
         leader.commit_directly(&mut self.shared, host, &batch.works[&hot]);
+        queue.advanced_at = host.now.monotonic;
         for Executed { queued: Queued { member, .. }, verdict, .. } in batch.members {
             let reply = queue.take_reply(&member, MemberResult::Settled(verdict), &hot_row);
             leader.after_commit(
@@ -303,6 +315,7 @@ impl Transactions {
                 Conclusion::Aborted => return this.requeue_batch(host, queue, batch, refusals),
                 Conclusion::Unknown => queue.copies.clear(),
                 Conclusion::Committed(_) => {
+                    queue.advanced_at = host.now.monotonic;
                     queue.refusal_score = queue.refusal_score.saturating_sub(1);
                     let mut rows = batch.predicted_rows.unwrap_or_default();
                     // A local row has a copy only if it is reserved.

@@ -173,6 +173,7 @@ impl Transactions {
             inputs,
             columns,
             may_assume_absence: !works.is_empty() && transaction.ejection_score < MAX_ASSUMING_EJECTION_SCORE,
+            is_linkable: transaction.is_linkable(hot.timeline, &hot_rows),
             hot_rows,
             leaders: works
                 .keys()
@@ -180,7 +181,9 @@ impl Transactions {
                 .collect(),
             link: None,
         });
-        if let Some(acceptors) = self.find_link_acceptors(host, &transaction, hot.timeline, &member) {
+        if let Some(acceptors) =
+            self.shared.aggregation.get_link_acceptors(host, hot.timeline).filter(|_| member.is_linkable)
+        {
             return self.start_linking(host, transaction, acceptors, Linking { hot, works, member, refusal: None });
         }
         // A stale member aborts its whole batch. The root's rows are the likeliest to change, and reserving them is free.
@@ -209,11 +212,7 @@ impl Transactions {
         else {
             return;
         };
-        let hot = match &mut transaction.phase {
-            Phase::Forwarded { hot, .. } => hot,
-            Phase::Linking(linking) => &linking.hot,
-            _ => return,
-        };
+        let Some(hot) = transaction.phase.get_queue() else { return };
         self.executor.hot_hints.update(host.now, hot.timeline, std::slice::from_ref(&hot.key), hot_row);
         if let Phase::Linking(linking) = &mut transaction.phase {
             let MemberResult::Linked { timestamp, amendments, .. } = &result else {

@@ -7,7 +7,7 @@
 //! The root prepares what its own execution on a copy of the hot row gave. The hot leader executes again. If that changes
 //! nothing but written values, it commits the member, and the decision carries the new values as amendments.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,9 +17,14 @@ use vatline_model::{RowAddress, TimelineId, Timestamp};
 use super::{Phase, Transaction, attempts::Plan};
 use crate::{
     Host, Transactions,
-    cells::{Digest, Work, Works, Write},
+    aggregation::Progress,
+    amendment::{PreparedContent, encode_work},
+    cells::{Digest, RowWork, Work, Works, Write},
     wire::{Member, MemberResult, Refusal},
 };
+
+/// A transaction that batches have ejected this often is no longer linked.
+const MAX_LINKED_EJECTION_SCORE: u32 = 2;
 
 /// What a member has prepared.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +33,8 @@ pub(crate) struct MemberLink {
     pub acceptors: [TimelineId; 3],
     /// The highest of the votes.
     pub timestamp: Timestamp,
+    /// The clock of its root when it was last sent.
+    pub sent_at: Timestamp,
     /// In ascending order of timelines, without the hot one.
     works: Vec<PreparedWork>,
 }
@@ -35,11 +42,11 @@ pub(crate) struct MemberLink {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct PreparedWork {
     timeline: TimelineId,
-    content: Digest,
+    content: PreparedContent,
     guarantees: Digest,
 }
 
-/// For each prepared timeline, the work that replaces the prepared one, if they differ.
+/// For each prepared timeline, how its work has changed, if it has.
 pub(crate) type Amendments = Vec<(TimelineId, Option<Bytes>)>;
 
 #[derive(Debug)]
@@ -49,10 +56,6 @@ pub(super) struct Linking {
     pub member: Box<Member>,
     /// Why the hot leader refused the member. The refusal counts only once it is durable.
     pub refusal: Option<MemberResult>,
-}
-
-fn encode_work(work: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(work).expect("work is serializable")
 }
 
 /// Digests everything that a prepare locks, validates or checks, which is all but the written values.
@@ -76,32 +79,23 @@ impl MemberLink {
             return None;
         }
         let amend = |(prepared, work): (&PreparedWork, &Work)| {
-            let encoded = encode_work(work);
-            if Digest::compute([Some(&encoded[..])]) == prepared.content {
-                return Some((prepared.timeline, None));
-            }
-            (digest_guarantees(work) == prepared.guarantees).then(|| (prepared.timeline, Some(encoded.into())))
+            let amendment = prepared.content.compute_amendment(work);
+            (amendment.is_none() || digest_guarantees(work) == prepared.guarantees)
+                .then_some((prepared.timeline, amendment))
         };
         self.works.iter().zip(works.values()).map(amend).collect()
     }
 }
 
-impl Transactions {
-    /// Returns the acceptors for `member`, if it should be linked. Its root is then among the prepared timelines, so that
-    /// the root's next leader recovers it if this node fails.
-    pub(super) fn find_link_acceptors(
-        &self,
-        host: &Host,
-        transaction: &Transaction,
-        hot: TimelineId,
-        member: &Member,
-    ) -> Option<[TimelineId; 3]> {
-        // Locks on another hot row must not be held in a queue.
-        let is_linkable =
-            transaction.ejection_score == 0 && transaction.get_root() != hot && member.hot_rows.is_empty();
-        self.shared.aggregation.get_link_acceptors(host, hot).filter(|_| is_linkable)
+impl Transaction {
+    /// The root of a linked member must be among its prepared timelines, so that the root's next leader recovers it if this
+    /// node fails. Locks on `other_hot_rows` must not be held in a queue.
+    pub(super) fn is_linkable(&self, hot: TimelineId, other_hot_rows: &[(RowAddress, RowWork)]) -> bool {
+        self.ejection_score < MAX_LINKED_EJECTION_SCORE && self.get_root() != hot && other_hot_rows.is_empty()
     }
+}
 
+impl Transactions {
     pub(super) fn start_linking(
         &mut self,
         host: &mut Host,
@@ -110,28 +104,25 @@ impl Transactions {
         mut linking: Linking,
     ) {
         let linker = linking.hot.timeline;
-        // The member would hold its locks throughout an election. Without a link, hundreds would form one batch after it.
-        if self.shared.aggregation.is_overdue(host, linker) {
+        // The member would hold its locks throughout an election or a stall. Without a link, hundreds would form one batch after it.
+        let progress = self.shared.aggregation.get_current_announcement(host, linker).map(|latest| latest.progress);
+        if progress.is_none_or(|progress| progress == Progress::Stalled) {
             return self.wait_for_timeline(host, transaction, linker);
         }
-        let plan = Plan { acceptors, role: Role::Member { linker } };
-        let attempt = match self.start_attempt(
-            host,
-            transaction.id,
-            |_, _, _| Some(plan),
-            transaction.priority,
-            &linking.works,
-        ) {
+        let plan = Plan::Fixed(acceptors, Role::Member { linker });
+        let attempt = match self.start_attempt(host, transaction.id, plan, transaction.priority, &linking.works) {
             Ok(attempt) => attempt,
             Err(refusals) => return self.retry(host, transaction, &linking.works, refusals),
         };
         let describe_work = |(&timeline, work): (&TimelineId, &std::sync::Arc<Work>)| PreparedWork {
             timeline,
-            content: Digest::compute([Some(&encode_work(work)[..])]),
+            // The root stores the result, which is where the hot row's values usually go.
+            content: PreparedContent::new(work, timeline == transaction.get_root()),
             guarantees: digest_guarantees(work),
         };
         let works = linking.works.iter().filter(|(timeline, _)| **timeline != linker).map(describe_work).collect();
-        linking.member.link = Some(MemberLink { attempt, acceptors, timestamp: Timestamp::default(), works });
+        linking.member.link =
+            Some(MemberLink { attempt, acceptors, timestamp: Timestamp::default(), sent_at: attempt.start, works });
         linking.member.leaders.clear();
         self.suspend(host, transaction, Phase::Linking(Box::new(linking)));
     }
@@ -155,10 +146,4 @@ impl Transactions {
             _ => self.restart_in_doubt(host, transaction),
         }
     }
-}
-
-/// Returns how long a root waits for its member's batch. It is longer than an election of the hot timeline, after which
-/// the member is sent again, because a recovery for each member would keep the acceptors from the next batches.
-pub(crate) fn get_link_timeout(settings: &crate::Settings) -> Duration {
-    settings.recovery_timeout * 9 / 4
 }

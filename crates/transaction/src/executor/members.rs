@@ -3,7 +3,7 @@
 use vatline_commit::AttemptId;
 use vatline_model::TimelineId;
 
-use super::queue::Queue;
+use super::queue::{Queue, Queued};
 use crate::{
     Host, Transactions,
     wire::{HotRow, Member, MemberResult, Reply},
@@ -61,11 +61,15 @@ impl Transactions {
         }
     }
 
-    /// A root gives up on a member at twice the age at which it expires. Executing such members, or reserving rows for
-    /// them, would keep the queue too long for every later one.
+    /// A root gives up on an ordinary member at twice the age at which it expires. Executing such members, or reserving
+    /// rows for them, would keep the queue too long for every later one. A linked member expires only in a stall, so that
+    /// its root can release its locks without a recovery.
     pub(super) fn eject_expired_members(&mut self, host: &mut Host, queue: &mut Queue) {
         let (now, timeout) = (host.now.monotonic, self.shared.settings.recovery_timeout);
-        while let Some(queued) = queue.members.pop_front_if(|queued| now > queued.queued_at + timeout) {
+        let is_stalled = queue.get_stall_time(host) > timeout;
+        let is_expired =
+            |queued: &mut Queued| now > queued.queued_at + timeout && (is_stalled || queued.member.link.is_none());
+        while let Some(queued) = queue.members.pop_front_if(is_expired) {
             let hot_row = self.describe_hot_row(host, &queue.address);
             self.dequeue(host, queue, &queued.member, MemberResult::Unknown, &hot_row);
         }

@@ -16,6 +16,7 @@ mod fetching;
 mod forwarding;
 mod linking;
 mod members;
+mod progress;
 mod queue;
 mod repeats;
 mod round;
@@ -31,7 +32,8 @@ pub(crate) use acceptors::choose_link_acceptors;
 pub(crate) use admission::Target;
 pub use background::{BackgroundJob, JobId, JobResult};
 pub(crate) use batch::EARLY_SLICE_TIME;
-pub(crate) use linking::{Amendments, MemberLink, get_link_timeout};
+pub(crate) use linking::{Amendments, MemberLink};
+pub(crate) use progress::get_link_timeout;
 use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
 use vatline_model::{Epoch, Failure, Invocation, Lane, NodeId, Reference, RowAddress, TimelineId, Timestamp};
@@ -100,6 +102,17 @@ enum Phase {
     InBackground,
     /// Until an earlier request with the same id has finished.
     Repeating,
+}
+
+impl Phase {
+    /// Returns the hot row in whose queue the transaction is.
+    fn get_queue(&self) -> Option<&RowAddress> {
+        match self {
+            Self::Forwarded { hot, .. } => Some(hot),
+            Self::Linking(linking) => Some(&linking.hot),
+            _ => None,
+        }
+    }
 }
 
 /// The state of a transaction's background job.

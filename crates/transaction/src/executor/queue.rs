@@ -69,6 +69,8 @@ pub(super) struct Queue {
     pub refusal_score: u32,
     /// Rises with each linked member whose prepared work does not cover its execution, and falls with each other one.
     pub mismatch_score: u32,
+    /// When it last committed a batch, or was idle.
+    pub advanced_at: Duration,
 
     round: u32,
     /// The latest reservation found a row that differed from its copy, so executing early is likely to be wasted.
@@ -96,6 +98,17 @@ impl Queue {
         let mut forming = std::mem::take(&mut self.forming);
         forming.skipped.drain(..).rev().for_each(|queued| self.members.push_front(queued));
         forming
+    }
+
+    /// Iterates over every member that has no reply yet.
+    pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
+        let committing = self.committing.iter().flat_map(Committing::iter_queued);
+        committing.chain(self.forming.iter_queued()).chain(&self.members).map(|queued| &*queued.member)
+    }
+
+    /// Returns for how long it has had members without committing any.
+    pub fn get_stall_time(&self, host: &Host) -> Duration {
+        if self.is_idle() { Duration::ZERO } else { host.now.monotonic - self.advanced_at }
     }
 
     fn is_idle(&self) -> bool {
@@ -149,6 +162,9 @@ impl Transactions {
                 return;
             }
             queue.rounds.insert(member.get_identity(), member.round);
+            if queue.is_idle() {
+                queue.advanced_at = host.now.monotonic;
+            }
             member.link.iter().for_each(|link| this.shared.clock.observe(host.now, link.timestamp));
             if let Some(leader) = this.leaders.get_mut(&timeline).filter(|_| !queue.is_idle()) {
                 // This also makes the row hot for a new leader, whose roots still know it as hot.
@@ -252,6 +268,7 @@ impl Transactions {
             rounds: FxHashMap::default(),
             forming: Forming::default(),
             mismatch_score: 0,
+            advanced_at: host.now.monotonic,
             committing: None,
             reservation: None,
             refused_rows: BTreeMap::new(),
@@ -389,6 +406,7 @@ impl Transactions {
                 if host.now.monotonic >= reservation.round.started_at + this.shared.settings.probe_delay {
                     // A timeline may have failed, and execution is what ejects its users.
                     queue.dissolve_forming();
+                    this.eject_expired_members(host, queue);
                     // The reservation may be waiting for a linked member through other transactions, unless it waits for the decision of a batch.
                     let leader = this.leaders.get(&queue.address.timeline);
                     if !leader.is_some_and(|leader| leader.is_prepared(&queue.address.key)) {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{Failure, Key, Reference, RowAddress, TimelineId};
 
-use super::{Origin, Phase, Transaction};
+use super::{Origin, Transaction};
 use crate::{Host, Transactions, wire::TaskId};
 
 const TARGET_DELAY: Duration = Duration::from_millis(200);
@@ -93,8 +93,7 @@ impl Transaction {
 
 impl Transactions {
     pub(crate) fn handle_queue_full(&mut self, host: &Host, task: TaskId, duration_ms: u32) {
-        if let Some(Phase::Forwarded { hot, .. }) =
-            self.executor.waiting.get(&task).map(|transaction| &transaction.phase)
+        if let Some(hot) = self.executor.waiting.get(&task).and_then(|transaction| transaction.phase.get_queue())
             && let Some(window) = self.executor.windows.0.get_mut(hot)
         {
             window.closed_until = host.now.monotonic + Duration::from_millis(duration_ms.into());

@@ -10,6 +10,7 @@ use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, adm
 use super::{Freshness, Gated, Leader, locks::Owner, release};
 use crate::{
     Host,
+    amendment::apply_amendment,
     cells::Work,
     codec::encode_row,
     executor::get_link_timeout,
@@ -118,11 +119,26 @@ impl Leader {
         if is_superseded || !self.has_voted(attempt) {
             return;
         }
+        if self.is_awaiting_backlog(shared, host, attempt) {
+            let delay = shared.add_jitter(shared.settings.recovery_timeout / 2);
+            return self.schedule(shared, host, delay, LeaderTimer::Recover(attempt));
+        }
         shared.counters.recoveries_total += 1;
         let mut effects = Vec::new();
         self.site.start_recovery(attempt, &mut effects);
         self.execute_effects(shared, host, effects);
         self.schedule_next_ballot(shared, host, attempt);
+    }
+
+    /// Returns true if `attempt` is a member whose timeout has passed only because its queue has a backlog.
+    fn is_awaiting_backlog(&mut self, shared: &Shared, host: &Host, attempt: AttemptId) -> bool {
+        let Some(&Role::Member { linker }) = self.site.get_vote(attempt).map(|vote| &vote.descriptor.role) else {
+            return false;
+        };
+        let holder = self.locks.get_holder(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
+        host.now.monotonic >= holder.time + get_link_timeout(&shared.settings)
+            && !self.recovery_deadlines.contains_key(&attempt)
+            && shared.is_member_in_backlog(host, linker, attempt)
     }
 
     /// Prepares for the failure of a ballot that has just started.
@@ -216,6 +232,15 @@ impl Leader {
         }
     }
 
+    /// Returns true if a batch of linked members that was prepared within `max_age` needs a recovery.
+    pub fn is_recovering_batch(&self, now: Now, max_age: Duration) -> bool {
+        self.locks.iter_prepared().any(|(attempt, holder)| {
+            (attempt.start <= self.election_clock || self.recovery_deadlines.contains_key(&attempt))
+                && now.monotonic < holder.time + max_age
+                && self.site.get_vote(attempt).is_some_and(|vote| !vote.descriptor.links().is_empty())
+        })
+    }
+
     /// Returns true if `attempt` is prepared here.
     pub fn has_voted(&self, attempt: AttemptId) -> bool {
         self.site.get_vote(attempt).is_some()
@@ -306,8 +331,7 @@ impl Leader {
         self.recovery_deadlines.remove(&attempt);
         host.timelines.write_row(self.timeline, get_attempt_key(KeySpace::Prepared, attempt), Row::default());
         if let Decision::Commit(timestamp) = decision {
-            let amended: Option<Work> =
-                amendment.map(|bytes| postcard::from_bytes(&bytes).expect("an amendment is encoded work"));
+            let amended = amendment.map(|amendment| apply_amendment(&holder.work, &amendment));
             self.apply_work(shared, host, amended.as_ref().unwrap_or(&holder.work), holder.timestamp, timestamp);
         }
         self.request_commit(shared, host, Urgency::Deferred);

@@ -1,0 +1,48 @@
+//! Collects the requests for a busy leader, and passes them on together.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatline_model::NodeId;
+
+use crate::{
+    Host,
+    shared::Shared,
+    timers::Timer,
+    wire::{Body, Routed},
+};
+
+/// The least time between two frames of an aggregator. It is a fraction of the time that a batch takes.
+const FORWARDING_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Debug, Default)]
+pub(super) struct HeldRequests {
+    by_leader: BTreeMap<NodeId, Vec<Routed>>,
+    forwarded_at: Duration,
+}
+
+impl Shared {
+    pub fn aggregate_request(&mut self, host: &Host, leader: NodeId, routed: Routed) {
+        self.counters.aggregated_requests_total += 1;
+        let held = &mut self.aggregation.held_requests;
+        let is_scheduled = !held.by_leader.is_empty();
+        held.by_leader.entry(leader).or_default().push(routed);
+        if !is_scheduled {
+            match (held.forwarded_at + FORWARDING_INTERVAL).checked_sub(host.now.monotonic) {
+                Some(delay) => self.schedule(host.now, delay, Timer::ForwardAggregates),
+                None => self.forward_aggregates(host),
+            }
+        }
+    }
+
+    pub fn forward_aggregates(&mut self, host: &Host) {
+        let held = &mut self.aggregation.held_requests;
+        held.forwarded_at = host.now.monotonic;
+        for (leader, requests) in std::mem::take(&mut held.by_leader) {
+            self.send(leader, Body::Aggregated { aggregator: self.node, requests }, false);
+        }
+    }
+
+    pub fn answer_aggregator_check(&mut self, leader: NodeId) {
+        self.send(leader, Body::Aggregated { aggregator: self.node, requests: Vec::new() }, false);
+    }
+}

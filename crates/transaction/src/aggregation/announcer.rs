@@ -1,0 +1,277 @@
+//! The leader of a busy timeline: it notices that it is busy, chooses and checks its aggregators, and announces them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::seq::IndexedRandom;
+use rustc_hash::FxHashMap;
+use vatline_commit::{CommitMessage, QUORUM_SIZE};
+use vatline_model::{Epoch, NodeId, TimelineId};
+
+use super::{ANNOUNCEMENT_INTERVAL, ANNOUNCEMENT_LIFETIME, Aggregation, Announcement, Progress};
+use crate::{
+    Host,
+    executor::choose_link_acceptors,
+    router::Health,
+    shared::Shared,
+    timers::Timer,
+    wire::{Body, Reply, Request, Routed},
+};
+
+/// The period in which `min_aggregation_arrivals` requests must arrive.
+const RATE_WINDOW: Duration = Duration::from_millis(50);
+/// In requests per second. Above it, the prepares of an ordinary batch share frames, and linked members would not.
+const MAX_LINKED_RATE_PER_NODE: f64 = 50.0;
+/// After this time without many requests, a timeline makes a last announcement, without acceptors.
+const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
+const LINK_SUSPENSION_TIME: Duration = Duration::from_secs(10);
+const AGGREGATOR_COUNT: usize = 4;
+/// An aggregator is replaced when this many checks in a row have found no frame from it.
+const MAX_MISSED_CHECKS: u32 = 4;
+/// Aggregators are random nodes. If two fail within this time, it is more likely that the leader is losing its links.
+const HANDOVER_WINDOW: Duration = Duration::from_secs(2);
+
+/// The recent requests for the timelines that this node leads.
+#[derive(Debug, Default)]
+pub(super) struct Arrivals {
+    counted_since: Duration,
+    counts: FxHashMap<TimelineId, u32>,
+    /// The counts of the window before.
+    previous_counts: FxHashMap<TimelineId, u32>,
+    /// When the last counted request of each node arrived.
+    arrival_times: FxHashMap<NodeId, Duration>,
+}
+
+impl Arrivals {
+    /// Returns the count of `timeline` in the current window.
+    fn record_request(&mut self, now: Duration, timeline: TimelineId, origin: NodeId) -> u32 {
+        self.arrival_times.insert(origin, now);
+        if now > self.counted_since + RATE_WINDOW {
+            std::mem::swap(&mut self.counts, &mut self.previous_counts);
+            self.counts.clear();
+            if now > self.counted_since + 2 * RATE_WINDOW {
+                self.previous_counts.clear();
+            }
+            self.counted_since = now;
+        }
+        let count = self.counts.entry(timeline).or_default();
+        *count += 1;
+        *count
+    }
+
+    /// Returns the requests per second of the last complete window.
+    fn get_rate(&self, timeline: TimelineId) -> f64 {
+        f64::from(self.previous_counts.get(&timeline).copied().unwrap_or(0)) / RATE_WINDOW.as_secs_f64()
+    }
+}
+
+#[derive(Debug, Default)]
+struct Aggregator {
+    /// The number of checks since its last frame.
+    missed_check_count: u32,
+    /// It has sent no frame yet. A node that has already failed would lose its share of the requests if it were announced.
+    is_candidate: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Announcer {
+    aggregators: BTreeMap<NodeId, Aggregator>,
+    /// When the timeline last had `min_aggregation_arrivals`, had a backlog, or was taken over.
+    busy_at: Duration,
+    links_suspended_until: Duration,
+    /// When an aggregator last failed its checks.
+    failed_at: Option<Duration>,
+    /// As of the last check.
+    progress: Progress,
+}
+
+impl Announcer {
+    fn list_confirmed_aggregators(&self) -> Vec<NodeId> {
+        self.aggregators.iter().filter(|(_, aggregator)| !aggregator.is_candidate).map(|(&node, _)| node).collect()
+    }
+}
+
+impl Aggregation {
+    /// Returns true if this node leads a timeline that it has announced.
+    pub fn is_announcing(&self) -> bool {
+        !self.announcers.is_empty()
+    }
+
+    /// Returns the aggregators of this node from which a frame has just arrived.
+    pub fn list_responsive_aggregators(&self) -> Vec<NodeId> {
+        let aggregators = self.announcers.values().flat_map(|announcer| &announcer.aggregators);
+        let is_responsive = |aggregator: &Aggregator| !aggregator.is_candidate && aggregator.missed_check_count <= 1;
+        aggregators.filter(|(_, aggregator)| is_responsive(aggregator)).map(|(&node, _)| node).collect()
+    }
+
+    /// From the next announcement on, members of `timeline` are not linked for a time.
+    pub fn suspend_links(&mut self, host: &Host, timeline: TimelineId) {
+        if let Some(announcer) = self.announcers.get_mut(&timeline) {
+            announcer.links_suspended_until = host.now.monotonic + LINK_SUSPENSION_TIME;
+        }
+    }
+
+    pub fn record_aggregate(&mut self, node: NodeId) {
+        let aggregators = self.announcers.values_mut().filter_map(|announcer| announcer.aggregators.get_mut(&node));
+        aggregators.for_each(|aggregator| *aggregator = Aggregator::default());
+    }
+}
+
+impl Shared {
+    /// Counts a request for a timeline that this node leads, and announces the timeline while there are many.
+    pub fn record_arrival(&mut self, host: &Host, epoch: Epoch, routed: &Routed) {
+        // The other kinds follow from these, or arrive in bursts of one attempt.
+        let is_counted = matches!(
+            routed.request,
+            Request::Fetch(_)
+                | Request::Prepare(_)
+                | Request::Enqueue(_)
+                | Request::Commit(CommitMessage::Phase1a { .. })
+        );
+        if !is_counted || routed.origin == self.node || self.node_count < self.settings.min_aggregation_nodes {
+            return;
+        }
+        let (now, timeline, aggregation) = (host.now.monotonic, routed.timeline, &mut self.aggregation);
+        if aggregation.arrivals.record_request(now, timeline, routed.origin) != self.settings.min_aggregation_arrivals {
+            return;
+        }
+        if let Some(announcer) = aggregation.announcers.get_mut(&timeline) {
+            announcer.busy_at = now;
+        }
+        if aggregation.get_announcement_within(host, timeline, ANNOUNCEMENT_INTERVAL).is_none() {
+            self.announce_aggregators(host, timeline, epoch);
+        }
+    }
+
+    /// Returns true if a request of `node` has arrived within `probe_delay`.
+    pub fn has_recent_arrival(&self, host: &Host, node: NodeId) -> bool {
+        let time = self.aggregation.arrivals.arrival_times.get(&node);
+        time.is_some_and(|&time| host.now.monotonic < time + self.settings.probe_delay)
+    }
+
+    /// Asks the aggregators that have been quiet for a frame, replaces those that stay so, and announces what has changed.
+    /// `epoch` is `None` if this node no longer leads `timeline`.
+    pub fn check_aggregators(
+        &mut self,
+        host: &mut Host,
+        timeline: TimelineId,
+        epoch: Option<Epoch>,
+        progress: Progress,
+    ) {
+        let aggregation = &mut self.aggregation;
+        let Some(last) = aggregation.get_announcement(host, timeline).filter(|last| Some(last.epoch) == epoch).cloned()
+        else {
+            aggregation.announcers.remove(&timeline);
+            return;
+        };
+        // Roots wait for the next announcement for as long as the last one has acceptors.
+        let is_due = last.link_acceptors.is_some()
+            && (aggregation.get_announcement_within(host, timeline, ANNOUNCEMENT_INTERVAL).is_none()
+                || (progress == Progress::Stalled) != (last.progress == Progress::Stalled));
+        let announcer = aggregation.announcers.get_mut(&timeline).expect("a checked timeline has an announcer");
+        announcer.progress = progress;
+        // Roots hold back their members during a stall. Without acceptors they would all join one ordinary batch.
+        if progress == Progress::Stalled {
+            announcer.busy_at = host.now.monotonic;
+        }
+        let mut has_changed = announcer.list_confirmed_aggregators() != last.aggregators;
+        let mut quiet_nodes = Vec::new();
+        for (&node, aggregator) in &mut announcer.aggregators {
+            aggregator.missed_check_count += 1;
+            if aggregator.missed_check_count >= MAX_MISSED_CHECKS {
+                has_changed = true;
+                self.router.set_silent(node, true);
+                if announcer
+                    .failed_at
+                    .replace(host.now.monotonic)
+                    .is_some_and(|time| host.now.monotonic < time + HANDOVER_WINDOW)
+                {
+                    host.timelines.request_handover(timeline);
+                }
+            } else if aggregator.missed_check_count > 1 {
+                quiet_nodes.push(node);
+            }
+        }
+        quiet_nodes.into_iter().for_each(|node| self.send(node, Body::AggregatorCheck { leader: self.node }, false));
+        self.schedule(host.now, self.settings.probe_delay * 2 / 3, Timer::CheckAggregators(timeline));
+        if has_changed || is_due {
+            self.announce_aggregators(host, timeline, last.epoch);
+        }
+    }
+
+    /// Announces a busy timeline that this node has just begun to lead.
+    pub fn announce_takeover(&mut self, host: &Host, timeline: TimelineId, epoch: Epoch, progress: Progress) {
+        if self.aggregation.get_announcement(host, timeline).is_some() {
+            self.get_announcer(host, timeline).progress = progress;
+            self.announce_aggregators(host, timeline, epoch);
+        }
+    }
+
+    fn get_announcer(&mut self, host: &Host, timeline: TimelineId) -> &mut Announcer {
+        let Aggregation { announcers, announcements, .. } = &mut self.aggregation;
+        announcers.entry(timeline).or_insert_with(|| {
+            self.timers.schedule(host.now.monotonic, self.settings.probe_delay / 10, Timer::CheckAggregators(timeline));
+            // The aggregators of an earlier leader stay, so that the requests that they hold are not repeated.
+            let last =
+                announcements.get(&timeline).filter(|(_, time)| host.now.monotonic < *time + ANNOUNCEMENT_LIFETIME);
+            let inherited = last.into_iter().flat_map(|(last, _)| &last.aggregators);
+            Announcer {
+                aggregators: inherited.map(|&node| (node, Aggregator::default())).collect(),
+                busy_at: host.now.monotonic,
+                links_suspended_until: Duration::ZERO,
+                failed_at: None,
+                progress: Progress::AnsweredUntil(Default::default()),
+            }
+        })
+    }
+
+    pub fn announce_aggregators(&mut self, host: &Host, timeline: TimelineId, epoch: Epoch) {
+        let (now, nodes) = (host.now.monotonic, host.placement.list_nodes());
+        let last = self.aggregation.get_announcement(host, timeline).cloned();
+        let mut aggregators = std::mem::take(&mut self.get_announcer(host, timeline).aggregators);
+        self.replace_failed_aggregators(host, timeline, &nodes, &mut aggregators);
+        let announcer = self.get_announcer(host, timeline);
+        announcer.aggregators = aggregators;
+        let (aggregators, progress) = (announcer.list_confirmed_aggregators(), announcer.progress);
+        let is_linking = now <= announcer.busy_at + MAX_QUIET_TIME && now >= announcer.links_suspended_until;
+        let is_dense = self.aggregation.arrivals.get_rate(timeline) > MAX_LINKED_RATE_PER_NODE * nodes.len() as f64;
+
+        let link_acceptors = if is_dense || !is_linking {
+            None
+        } else {
+            let previous = last.and_then(|last| last.link_acceptors);
+            previous
+                .filter(|acceptors| self.are_acceptors_healthy(acceptors))
+                .or_else(|| choose_link_acceptors(self, host, timeline, previous))
+        };
+        let announcement =
+            Announcement { timeline, leader: self.node, epoch, sent_at: now, aggregators, link_acceptors, progress };
+        self.broadcast(host, nodes, &Reply::Announcement(announcement.clone()));
+        self.aggregation.announcements.insert(timeline, (announcement, now));
+    }
+
+    fn replace_failed_aggregators(
+        &mut self,
+        host: &Host,
+        timeline: TimelineId,
+        nodes: &[NodeId],
+        aggregators: &mut BTreeMap<NodeId, Aggregator>,
+    ) {
+        let is_usable = |node: NodeId| {
+            node != self.node
+                && !host.placement.get_replicas(timeline).contains(&node)
+                && !self.router.is_silent(node)
+                && !host.timelines.is_suspected(node)
+        };
+        aggregators.retain(|&node, _| is_usable(node));
+        let others: Vec<_> = nodes.iter().filter(|node| is_usable(**node) && !aggregators.contains_key(node)).collect();
+        for &&node in others.choose_multiple(&mut self.random, AGGREGATOR_COUNT.saturating_sub(aggregators.len())) {
+            aggregators.insert(node, Aggregator { missed_check_count: 0, is_candidate: true });
+            self.send(node, Body::AggregatorCheck { leader: self.node }, false);
+        }
+    }
+
+    /// Returns true if ballot 0 can succeed.
+    pub fn are_acceptors_healthy(&self, acceptors: &[TimelineId; 3]) -> bool {
+        acceptors[..QUORUM_SIZE].iter().all(|&acceptor| self.router.get_health(acceptor) == Health::Healthy)
+    }
+}
