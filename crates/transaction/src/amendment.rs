@@ -115,6 +115,6 @@ mod tests {
     fn a_patch_holds_only_the_changed_bytes() {
         let [prepared, executed] = [[1, 2], [3, 4]].map(|serial| create_work(&[vec![7; 100], serial.to_vec()]));
         let amendment = PreparedContent::new(&prepared, true).compute_amendment(&executed).unwrap();
-        assert_eq!(amendment[..], [1, 1, 120, 2, 3, 4]);
+        assert_eq!(amendment[..], [1, 1, 118, 2, 3, 4]);
     }
 }

@@ -117,6 +117,7 @@ impl Cluster {
     pub fn heal_node(&mut self, node: NodeId) {
         let machine = self.get_machine(node);
         machine.is_disk_stalled = false;
+        machine.is_unreachable_by_clients = false;
         machine.data_directory.log_disk.heal();
         if let Some(process) = &mut machine.process {
             process.remaining_effect_count = None;

@@ -45,6 +45,29 @@ fn hot_purchases_return_to_their_latency_after_the_hot_leader_is_killed() -> Tes
 }
 
 #[test]
+fn hot_purchases_return_to_their_latency_after_a_partition_that_spreads() -> TestResult {
+    let options = PeakOptions {
+        node_count: 200,
+        hot_rate: 1200,
+        cold_rate: 0,
+        extra_rate: 500,
+        seconds: 9,
+        fault: Some(PeakFault::PartitionHotLeader),
+        fault_seconds: Some(6),
+        spread_seconds: 4,
+    };
+    let mut run = run_peak_scenario(0, &options)?;
+    println!("{run}");
+    let get_median = |offsets: Range<Duration>| {
+        run.get_latency(50, |sample| sample.kind == RequestKind::HotPurchase && offsets.contains(&sample.offset))
+    };
+    let (before, after) = (get_median(SECOND..2 * SECOND), get_median(7 * SECOND..8 * SECOND));
+    assert!((before / 2..before * 3 / 2).contains(&after), "before={before:?} after={after:?}");
+    assert!(run.samples.iter().all(|sample| sample.latency < Duration::MAX));
+    run.simulation.verify()
+}
+
+#[test]
 fn hot_purchases_return_to_their_latency_while_the_hot_leader_is_paused() -> TestResult {
     check_recovery(60, PeakFault::PauseHotLeader, 3)
 }

@@ -29,6 +29,8 @@ const AGGREGATOR_COUNT: usize = 4;
 const MAX_MISSED_CHECKS: u32 = 4;
 /// Aggregators are random nodes. If two fail within this time, it is more likely that the leader is losing its links.
 const HANDOVER_WINDOW: Duration = Duration::from_secs(2);
+/// The time without a failure that must precede those two. Where checks always fail, each successor would hand over too.
+const MIN_STABLE_TIME: Duration = Duration::from_millis(1500);
 
 /// The recent requests for the timelines that this node leads.
 #[derive(Debug, Default)]
@@ -78,8 +80,8 @@ pub(super) struct Announcer {
     /// When the timeline last had `min_aggregation_arrivals`, had a backlog, or was taken over.
     busy_at: Duration,
     links_suspended_until: Duration,
-    /// When an aggregator last failed its checks.
-    failed_at: Option<Duration>,
+    /// The last two times at which an aggregator failed its checks, or else the start.
+    failure_times: [Duration; 2],
     /// As of the last check.
     progress: Progress,
 }
@@ -180,11 +182,9 @@ impl Shared {
             if aggregator.missed_check_count >= MAX_MISSED_CHECKS {
                 has_changed = true;
                 self.router.set_silent(node, true);
-                if announcer
-                    .failed_at
-                    .replace(host.now.monotonic)
-                    .is_some_and(|time| host.now.monotonic < time + HANDOVER_WINDOW)
-                {
+                let [older, newer] = announcer.failure_times;
+                announcer.failure_times = [newer, host.now.monotonic];
+                if newer >= older + MIN_STABLE_TIME && host.now.monotonic < newer + HANDOVER_WINDOW {
                     host.timelines.request_handover(timeline);
                 }
             } else if aggregator.missed_check_count > 1 {
@@ -218,7 +218,7 @@ impl Shared {
                 aggregators: inherited.map(|&node| (node, Aggregator::default())).collect(),
                 busy_at: host.now.monotonic,
                 links_suspended_until: Duration::ZERO,
-                failed_at: None,
+                failure_times: [host.now.monotonic; 2],
                 progress: Progress::AnsweredUntil(Default::default()),
             }
         })
