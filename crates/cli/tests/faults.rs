@@ -10,7 +10,8 @@ use vatline_faults::{
 async fn assert_promises_hold(faults: &[FaultKind]) {
     let directory = tempfile::tempdir().unwrap().keep();
     let local = LocalOptions { node_count: 7, base_port: None };
-    let load = LoadOptions { rate: 400, vat_count: 8, accounts_per_vat: 4, seed: 0 };
+    let load =
+        LoadOptions { rate: 400, hot_rate: 0, vat_count: 8, accounts_per_vat: 4, max_call_accounts: 32, seed: 0 };
     let cluster_directory = directory.join("cluster");
     let run = run_local_test(env!("CARGO_BIN_EXE_vatline").into(), &cluster_directory, local, load, faults);
     let history = run.await.unwrap();

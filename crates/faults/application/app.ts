@@ -4,10 +4,13 @@ import { Counter, Persistent, PersistentMap, create, facet, revoke, send, type R
 import { REVISION } from "./revision.js";
 
 type Change = [account: Ref<Account>, delta: number];
-type Entry = { transaction: number; balance: number };
+type Entry = { transaction: number; balance: number; revision: number; serial: number | null };
 type Message = { receiver: Ref<Account>; relay: Ref<Account> | null; delayMs: number | null; isFailing: boolean };
 type Observation = { account: number; version: number; balance: number; credit?: number };
 type Result = { observations: Observation[]; license?: Ref<Account> };
+
+/** A sale whose number is a multiple of this succeeds only at an even version of the catalog. */
+const CONDITIONAL_SALE_STRIDE = 199;
 
 export class Account extends Persistent {
   static version = REVISION;
@@ -25,6 +28,8 @@ export class Account extends Persistent {
     public index: number,
     public balance: number,
     credit: number,
+    /** If not, a sale changes only `entryCount`. The next key of a log would be a second hot row, which prevents a link. */
+    public areSalesLogged: boolean,
   ) {
     super();
     this.credit.add(credit);
@@ -34,33 +39,46 @@ export class Account extends Persistent {
     this.migratedVersions.push(fromVersion);
   }
 
-  record(transaction: number, delta: number): Observation {
+  record(transaction: number, delta: number, serial: number | null = null): Observation {
     if (this.balance + delta < 0) throw new Error(JSON.stringify(this.observe()));
     this.balance += delta;
-    this.log.set(++this.entryCount, { transaction, balance: this.balance });
+    this.log.set(++this.entryCount, { transaction, balance: this.balance, revision: REVISION, serial });
     return this.observe();
   }
 
-  /** The message leaves first and the debit comes last, so that a lack of funds has the most to undo. */
-  async transfer(transaction: number, changes: Change[], message: Message | null): Promise<Result> {
+  /** The new version is the serial number of the sale. */
+  recordSale(transaction: number): Observation {
+    const isRejected = transaction % CONDITIONAL_SALE_STRIDE === 0 && this.entryCount % 2 === 1;
+    if (isRejected) throw new Error(JSON.stringify(this.observe()));
+    if (this.areSalesLogged) return this.record(transaction, 0, this.entryCount + 1);
+    this.entryCount++;
+    return this.observe();
+  }
+
+  /**
+   * The serial number from `catalog` goes into every entry and into the message. The debit comes last, so that a lack of
+   * funds has the most to undo.
+   */
+  async transfer(transaction: number, changes: Change[], message: Message | null, catalog: Ref<Account> | null): Promise<Result> {
+    const observations = catalog ? [await catalog.recordSale(transaction)] : [];
+    const serial = observations[0]?.version ?? null;
     if (message) {
       const options = message.delayMs === null ? {} : { delayMs: message.delayMs };
-      send(message.receiver, options).receive(-transaction, message.relay, message.isFailing);
+      send(message.receiver, options).receive(-transaction, message.relay, message.isFailing, serial);
     }
-    const record = ([account, delta]: Change) => account.record(transaction, delta);
+    const record = ([account, delta]: Change) => account.record(transaction, delta, serial);
     const ordered = changes.toSorted((first, second) => second[1] - first[1]);
-    if (transaction % 2 === 0) return { observations: await Promise.all(ordered.map(record)) };
-    const observations: Observation[] = [];
+    if (transaction % 2 === 0) return { observations: [...observations, ...(await Promise.all(ordered.map(record)))] };
     for (const change of ordered) observations.push(await record(change));
     return { observations };
   }
 
   /** Every other license is derived from the revocable facet. */
-  async purchase(transaction: number, changes: Change[], message: Message | null): Promise<Result> {
+  async purchase(transaction: number, changes: Change[], message: Message | null, catalog: Ref<Account> | null): Promise<Result> {
     if (this.license) await revoke(this.license);
     this.license = await facet(this, ["download", "preview", "observe"]);
     const license = transaction % 2 === 0 ? this.license : await facet(this.license, ["download", "preview"]);
-    return { ...(await this.transfer(transaction, changes, message)), license };
+    return { ...(await this.transfer(transaction, changes, message, catalog)), license };
   }
 
   download(transaction: number): Result {
@@ -71,9 +89,9 @@ export class Account extends Persistent {
     return { observations: [this.observe()] };
   }
 
-  async receive(transaction: number, relay: Ref<Account> | null, isFailing: boolean) {
-    this.record(transaction, 0);
-    await relay?.record(transaction, 0);
+  async receive(transaction: number, relay: Ref<Account> | null, isFailing: boolean, serial: number | null) {
+    this.record(transaction, 0, serial);
+    await relay?.record(transaction, 0, serial);
     if (isFailing) throw new Error(String(-transaction));
   }
 
@@ -94,6 +112,7 @@ export class Account extends Persistent {
 
   /** Like `observe`, but a concurrent transaction conflicts with it only as a phantom. */
   async observeLog(): Promise<Observation> {
+    if (!this.areSalesLogged) return this.observe();
     const [last] = await this.log.scan({ reverse: true, limit: 1 });
     return last ? { account: this.index, version: last[0], balance: last[1].balance } : this.observe();
   }
@@ -129,16 +148,16 @@ export class Account extends Persistent {
 
   async describe() {
     const sizes = [await this.log.getSize(), await this.creditLog.getSize()];
-    return { observation: await this.observeCredit(), sizes, migrated_versions: this.migratedVersions };
+    return { observation: await this.observeCredit(), sizes, revision: REVISION, migrated_versions: this.migratedVersions };
   }
 }
 
 export default class Bank extends Persistent {
-  async createVat(firstIndex: number, accountCount: number, balance: number, credit: number) {
-    const first = await create(Account, [firstIndex, balance, credit], { newVat: true });
+  async createVat(firstIndex: number, accountCount: number, balance: number, credit: number, areSalesLogged: boolean) {
+    const first = await create(Account, [firstIndex, balance, credit, areSalesLogged], { newVat: true });
     const accounts = [first];
     for (let offset = 1; offset < accountCount; offset++) {
-      accounts.push(await create(Account, [firstIndex + offset, balance, credit], { near: first }));
+      accounts.push(await create(Account, [firstIndex + offset, balance, credit, true], { near: first }));
     }
     return accounts;
   }

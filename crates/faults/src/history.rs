@@ -1,6 +1,7 @@
 //! What the clients sent and received, and the final state. The checks see nothing else.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{BufWriter, Write},
     path::Path,
@@ -14,6 +15,14 @@ use vatline_client::ErrorCode;
 
 pub const INITIAL_BALANCE: i64 = 500;
 pub const INITIAL_CREDIT: i64 = 100;
+/// The plain object that most purchases change. Its version is their serial number.
+pub const HOT_ACCOUNT: AccountIndex = 0;
+/// A sale whose number is a multiple of this succeeds only at an even version of the hot account, as in `app.ts`.
+pub const CONDITIONAL_SALE_STRIDE: Transaction = 199;
+/// The roles that a fault has hit are those of this period before it.
+const ROLE_WINDOW_MICROSECONDS: u64 = 3_000_000;
+/// A node that has no metric sample for this long was stopped.
+const MIN_SAMPLE_GAP_MICROSECONDS: u64 = 2_500_000;
 
 /// Microseconds since 1970.
 pub type Time = u64;
@@ -36,6 +45,10 @@ pub struct History {
     pub backups: Vec<Backup>,
     pub faults: Vec<Fault>,
     pub turn_samples: Vec<TurnSample>,
+    /// In order of time. Empty unless the load has a `hot_rate`.
+    pub metric_samples: Vec<MetricSample>,
+    /// The class version of the last deploy that succeeded.
+    pub deployed_revision: u32,
     /// Failures to make progress: a node that crashed, a command that failed, a cluster that did not recover.
     pub incidents: Vec<String>,
 }
@@ -61,6 +74,8 @@ pub struct Account {
     pub credit_log: Vec<(Transaction, i64)>,
     /// What `getSize` returned for `log` and `credit_log`.
     pub sizes: [usize; 2],
+    /// The class version of the code that read the account.
+    pub revision: u32,
     pub migrated_versions: Vec<u32>,
 }
 
@@ -68,6 +83,10 @@ pub struct Account {
 pub struct Entry {
     pub transaction: Transaction,
     pub balance: i64,
+    /// The class version of the code that wrote the entry.
+    pub revision: u32,
+    /// Set for a sale, and for the handler of its message.
+    pub serial: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +102,7 @@ pub struct Observation {
 pub struct Operation {
     pub number: Transaction,
     pub action: Action,
-    /// Absent for a query.
+    /// Absent for a query, and for an HTTP call whose caller has not learned the id that the node assigned.
     pub id: Option<String>,
     /// In the order of their ends.
     pub exchanges: Vec<Exchange>,
@@ -129,6 +148,8 @@ pub enum Request {
     Call,
     Query,
     Outcome,
+    /// A call with the key of a committed one, and other arguments.
+    KeyReuse,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,6 +189,10 @@ pub struct Fault {
     pub is_clock_step: bool,
     /// The time within which commits should resume. It is reported and never asserted.
     pub target_ms: Option<u64>,
+    /// The nodes that were hit. Those that stopped serving their metrics need not be listed.
+    pub nodes: Vec<u32>,
+    /// What one of the nodes that were hit is expected to have been doing.
+    pub role: Option<Role>,
     pub detail: String,
 }
 
@@ -177,6 +202,38 @@ pub struct TurnSample {
     pub timeline: u32,
     pub node: u32,
     pub digests: Vec<(u64, String)>,
+}
+
+/// A node's part in the commits of a hot object on a large cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It leads the hot timeline, and puts linked members into batches.
+    Linker,
+    Aggregator,
+    /// It leads a timeline that accepts those batches.
+    LinkAcceptor,
+}
+
+/// The counters of one node at one time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MetricSample {
+    pub time: Time,
+    pub node: u32,
+    pub totals: BTreeMap<Role, u64>,
+}
+
+/// Returns by how much each counter of each node rose between consecutive `samples`, if it did.
+pub fn sum_increases<'a>(samples: impl IntoIterator<Item = &'a MetricSample>) -> BTreeMap<(Role, u32), u64> {
+    let (mut increases, mut previous_totals) = (BTreeMap::new(), BTreeMap::new());
+    for sample in samples {
+        for (&role, &total) in &sample.totals {
+            // A restart resets the counter.
+            let previous = previous_totals.insert((role, sample.node), total).filter(|&previous| previous < total);
+            previous.inspect(|previous| *increases.entry((role, sample.node)).or_default() += total - previous);
+        }
+    }
+    increases
 }
 
 impl History {
@@ -197,6 +254,19 @@ impl History {
         timelines.sort_unstable();
         timelines.dedup();
         timelines
+    }
+
+    /// Returns the roles that the nodes which `fault` has hit had just before it, with those nodes.
+    pub fn list_hit_roles(&self, fault: &Fault) -> Vec<(Role, u32)> {
+        let (mut nodes, mut previous_times) = (fault.nodes.clone(), BTreeMap::new());
+        for &MetricSample { time, node, .. } in &self.metric_samples {
+            let gap = previous_times.insert(node, time).unwrap_or(time)..time;
+            let overlap = gap.end.min(fault.end).saturating_sub(gap.start.max(fault.start));
+            nodes.extend((overlap >= MIN_SAMPLE_GAP_MICROSECONDS).then_some(node));
+        }
+        let window = fault.start.saturating_sub(ROLE_WINDOW_MICROSECONDS)..fault.start;
+        let increases = sum_increases(self.metric_samples.iter().filter(|sample| window.contains(&sample.time)));
+        increases.into_keys().filter(|(_, node)| nodes.contains(node)).collect()
     }
 }
 
@@ -225,6 +295,11 @@ impl Action {
         if let Self::Transfer { message, .. } | Self::Purchase { message, .. } = self { *message } else { None }
     }
 
+    /// Returns true if it takes a serial number from the hot account, which is then its last change.
+    pub fn is_sale(&self) -> bool {
+        matches!(self.list_changes()[..], [_, .., (HOT_ACCOUNT, 0)])
+    }
+
     pub fn is_write(&self) -> bool {
         !matches!(self, Self::Preview { .. } | Self::Read { .. } | Self::Audit { .. })
     }
@@ -232,7 +307,7 @@ impl Action {
 
 impl Operation {
     pub fn is_query(&self) -> bool {
-        self.id.is_none()
+        self.exchanges.iter().any(|exchange| exchange.request == Request::Query)
     }
 
     pub fn get_start(&self) -> Time {

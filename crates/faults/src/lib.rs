@@ -19,7 +19,7 @@ use std::{
 
 pub use checks::{Verdict, check_history};
 pub use history::{Fault, History};
-pub use load::LoadOptions;
+pub use load::{HttpClient, LoadOptions, list_aggregators, list_link_acceptors};
 pub use nemesis::FaultKind;
 pub use ports::reserve_ports;
 pub use report::format_report;
@@ -120,8 +120,9 @@ async fn record_history(
         inject_faults(&mut Nemesis::new(&load, seed), &mut history).await;
         stop.send_replace(true);
     };
-    let (turn_samples, ()) = tokio::join!(load.observe_turns(is_stopped), run_nemesis);
-    history.turn_samples = turn_samples;
+    let (turn_samples, metric_samples, ()) =
+        tokio::join!(load.observe_turns(is_stopped.clone()), load.observe_metrics(is_stopped), run_nemesis);
+    (history.turn_samples, history.metric_samples) = (turn_samples, metric_samples);
     history.operations = operations.await??;
     load.record_final_state(&mut history).await;
     Ok(history)

@@ -4,9 +4,10 @@ use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
+use vatline_client::{Client, ClientConfig};
 use vatline_faults::{
-    Fault, FaultKind, History, LoadOptions, LocalOptions, check_history, format_report, run_external_test,
-    run_local_test,
+    Fault, FaultKind, History, HttpClient, LoadOptions, LocalOptions, check_history, format_report, list_aggregators,
+    list_link_acceptors, run_external_test, run_local_test,
 };
 
 /// Tests a Vatline cluster under faults. The exit status is 1 if a promise was broken.
@@ -18,7 +19,7 @@ enum Command {
         run: RunOptions,
         #[command(flatten)]
         local: LocalOptions,
-        /// The faults, in order [default: all].
+        /// The faults, in order [default: all that the load allows].
         #[arg(long, value_delimiter = ',')]
         faults: Vec<FaultKind>,
         /// How often the list of faults is run.
@@ -43,9 +44,22 @@ enum Command {
     Check {
         history: PathBuf,
         /// A JSON list of the faults that you injected: {"name", "start", "end", "lost_timelines", "is_clock_step",
-        /// "target_ms"}. Times are microseconds since 1970.
+        /// "target_ms", "nodes", "role"}. Times are microseconds since 1970.
         #[arg(long, value_name = "FILE")]
         faults: Option<PathBuf>,
+    },
+    /// Print the nodes that are aggregators now, one per line, so that your faults can hit them.
+    ListAggregators {
+        #[arg(long, value_name = "DIRECTORY")]
+        cluster: PathBuf,
+    },
+    /// Print the timelines that accept the batches of a hot timeline now, one per line.
+    ListLinkAcceptors {
+        #[arg(long, value_name = "DIRECTORY")]
+        cluster: PathBuf,
+        /// The hot timeline.
+        #[arg(long)]
+        timeline: u32,
     },
 }
 
@@ -70,11 +84,18 @@ impl RunOptions {
     }
 }
 
+fn print_ids(ids: Vec<u32>) -> ExitCode {
+    ids.iter().for_each(|id| println!("{id}"));
+    ExitCode::SUCCESS
+}
+
 #[tokio::main(worker_threads = 4)]
 async fn main() -> anyhow::Result<ExitCode> {
     let history = match Command::parse() {
         Command::Local { run, local, faults, round_count } => {
-            let faults = if faults.is_empty() { FaultKind::value_variants() } else { &faults }.repeat(round_count);
+            let mut all_faults = FaultKind::value_variants().to_vec();
+            all_faults.retain(|kind| run.load.hot_rate > 0 || kind.get_role().is_none());
+            let faults = if faults.is_empty() { all_faults } else { faults }.repeat(round_count);
             run.save_history(run_local_test(run.binary.clone(), &run.cluster, local, run.load.clone(), &faults).await?)?
         }
         Command::Load { run, duration, faults, fault_interval } => {
@@ -95,6 +116,12 @@ async fn main() -> anyhow::Result<ExitCode> {
                 history.faults.sort_by_key(|fault| fault.start);
             }
             history
+        }
+        Command::ListAggregators { cluster } => {
+            return list_aggregators(&HttpClient::new(&cluster)?).await.map(print_ids);
+        }
+        Command::ListLinkAcceptors { cluster, timeline } => {
+            return list_link_acceptors(&Client::new(ClientConfig::load(&cluster)?)?, timeline).await.map(print_ids);
         }
     };
     let verdicts = check_history(&history);

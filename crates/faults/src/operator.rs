@@ -28,7 +28,10 @@ const DIGEST_STRIDE: u64 = 32;
 pub struct Operator {
     pub binary: PathBuf,
     pub cluster_directory: PathBuf,
+    /// Of the last deploy that was started.
     revision: AtomicU32,
+    /// Of the last deploy that succeeded.
+    deployed_revision: AtomicU32,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -85,7 +88,7 @@ pub async fn retry_until<T>(
 
 impl Operator {
     pub fn new(binary: PathBuf, cluster_directory: PathBuf) -> Self {
-        Self { binary, cluster_directory, revision: AtomicU32::new(0) }
+        Self { binary, cluster_directory, revision: AtomicU32::new(0), deployed_revision: AtomicU32::new(0) }
     }
 
     /// Returns the standard output of a command that succeeds.
@@ -129,7 +132,12 @@ impl Operator {
         fs::write(&path, include_str!("../application/app.ts"))?;
         fs::write(directory.path().join("revision.ts"), format!("export const REVISION = {revision};"))?;
         let deploy: Deploy = self.run_json_command(&["deploy", &path.to_string_lossy()]).await?;
+        self.deployed_revision.store(revision, Ordering::Relaxed);
         Ok(parse_token(&deploy.root)?)
+    }
+
+    pub fn get_deployed_revision(&self) -> u32 {
+        self.deployed_revision.load(Ordering::Relaxed)
     }
 
     pub async fn get_status(&self) -> anyhow::Result<Status> {

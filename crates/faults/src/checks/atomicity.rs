@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::Evidence;
-use crate::history::{Action, Answer, INITIAL_BALANCE, INITIAL_CREDIT, Observation, Operation};
+use crate::history::{
+    Action, Answer, CONDITIONAL_SALE_STRIDE, HOT_ACCOUNT, INITIAL_BALANCE, INITIAL_CREDIT, Observation, Operation,
+};
 
 pub fn check_atomicity(evidence: &Evidence) -> Vec<String> {
     let mut violations = check_final_state(evidence);
@@ -35,6 +37,26 @@ pub(super) fn check_final_state(evidence: &Evidence) -> Vec<String> {
     violations
 }
 
+/// Every entry of a sale, and of the handler of its message, has the version that the sale produced at the hot account.
+/// An executor that began with an old copy of that account must not commit what it computed from the copy.
+pub fn check_serial_numbers(evidence: &Evidence) -> Vec<String> {
+    let mut violations = Vec::new();
+    for (index, account) in evidence.history.accounts.iter().enumerate() {
+        for entry in &account.log {
+            let number = entry.transaction.abs();
+            let is_sale = evidence.operations.get(&number).is_some_and(|operation| operation.action.is_sale());
+            let expected = evidence.versions.get(&(number, HOT_ACCOUNT)).copied().filter(|_| is_sale);
+            if entry.serial != expected {
+                violations.push(format!("account={index} has {entry:?}, expected serial={expected:?}"));
+            } else if number % CONDITIONAL_SALE_STRIDE == 0 && expected.is_some_and(|serial| serial % 2 == 0) {
+                violations
+                    .push(format!("account={index} has {entry:?}, although the condition of that sale was false"));
+            }
+        }
+    }
+    violations
+}
+
 fn find_impossible_observation(evidence: &Evidence, operation: &Operation) -> Option<String> {
     let (exchange, observations) = operation.find_observations()?;
     for observation @ &Observation { account, version, balance, credit } in &observations {
@@ -45,11 +67,12 @@ fn find_impossible_observation(evidence: &Evidence, operation: &Operation) -> Op
         }
     }
     if matches!(exchange.answer, Answer::Aborted(_)) {
-        let Observation { account, balance, .. } = observations[0];
-        let is_justified =
+        let seen @ Observation { account, version, balance, .. } = observations[0];
+        let lacks_funds =
             operation.action.list_changes().iter().any(|&(index, delta)| index == account && balance + delta < 0);
-        return (!is_justified)
-            .then(|| format!("failed for lack of funds, but account={account} had balance={balance}"));
+        let is_conditional = operation.action.is_sale() && operation.number % CONDITIONAL_SALE_STRIDE == 0;
+        let is_rejected = is_conditional && account == HOT_ACCOUNT && version % 2 == 1;
+        return (!lacks_funds && !is_rejected).then(|| format!("failed, although {seen:?} is no reason"));
     }
 
     let seen_versions: BTreeMap<_, _> = observations.iter().map(|seen| (seen.account, seen.version)).collect();
@@ -68,6 +91,7 @@ fn find_impossible_observation(evidence: &Evidence, operation: &Operation) -> Op
     }
     let total_credit: i64 = observations.iter().filter_map(|seen| seen.credit).sum();
     let expected_credit = INITIAL_CREDIT * evidence.history.accounts.len() as i64;
-    (matches!(operation.action, Action::Audit { .. }) && total_credit != expected_credit)
+    let is_complete = observations.len() == evidence.history.accounts.len();
+    (matches!(operation.action, Action::Audit { .. }) && is_complete && total_credit != expected_credit)
         .then(|| format!("saw total_credit={total_credit}, expected={expected_credit}"))
 }

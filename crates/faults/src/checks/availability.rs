@@ -1,6 +1,9 @@
 //! Progress. The bounds here are generous; the report has the measured times.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use vatline_client::ErrorCode;
 
@@ -13,6 +16,8 @@ const OUTAGE_MARGIN_MICROSECONDS: u64 = 100_000;
 const MIN_REFUSAL_MICROSECONDS: u64 = 100_000;
 /// A cluster that refuses more of the operations as `overloaded` is saturated.
 const MAX_SHED_PERCENT: usize = 10;
+/// An outage may lower the share of the other operations that are served promptly by at most this factor.
+const MAX_SERVICE_REDUCTION: usize = 2;
 /// How long after its end a fault without a recorded repair can still explain a failure.
 const ASSUMED_REPAIR_MICROSECONDS: u64 = 10_000_000;
 
@@ -20,7 +25,8 @@ const ASSUMED_REPAIR_MICROSECONDS: u64 = 10_000_000;
 pub fn check_availability(evidence: &Evidence) -> Vec<String> {
     let faults = evidence.history.faults.iter().filter(|fault| !fault.lost_timelines.is_empty());
     let outages = faults.map(|fault| Outage::new(evidence.history, fault));
-    outages.flat_map(|outage| [outage.check_lost_timelines(), outage.check_other_timelines()].concat()).collect()
+    let checks = [Outage::check_lost_timelines, Outage::check_other_timelines, Outage::check_service_level];
+    outages.flat_map(|outage| checks.map(|check| check(&outage)).concat()).collect()
 }
 
 /// The parts of an account that can be blocked separately.
@@ -40,20 +46,26 @@ struct Outage<'a> {
     /// Those that need a lost timeline.
     affected: Vec<&'a Operation>,
     unaffected: Vec<&'a Operation>,
+    /// Those that need no lost timeline, and began up to a quarter of the outage before it.
+    earlier: Vec<&'a Operation>,
 }
 
 impl<'a> Outage<'a> {
     fn new(history: &'a History, fault: &'a Fault) -> Self {
         let (lost, window) = (&fault.lost_timelines, fault.start + OUTAGE_MARGIN_MICROSECONDS..fault.end);
-        let operations = history.operations.iter().filter(|operation| window.contains(&operation.get_start()));
-        let (affected, unaffected) = operations
-            .partition(|operation| history.list_timelines(&operation.action).iter().any(|id| lost.contains(id)));
+        let list_operations =
+            |window: Range<Time>| history.operations.iter().filter(move |o| window.contains(&o.get_start()));
+        let is_affected =
+            |operation: &&Operation| history.list_timelines(&operation.action).iter().any(|id| lost.contains(id));
+        let earlier_window = fault.start.saturating_sub((fault.end - fault.start) / 4)..window.start;
+        let (affected, unaffected) = list_operations(window).partition(is_affected);
         Self {
             lost,
             times: [0, 1, 2, 3, 4].map(|quarter| fault.start + (fault.end - fault.start) * quarter / 4),
             has_lost_account: history.accounts.iter().any(|account| lost.contains(&account.timeline)),
             affected,
             unaffected,
+            earlier: list_operations(earlier_window).filter(|operation| !is_affected(operation)).collect(),
         }
     }
 
@@ -67,10 +79,7 @@ impl<'a> Outage<'a> {
 
     fn check_lost_timelines(&self) -> Vec<String> {
         let (mut violations, lost, [_, _, midpoint, last_quarter, end]) = (Vec::new(), self.lost, self.times);
-        let names_lost_timeline = |message: &str| {
-            let mut words = message.split(|character: char| !character.is_ascii_digit());
-            words.any(|word| word.parse().is_ok_and(|id| lost.contains(&id)))
-        };
+        let names_lost_timeline = |message: &str| list_named_timelines(message).iter().any(|id| lost.contains(id));
         for operation in &self.affected {
             if operation.find_commit().is_some_and(|commit| commit.end < end) {
                 violations.push(format!("operation={} committed without timelines={lost:?}", operation.number));
@@ -106,6 +115,13 @@ impl<'a> Outage<'a> {
         if lost.len() > 1 {
             return violations;
         }
+        // The loss of one timeline leaves nothing in doubt, not even for the operations that it has interrupted.
+        for operation in self.earlier.iter().chain(&self.unaffected) {
+            let mut failures = operation.exchanges.iter().filter_map(|exchange| exchange.answer.get_failure());
+            if let Some(failure) = failures.find(|failure| list_named_timelines(&failure.message) == lost) {
+                violations.push(format!("operation={} does not use the timeline of {failure:?}", operation.number));
+            }
+        }
         let mut executions = BTreeMap::<_, Vec<_>>::new();
         for operation in &self.unaffected {
             if let Some(message) = self.refusals(operation).next() {
@@ -126,10 +142,7 @@ impl<'a> Outage<'a> {
         // One slow request can be bad luck. An account is blocked if, besides, nothing of that kind executes on it.
         let (quarter, mut blocked) = (first_quarter - start, BTreeMap::new());
         for operation in self.unaffected.iter().filter(|operation| operation.get_start() < last_quarter) {
-            let is_prompt = |exchange: &Exchange| exchange.end - operation.get_start() < quarter;
-            let is_served =
-                |decision: &Exchange| is_prompt(decision) && !decision.answer.has_code(ErrorCode::TimelineUnavailable);
-            if operation.find_decision().is_some_and(is_served) || operation.exchanges.iter().any(has_missed_its_node) {
+            if self.is_served(operation) || operation.exchanges.iter().any(has_missed_its_node) {
                 continue;
             }
             // A cluster that lacks CPU can skip an account for seconds, but must still write it once in the outage.
@@ -150,6 +163,51 @@ impl<'a> Outage<'a> {
         }));
         violations
     }
+
+    /// A locked hot object makes the cluster shed its calls, which [`Self::check_other_timelines`] takes for a lack of
+    /// CPU. So the third quarter is also compared with the time before the outage, on the same machines.
+    fn check_service_level(&self) -> Vec<String> {
+        let [_, _, midpoint, last_quarter, _] = self.times;
+        let later =
+            self.unaffected.iter().filter(|operation| (midpoint..last_quarter).contains(&operation.get_start()));
+        let measure_percent = |operations: &mut dyn Iterator<Item = &&Operation>, is_hot: bool| {
+            let results: Vec<_> = operations
+                .filter(|operation| operation.action.is_sale() == is_hot)
+                .filter(|operation| !operation.exchanges.iter().any(has_missed_its_node))
+                .map(|operation| self.is_served(operation))
+                .collect();
+            (100 * results.iter().filter(|&&is_served| is_served).count()).checked_div(results.len())
+        };
+        let compare = |is_hot| {
+            let before = measure_percent(&mut self.earlier.iter(), is_hot)?;
+            let during = measure_percent(&mut later.clone(), is_hot)?;
+            (self.lost.len() == 1 && during * MAX_SERVICE_REDUCTION < before).then(|| {
+                format!("served_percent fell from {before} to {during} for is_hot={is_hot}; lost={:?}", self.lost)
+            })
+        };
+        [false, true].into_iter().filter_map(compare).collect()
+    }
+
+    /// Returns true if `operation` was decided within a quarter of the outage, and not as `timeline_unavailable`.
+    fn is_served(&self, operation: &Operation) -> bool {
+        operation.find_decision().is_some_and(|decision| {
+            decision.end - operation.get_start() < self.times[1] - self.times[0]
+                && !decision.answer.has_code(ErrorCode::TimelineUnavailable)
+        })
+    }
+}
+
+/// Returns the ids that follow the word "timeline" or "timelines". A message can also have node ids and addresses.
+fn list_named_timelines(message: &str) -> Vec<u32> {
+    let words = message.split(|character: char| !character.is_ascii_alphanumeric());
+    let (mut timelines, mut is_in_list) = (Vec::new(), false);
+    for word in words.filter(|word| !["", "and"].contains(word)) {
+        match word.parse() {
+            Ok(id) => timelines.extend(is_in_list.then_some::<u32>(id)),
+            Err(_) => is_in_list = ["timeline", "timelines"].contains(&word),
+        }
+    }
+    timelines
 }
 
 fn list_accesses(operation: &Operation) -> impl Iterator<Item = (AccountIndex, Access)> {

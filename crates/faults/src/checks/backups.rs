@@ -18,7 +18,9 @@ fn check_backup(live: &Evidence, backup: &Backup) -> Vec<String> {
         ..History::default()
     };
     let restored = Evidence::new(&history);
-    let mut violations = [atomicity::check_final_state(&restored), messages::check_messages(&restored)].concat();
+    let mut violations = [atomicity::check_final_state, atomicity::check_serial_numbers, messages::check_messages]
+        .map(|check| check(&restored))
+        .concat();
 
     // Pending messages are delivered after the restore, so only the calls keep their order.
     let list_calls = |account: &Account| -> Vec<_> {

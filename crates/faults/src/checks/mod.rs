@@ -3,6 +3,8 @@
 mod atomicity;
 mod availability;
 mod backups;
+mod counters;
+mod coverage;
 mod messages;
 mod objects;
 mod order;
@@ -16,9 +18,11 @@ use crate::history::{AccountIndex, Action, History, Operation, Transaction};
 
 type Check = fn(&Evidence) -> Vec<String>;
 
-const CHECKS: [(&str, Check); 14] = [
+const CHECKS: [(&str, Check); 17] = [
     ("durability", outcomes::check_durability),
     ("atomicity", atomicity::check_atomicity),
+    ("serial numbers", atomicity::check_serial_numbers),
+    ("counters", counters::check_counters),
     ("strict serializability", order::check_strict_serializability),
     ("query snapshots", order::check_query_snapshots),
     ("turn order", order::check_turn_order),
@@ -31,6 +35,7 @@ const CHECKS: [(&str, Check); 14] = [
     ("migration", objects::check_migration),
     ("backups", backups::check_backups),
     ("liveness", availability::check_liveness),
+    ("coverage", coverage::check_coverage),
 ];
 
 #[derive(Debug)]

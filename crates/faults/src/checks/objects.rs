@@ -1,9 +1,11 @@
 //! Promises of the object model.
 
+use std::collections::BTreeMap;
+
 use vatline_client::ErrorCode;
 
 use super::Evidence;
-use crate::history::{AccountIndex, Action, Operation, Transaction};
+use crate::history::{Account, AccountIndex, Action, Entry, Operation, Transaction};
 
 /// A license works from its purchase to the next one, and only for its methods.
 pub fn check_revocation(evidence: &Evidence) -> Vec<String> {
@@ -50,9 +52,30 @@ fn find_revocation<'a>(
     )
 }
 
-/// An object migrates from each class version at most once, and never back.
+/// An object migrates once from each class version that it had, and older code never writes it again. A transaction
+/// runs on one version of the code, and the last deploy has taken effect.
 pub fn check_migration(evidence: &Evidence) -> Vec<String> {
-    let accounts = evidence.history.accounts.iter().map(|account| &account.migrated_versions).enumerate();
-    let invalid_accounts = accounts.filter(|(_, versions)| !versions.is_sorted_by(|earlier, later| earlier < later));
-    invalid_accounts.map(|(index, versions)| format!("account={index} migrated from versions={versions:?}")).collect()
+    let (history, mut violations, mut first_revisions) = (evidence.history, Vec::new(), BTreeMap::new());
+    for (index, Account { log, revision, migrated_versions, .. }) in history.accounts.iter().enumerate() {
+        let mut revisions: Vec<_> = log.iter().map(|entry| entry.revision).chain([*revision]).collect();
+        revisions.dedup();
+        let is_correct = revisions.is_sorted()
+            && *revision >= history.deployed_revision
+            && migrated_versions.iter().chain([revision]).is_sorted_by(|earlier, later| earlier < later)
+            && revisions.iter().all(|used| used == revision || migrated_versions.contains(used));
+        if !is_correct {
+            violations.push(format!(
+                "account={index} ran revisions={revisions:?} and migrated from versions={migrated_versions:?}; \
+                 deployed_revision={}",
+                history.deployed_revision
+            ));
+        }
+        for &Entry { transaction, revision, .. } in log {
+            let first = *first_revisions.entry(transaction).or_insert(revision);
+            if first != revision {
+                violations.push(format!("transaction={transaction} ran revisions {first} and {revision}"));
+            }
+        }
+    }
+    violations
 }

@@ -46,7 +46,12 @@ fn find_false_answer(evidence: &Evidence, operation: &Operation) -> Option<&'sta
         (Some(first), Some(second)) => first.code == second.code,
         _ => pair[0] == pair[1],
     };
-    if is_committed == is_aborted {
+    if operation.id.is_none() {
+        // A final answer has an id, and without one the outcome cannot be requested.
+        let is_refused = calls.all(|call| matches!(call.answer, Answer::Refused(_)));
+        let is_false = is_committed || is_aborted || (is_refused && evidence.is_applied(operation.number));
+        is_false.then_some("a call without an id was answered or, after its refusal, took effect")
+    } else if is_committed == is_aborted {
         Some(if is_committed { "the outcome changed" } else { "the outcome is unknown" })
     } else if is_aborted && evidence.is_applied(operation.number) {
         Some("an aborted call took effect")
@@ -62,6 +67,8 @@ fn find_false_answer(evidence: &Evidence, operation: &Operation) -> Option<&'sta
 fn is_allowed(operation: &Operation, exchange: &Exchange) -> bool {
     match &exchange.answer {
         Answer::Invalid(_) => false,
+        Answer::Refused(Failure { code: ErrorCode::IdReused, .. }) => exchange.request == Request::KeyReuse,
+        Answer::Committed(_) | Answer::Aborted(_) if exchange.request == Request::KeyReuse => false,
         Answer::Refused(Failure { code, .. }) => matches!(code, ErrorCode::Overloaded | ErrorCode::TimelineUnavailable),
         Answer::Aborted(Some(Failure { code, .. })) => match (code, &operation.action) {
             (ErrorCode::TimelineUnavailable, _) => true,

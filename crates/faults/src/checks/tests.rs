@@ -3,7 +3,7 @@
 use vatline_client::ErrorCode;
 
 use super::check_history;
-use crate::history::*;
+use crate::{history::*, load::insert_sales};
 
 /// Operation `n` starts at `n` seconds and takes half a second.
 const SECOND: Time = 1_000_000;
@@ -13,7 +13,7 @@ struct Builder(History);
 
 impl Builder {
     fn new() -> Self {
-        let create_account = |index: u32| Account { timeline: 10 + index / 2, ..Account::default() };
+        let create_account = |index: u32| Account { timeline: 10 + index / 2, revision: 1, ..Account::default() };
         let create_sample = |(timeline, node)| TurnSample { timeline, node, digests: vec![(1, "a".into())] };
         let turn_samples = [(10, 1), (10, 2), (11, 1), (11, 2)].map(create_sample).to_vec();
         let mut builder =
@@ -35,7 +35,7 @@ impl Builder {
 
     fn append_entry(&mut self, transaction: Transaction, account: AccountIndex, delta: i64) {
         let balance = self.observe(account).balance + delta;
-        self.0.accounts[account].log.push(Entry { transaction, balance });
+        self.0.accounts[account].log.push(Entry { transaction, balance, revision: 1, serial: None });
     }
 
     fn add_operation(&mut self, action: Action, request: Request, answer: Answer) -> &mut Operation {
@@ -48,11 +48,21 @@ impl Builder {
 
     /// Applies the action, but does not deliver its message.
     fn commit(&mut self, action: Action) -> &mut Operation {
+        let serial = action.is_sale().then(|| self.observe(HOT_ACCOUNT).version + 1);
         for (account, delta) in action.list_changes() {
             self.append_entry(self.0.operations.len() as Transaction + 1, account, delta);
+            self.0.accounts[account].log.last_mut().unwrap().serial = serial;
         }
         let observations = action.list_accounts().into_iter().map(|account| self.observe(account)).collect();
         self.add_operation(action, Request::Call, Answer::Committed(Some(observations)))
+    }
+
+    fn move_credit(&mut self, amount: i64) -> &mut Operation {
+        let number = self.0.operations.len() as Transaction + 1;
+        self.0.accounts[0].credit_log.push((number, -amount));
+        self.0.accounts[1].credit_log.push((number, amount));
+        let action = Action::MoveCredit { sender: 0, receiver: 1, amount };
+        self.add_operation(action, Request::Call, Answer::Committed(Some(Vec::new())))
     }
 
     fn abort(&mut self, action: Action, code: ErrorCode, message: &str) -> &mut Operation {
@@ -101,6 +111,10 @@ fn transfer(changes: &[(AccountIndex, i64)], receiver: Option<AccountIndex>) -> 
 
 fn purchase() -> Action {
     Action::Purchase { changes: vec![(1, 0), (2, -5), (3, 5)], message: None }
+}
+
+fn sale() -> Action {
+    transfer(&[(1, 0), (HOT_ACCOUNT, 0)], None)
 }
 
 fn create_overload_refusal() -> Answer {
@@ -311,12 +325,22 @@ fn detects_cancellation_that_nobody_requested() {
 
 #[test]
 fn detects_wrong_answers_during_outage() {
-    for defect in ["commit without majority", "unnamed timeline", "no refusal", "few refusals", "unrelated failure"] {
+    for defect in [
+        "commit without majority",
+        "unnamed timeline",
+        "no refusal",
+        "few refusals",
+        "unrelated failure",
+        "early unrelated failure",
+    ] {
         assert_detected("availability", |builder, is_corrupted| {
             let (has_defect, code) = (|name| is_corrupted && name == defect, ErrorCode::TimelineUnavailable);
             builder.add_outage(|builder, second| match second {
+                1 if has_defect("early unrelated failure") => {
+                    _ = builder.abort(transfer(&[(0, 1)], None), code, "timeline 11 has no majority")
+                }
                 9 | 10 if has_defect("few refusals") => builder.abandon(purchase(), Answer::Unknown),
-                11 if has_defect("unnamed timeline") => _ = builder.abort(purchase(), code, "unavailable"),
+                11 if has_defect("unnamed timeline") => _ = builder.abort(purchase(), code, "timeline=10; node=11"),
                 11 if !has_defect("no refusal") => _ = builder.abort(purchase(), code, "timeline=11"),
                 12 if has_defect("commit without majority") => _ = builder.commit(purchase()),
                 13 if has_defect("unrelated failure") => {
@@ -354,6 +378,19 @@ fn detects_account_that_a_saturated_cluster_never_writes_during_outage() {
             4 => builder.abandon(transfer(&[(1, 1)], None), Answer::Unknown),
             11 => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
             14 if !is_corrupted => _ = builder.commit(transfer(&[(1, 1)], None)),
+            _ => {}
+        });
+    });
+}
+
+#[test]
+fn detects_hot_object_that_is_shed_after_one_commit_during_outage() {
+    assert_detected("availability", |builder, is_corrupted| {
+        builder.commit(sale());
+        builder.add_outage(|builder, second| match second {
+            1 => _ = builder.commit(sale()),
+            2..11 if is_corrupted => builder.abandon(sale(), create_overload_refusal()),
+            11 => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
             _ => {}
         });
     });
@@ -449,10 +486,137 @@ fn detects_misuse_of_licenses() {
 }
 
 #[test]
-fn detects_repeated_migration() {
-    assert_detected("migration", |builder, is_corrupted| {
-        builder.0.accounts[0].migrated_versions = vec![1, if is_corrupted { 1 } else { 2 }];
+fn detects_defective_upgrade() {
+    for defect in ["repeated migration", "missing migration", "older code", "two revisions", "lost deploy"] {
+        assert_detected("migration", |builder, is_corrupted| {
+            let has_defect = |name| is_corrupted && name == defect;
+            builder.commit(transfer(&[(0, 1), (1, 1)], None));
+            builder.commit(transfer(&[(0, 1)], None));
+            builder.0.deployed_revision = if has_defect("lost deploy") { 4 } else { 3 };
+            let accounts = &mut builder.0.accounts;
+            accounts.iter_mut().for_each(|account| (account.revision, account.migrated_versions) = (3, vec![1, 2]));
+            accounts[0].log[1].revision = 2;
+            accounts[1].log[0].revision = if has_defect("two revisions") { 1 } else { 2 };
+            accounts[0].log[2].revision = if has_defect("older code") { 1 } else { 2 };
+            accounts[0].migrated_versions.pop_if(|_| has_defect("missing migration"));
+            accounts[0].migrated_versions.extend(has_defect("repeated migration").then_some(2));
+        });
+    }
+}
+
+#[test]
+fn detects_serial_number_of_an_old_copy() {
+    for transaction in [2, -2] {
+        assert_detected("serial numbers", |builder, is_corrupted| {
+            builder.commit(transfer(&[(1, 0), (HOT_ACCOUNT, 0)], Some(1)));
+            builder.append_entry(-2, 1, 0);
+            for entry in &mut builder.0.accounts[1].log {
+                entry.serial = Some(if is_corrupted && entry.transaction == transaction { 1 } else { 2 });
+            }
+        });
+    }
+}
+
+#[test]
+fn detects_repeated_and_skipped_serial_numbers_without_a_log_of_sales() {
+    for corrupted_serial in [2, 4] {
+        assert_detected("serial numbers", |builder, is_corrupted| {
+            (0..2).for_each(|_| _ = builder.commit(sale()));
+            let accounts = &mut builder.0.accounts;
+            accounts[1].log[1].serial = Some(if is_corrupted { corrupted_serial } else { 3 });
+            accounts[HOT_ACCOUNT].log.truncate(1);
+            insert_sales(accounts, &[1]);
+        });
+    }
+}
+
+#[test]
+fn detects_conditional_sale_that_was_decided_on_an_old_copy() {
+    for (promise, is_committed) in [("serial numbers", true), ("atomicity", false)] {
+        assert_detected(promise, |builder, is_corrupted| {
+            // The hot account is at version 1, and this makes its version even.
+            (is_committed != is_corrupted).then(|| builder.commit(sale()));
+            while builder.0.operations.len() + 1 < CONDITIONAL_SALE_STRIDE as usize {
+                builder.commit(transfer(&[(1, 0)], None));
+            }
+            let message = serde_json::to_string(&builder.observe(HOT_ACCOUNT)).unwrap();
+            _ = if is_committed {
+                builder.commit(sale())
+            } else {
+                builder.abort(sale(), ErrorCode::ApplicationError, &message)
+            };
+        });
+    }
+}
+
+#[test]
+fn detects_counter_that_was_overdrawn_for_a_time() {
+    assert_detected("counters", |builder, is_corrupted| {
+        builder.move_credit(INITIAL_CREDIT + i64::from(is_corrupted));
+        builder.move_credit(-1).action = Action::MoveCredit { sender: 1, receiver: 0, amount: 1 };
     });
+}
+
+#[test]
+fn detects_false_counter_out_of_bounds() {
+    // Without the flag, the other debit overlaps the call.
+    assert_detected("counters", |builder, is_corrupted| {
+        let action = Action::MoveCredit { sender: 0, receiver: 1, amount: INITIAL_CREDIT };
+        builder.abort(action, ErrorCode::CounterOutOfBounds, "").exchanges[0].end +=
+            if is_corrupted { 0 } else { SECOND };
+        builder.move_credit(1);
+    });
+}
+
+#[test]
+fn detects_stale_counter() {
+    assert_detected("counters", |builder, is_corrupted| {
+        let old = builder.observe(1);
+        builder.move_credit(1).exchanges[0].end += if is_corrupted { 0 } else { SECOND };
+        builder.read(Request::Query, &[old]);
+    });
+}
+
+#[test]
+fn detects_accepted_reuse_of_a_key() {
+    assert_detected("outcomes", |builder, is_corrupted| {
+        let operation = builder.commit(purchase());
+        let refusal = Answer::Refused(Failure { code: ErrorCode::IdReused, message: String::new() });
+        let answer = if is_corrupted { operation.exchanges[0].answer.clone() } else { refusal };
+        add_answer(operation, Request::KeyReuse, answer);
+    });
+}
+
+#[test]
+fn detects_false_answer_to_call_without_id() {
+    for corrupted_answer in [create_overload_refusal(), Answer::Committed(None)] {
+        assert_detected("outcomes", |builder, is_corrupted| {
+            let operation = builder.commit(purchase());
+            operation.id = None;
+            operation.exchanges[0].answer = if is_corrupted { corrupted_answer.clone() } else { Answer::Unknown };
+        });
+    }
+}
+
+#[test]
+fn detects_run_that_missed_a_role() {
+    for defect in ["unused role", "other node"] {
+        assert_detected("coverage", |builder, is_corrupted| {
+            let has_defect = |name| is_corrupted && name == defect;
+            // Node 1 has every role. The fault stops one of the nodes from 5 s to 9 s.
+            let stopped_node = if has_defect("other node") { 2 } else { 1 };
+            for (second, node) in (0..10).flat_map(|second| [(second, 1), (second, 2)]) {
+                let total = if node == 1 { second } else { 0 };
+                let linked_total = if has_defect("unused role") { 0 } else { total };
+                let totals = [(Role::Linker, linked_total), (Role::Aggregator, total), (Role::LinkAcceptor, total)];
+                let sample = MetricSample { time: second * SECOND, node, totals: totals.into() };
+                builder.0.metric_samples.extend((node != stopped_node || !(5..9).contains(&second)).then_some(sample));
+            }
+            let role = Some(Role::Aggregator);
+            builder.0.faults.push(Fault { start: 5 * SECOND, end: 9 * SECOND, role, ..Fault::default() });
+            (0..10).for_each(|_| _ = builder.commit(transfer(&[(0, 1), (2, 1)], None)));
+        });
+    }
 }
 
 #[test]

@@ -56,7 +56,7 @@ impl Load {
             Answer::Aborted(_) => Ok((operation.number, false)),
             answer => bail!("operation={} has answer={answer:?} after a restore", operation.number),
         };
-        let writes = operations.iter().filter(|operation| operation.action.is_write());
+        let writes = operations.iter().filter(|operation| operation.action.is_write() && operation.id.is_some());
         let sample = writes.filter(|operation| operation.get_start() < files.end).rev().take(SAMPLED_OUTCOME_COUNT);
         let outcomes =
             stream::iter(sample).map(&ask_outcome).buffered(CONCURRENT_OUTCOME_REQUESTS).try_collect().await?;

@@ -1,6 +1,9 @@
 //! The end of a run: every outcome once more, then the accounts, the dead letters and the replicas' digests.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -10,7 +13,10 @@ use vatline_client::{Client, Token, Value, parse_transaction_id};
 
 use super::{Load, create_client, generator::MAX_TIMER_DELAY_MS, transport::request_outcome};
 use crate::{
-    history::{Account, Exchange, History, Observation, Operation, Request, Transaction, TurnSample, get_time},
+    history::{
+        Account, Entry, Exchange, HOT_ACCOUNT, History, INITIAL_BALANCE, Observation, Operation, Request, Transaction,
+        TurnSample, get_time,
+    },
     operator::{LIVENESS_TIMEOUT, Operator, retry_until},
 };
 
@@ -25,6 +31,7 @@ impl Load {
         let get_deadline = |history: &History| {
             Instant::now() + if history.incidents.is_empty() { LIVENESS_TIMEOUT } else { FAILED_RUN_TIMEOUT }
         };
+        history.deployed_revision = self.operator.get_deployed_revision();
         let outcomes = self.record_outcomes(get_deadline(history), &mut history.operations).await;
         record_result(history, outcomes);
 
@@ -60,7 +67,7 @@ impl Load {
             operation.exchanges.push(exchange);
             Ok(())
         };
-        let calls = stream::iter(operations.iter_mut().filter(|operation| !operation.is_query())).map(Ok);
+        let calls = stream::iter(operations.iter_mut().filter(|operation| operation.id.is_some())).map(Ok);
         calls.try_for_each_concurrent(CONCURRENT_OUTCOME_REQUESTS, &record_outcome).await
     }
 
@@ -71,7 +78,7 @@ impl Load {
         call: &Operation,
         deadline: Instant,
     ) -> anyhow::Result<Exchange> {
-        let id = parse_transaction_id(call.id.as_deref().context("a query has no outcome")?)?;
+        let id = parse_transaction_id(call.id.as_deref().context("the operation has no id")?)?;
         retry_until(deadline, async || {
             let start = get_time();
             let answer = request_outcome(client, self.get_target(&call.action), &id).await.answer;
@@ -90,7 +97,11 @@ impl Load {
     ) -> anyhow::Result<(Vec<Account>, Vec<Transaction>)> {
         let client = create_client(operator)?;
         let read_state = async || {
-            let accounts = try_join_all(self.accounts.iter().map(|&token| read_account(&client, token))).await?;
+            let states = try_join_all(self.accounts.iter().map(|&token| read_account(&client, token))).await?;
+            let (mut accounts, versions): (Vec<_>, Vec<_>) = states.into_iter().unzip();
+            if self.options.hot_rate > 0 {
+                insert_sales(&mut accounts, &versions[HOT_ACCOUNT]);
+            }
             let letters = try_join_all(self.list_timelines().into_iter().map(|id| operator.list_dead_letters(id)));
             anyhow::Ok((accounts, letters.await?.concat()))
         };
@@ -131,18 +142,42 @@ fn are_messages_handled(operations: &[Operation], accounts: &[Account], dead_let
     senders.all(|sender| !logged.contains(&sender.number) || logged.contains(&-sender.number))
 }
 
-async fn read_account(client: &Client, token: Token) -> anyhow::Result<Account> {
+/// Completes the log of a hot account that has not logged its sales, from their serial numbers in the other accounts.
+/// `versions` are those of the entries that it has. A repeated or skipped number moves the later entries, and the checks
+/// then find them at the wrong versions.
+pub fn insert_sales(accounts: &mut [Account], versions: &[usize]) {
+    let entries = accounts.iter().flat_map(|account| &account.log).filter(|entry| entry.transaction > 0);
+    let sales: BTreeMap<_, _> =
+        entries.filter_map(|entry| Some((entry.transaction, (entry.serial?, *entry)))).collect();
+    let Account { log, sizes, .. } = &mut accounts[HOT_ACCOUNT];
+    sizes[0] += sales.len();
+    let mut entries: Vec<(usize, Entry)> =
+        versions.iter().copied().zip(log.drain(..)).chain(sales.values().copied()).collect();
+    entries.sort_by_key(|&(version, _)| version);
+    for (_, mut entry) in entries {
+        if sales.contains_key(&entry.transaction) {
+            entry.balance = log.last().map_or(INITIAL_BALANCE, |previous| previous.balance);
+        }
+        log.push(entry);
+    }
+}
+
+/// Also returns the key of each entry of the log.
+async fn read_account(client: &Client, token: Token) -> anyhow::Result<(Account, Vec<usize>)> {
     #[derive(Deserialize)]
     struct Description {
         observation: Observation,
         sizes: [usize; 2],
+        revision: u32,
         migrated_versions: Vec<u32>,
     }
-    let Description { observation, sizes, migrated_versions } =
+    let Description { observation, sizes, revision, migrated_versions } =
         serde_json::from_value(client.query(token, "describe", &[]).await?.to_json())?;
-    let log = scan_map(client, token, "scanLog").await?.into_iter().map(|(_, entry)| entry).collect();
+    let entries = scan_map::<Entry>(client, token, "scanLog").await?;
+    let (versions, log) = entries.into_iter().map(|(key, entry)| (key as usize, entry)).unzip();
     let credit_log = scan_map(client, token, "scanCreditLog").await?;
-    Ok(Account { timeline: token.reference.timeline.0, observation, log, credit_log, sizes, migrated_versions })
+    let timeline = token.reference.timeline.0;
+    Ok((Account { timeline, observation, log, credit_log, sizes, revision, migrated_versions }, versions))
 }
 
 async fn scan_map<T: DeserializeOwned>(client: &Client, token: Token, method: &str) -> anyhow::Result<Vec<(i64, T)>> {

@@ -2,10 +2,8 @@
 
 use rand::{Rng, rngs::SmallRng, seq::index::sample};
 
-use crate::history::{AccountIndex, Action, Message, Transaction};
+use crate::history::{AccountIndex, Action, HOT_ACCOUNT, Message, Transaction};
 
-/// The plain object that most purchases change.
-pub const HOT_ACCOUNT: AccountIndex = 0;
 /// Half of the messages go here, so that transactions which are in flight together often share a channel.
 const BUSY_RECEIVER: AccountIndex = 1;
 pub const MAX_TIMER_DELAY_MS: u64 = 1500;
@@ -14,6 +12,7 @@ pub const MAX_TIMER_DELAY_MS: u64 = 1500;
 pub fn generate_action(
     rng: &mut SmallRng,
     account_count: usize,
+    max_call_accounts: usize,
     choose_license: impl FnOnce(&mut SmallRng, AccountIndex) -> Option<Transaction>,
 ) -> (Action, bool) {
     // Distinct accounts, none of them the hot one.
@@ -45,8 +44,21 @@ pub fn generate_action(
             accounts.extend(rng.random_bool(0.5).then_some(HOT_ACCOUNT));
             (Action::Read { accounts }, rng.random_bool(0.7))
         }
-        _ => (Action::Audit { accounts: sample(rng, account_count, account_count).into_vec() }, rng.random_bool(0.9)),
+        _ => {
+            let (mut accounts, is_query) = (sample(rng, account_count, account_count).into_vec(), rng.random_bool(0.9));
+            accounts.truncate(if is_query { account_count } else { max_call_accounts });
+            (Action::Audit { accounts }, is_query)
+        }
     }
+}
+
+/// Returns a payment between two accounts that takes a serial number from the hot one.
+pub fn generate_sale(rng: &mut SmallRng, account_count: usize) -> Action {
+    let accounts: Vec<_> = sample(rng, account_count - 1, 2).iter().map(|index| index + 1).collect();
+    let amount = rng.random_range(1..20);
+    let changes = vec![(accounts[0], -amount), (accounts[1], amount), (HOT_ACCOUNT, 0)];
+    let message = rng.random_bool(0.05).then(|| generate_message(rng, account_count));
+    if rng.random_bool(0.05) { Action::Purchase { changes, message } } else { Action::Transfer { changes, message } }
 }
 
 fn generate_message(rng: &mut SmallRng, account_count: usize) -> Message {

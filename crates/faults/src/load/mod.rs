@@ -3,6 +3,7 @@
 mod backup;
 mod final_state;
 mod generator;
+mod metrics;
 mod operation;
 mod transport;
 
@@ -23,15 +24,17 @@ use tokio::{
     task::JoinSet,
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
-use vatline_client::{Client, ClientConfig, Token, Value, format_token};
+use vatline_client::{Client, ClientConfig, Token, TransactionId, Value, format_token};
 
-pub use self::generator::HOT_ACCOUNT;
-use self::{
-    operation::OperationDriver,
-    transport::{HttpClient, Invocation},
+#[cfg(test)]
+pub use self::final_state::insert_sales;
+pub use self::{
+    metrics::{list_aggregators, list_link_acceptors},
+    transport::HttpClient,
 };
+use self::{operation::OperationDriver, transport::Invocation};
 use crate::{
-    history::{AccountIndex, Action, INITIAL_BALANCE, INITIAL_CREDIT, Operation, Transaction, TurnSample},
+    history::{AccountIndex, Action, HOT_ACCOUNT, INITIAL_BALANCE, INITIAL_CREDIT, Operation, Transaction, TurnSample},
     operator::{LIVENESS_TIMEOUT, Operator},
 };
 
@@ -46,10 +49,17 @@ pub struct LoadOptions {
     /// Operations per second.
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Further sales per second, all through the hot object. The run then fails unless the nodes' metrics show
+    /// aggregators and linked members, which need 24 nodes and a rate of about 500.
+    #[arg(long, default_value_t = 0)]
+    pub hot_rate: u32,
     #[arg(long = "vats", default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..))]
     pub vat_count: u16,
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(2..))]
     pub accounts_per_vat: u16,
+    /// The most accounts that an audit reads as a call. As a query it reads all. Calls that read hundreds start a backlog.
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
+    pub max_call_accounts: u16,
     /// Determines the operations and the choices of the faults, but not their interleaving.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -60,8 +70,10 @@ pub struct Load {
     pub accounts: Vec<Token>,
     options: LoadOptions,
     clients: Vec<Client>,
-    http: HttpClient,
+    pub http: HttpClient,
     key_prefix: u64,
+    /// For each account, the number of keys that calls on it have used.
+    key_counts: Mutex<Vec<u64>>,
     /// For each account, its licenses by the number of their purchase.
     licenses: Mutex<Vec<BTreeMap<Transaction, Token>>>,
     backups: Mutex<Vec<backup::BackupFiles>>,
@@ -75,6 +87,8 @@ impl Load {
         let (mut accounts, count) = (Vec::new(), usize::from(options.accounts_per_vat));
         for _ in 0..options.vat_count {
             let arguments = [accounts.len() as i64, count as i64, INITIAL_BALANCE, INITIAL_CREDIT].map(Value::from);
+            let are_sales_logged = options.hot_rate == 0 || !accounts.is_empty();
+            let arguments = [&arguments[..], &[are_sales_logged.into()]].concat();
             let created = client.call(root, "createVat", &arguments).await?;
             accounts.extend((0..count).filter_map(|index| created[index].as_token()));
         }
@@ -83,6 +97,7 @@ impl Load {
             clients: (0..CLIENT_COUNT).map(|_| create_client(&operator)).collect::<Result<_, _>>()?,
             http: HttpClient::new(&operator.cluster_directory)?,
             key_prefix: RandomState::new().hash_one(()),
+            key_counts: Mutex::new(vec![0; accounts.len()]),
             licenses: Mutex::new(vec![BTreeMap::new(); accounts.len()]),
             backups: Mutex::default(),
             operator,
@@ -99,7 +114,8 @@ impl Load {
     /// Starts operations until `is_stopped`, and returns them in order once all have ended.
     pub async fn run_operations(self: Arc<Self>, is_stopped: watch::Receiver<bool>) -> anyhow::Result<Vec<Operation>> {
         let mut rng = SmallRng::seed_from_u64(self.options.seed);
-        let mut ticks = interval(Duration::from_secs(1) / self.options.rate);
+        let LoadOptions { rate, hot_rate, max_call_accounts, .. } = self.options;
+        let mut ticks = interval(Duration::from_secs(1) / (rate + hot_rate));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Burst);
         let (mut tasks, mut operations) = (JoinSet::new(), Vec::new());
         while !*is_stopped.borrow() {
@@ -116,7 +132,11 @@ impl Load {
                 let choose_license = |rng: &mut SmallRng, account: AccountIndex| {
                     load.licenses.lock()[account].keys().nth_back(usize::from(rng.random_bool(0.3))).copied()
                 };
-                let (action, is_query) = generator::generate_action(&mut rng, load.accounts.len(), choose_license);
+                let (action, is_query) = if rng.random_ratio(hot_rate, rate + hot_rate) {
+                    (generator::generate_sale(&mut rng, load.accounts.len()), false)
+                } else {
+                    generator::generate_action(&mut rng, load.accounts.len(), max_call_accounts.into(), choose_license)
+                };
                 let driver = OperationDriver::new(&load, number, action, rng);
                 if is_query { Ok(driver.run_query().await) } else { driver.run_call().await }
             });
@@ -143,17 +163,26 @@ impl Load {
         samples
     }
 
+    /// A key is scoped to its reference, so all accounts use the same sequence of keys.
+    fn allocate_key(&self, account: AccountIndex) -> TransactionId {
+        let key_count = &mut self.key_counts.lock()[account];
+        *key_count += 1;
+        TransactionId::Keyed(format!("{}-{key_count}", self.key_prefix))
+    }
+
     fn build_invocation(&self, number: Transaction, action: &Action) -> Invocation {
         let refer = |account: AccountIndex| json!({"$ref": format_token(&self.accounts[account])});
         let (method, arguments) = match action {
             Action::Transfer { changes, message } | Action::Purchase { changes, message } => {
+                let catalog = action.is_sale().then(|| refer(HOT_ACCOUNT));
+                let changes = &changes[..changes.len() - usize::from(catalog.is_some())];
                 let changes: Json = changes.iter().map(|&(account, delta)| json!([refer(account), delta])).collect();
                 let message = message.map(|message| {
                     let (receiver, relay) = (refer(message.receiver), message.relay.map(refer));
                     json!({"receiver": receiver, "relay": relay, "delayMs": message.delay_ms, "isFailing": message.is_failing})
                 });
                 let method = if matches!(action, Action::Transfer { .. }) { "transfer" } else { "purchase" };
-                (method, vec![json!(number), changes, json!(message)])
+                (method, vec![json!(number), changes, json!(message), json!(catalog)])
             }
             Action::MoveCredit { receiver, amount, .. } => {
                 ("moveCredit", vec![json!(number), refer(*receiver), json!(amount)])

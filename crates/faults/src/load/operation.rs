@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::{Rng, rngs::SmallRng};
 use tokio::time::{Instant, sleep};
-use vatline_client::{CallOptions, Client, TransactionId, format_transaction_id};
+use vatline_client::{CallKind, CallOptions, Client, TransactionId, format_transaction_id};
 
 use super::{
     Load,
@@ -46,13 +46,21 @@ impl<'a> OperationDriver<'a> {
     }
 
     pub async fn run_call(self) -> anyhow::Result<Operation> {
-        let is_keyed = self.flip_coin(0.4);
-        let key = is_keyed.then(|| TransactionId::Keyed(format!("{}-{}", self.load.key_prefix, self.number)));
+        let mut key = self.flip_coin(0.4).then(|| self.load.allocate_key(self.action.list_accounts()[0]));
         // Some calls time out while they are being committed.
         let has_short_timeout = self.flip_coin(0.04);
         let timeout = if has_short_timeout { self.choose_delay() + Duration::from_millis(1) } else { REQUEST_TIMEOUT };
+        if key.is_none() && self.flip_coin(0.05) {
+            // The id that the node assigns must then work like a key, on every node and in both protocols.
+            let Some(id) = self.send_http_request(Request::Call, None, timeout).await else {
+                return Ok(self.finish(None));
+            };
+            key = Some(TransactionId::Keyed(id));
+        }
+        let (is_keyed, is_retained) = (key.is_some(), key.is_some() || self.flip_coin(0.2));
+        let kind = if is_retained { CallKind::Retained } else { CallKind::Acknowledging };
         let Invocation { target, method, arguments } = &self.invocation;
-        let options = CallOptions { id: key, timeout: Some(timeout), ..CallOptions::default() };
+        let options = CallOptions { id: key, kind, timeout: Some(timeout) };
         let mut call = self.choose_client().prepare_call(*target, method, arguments, options)?;
         let id = call.id().clone();
 
@@ -93,11 +101,24 @@ impl<'a> OperationDriver<'a> {
                 sleep(RETRY_DELAY * exchange_count.min(20) as u32).await;
             }
         }
-        if is_keyed && self.is_decided() && self.flip_coin(0.1) {
+        if is_retained && self.is_decided() && self.flip_coin(0.1) {
             sleep(self.choose_delay() * 500).await;
             self.send_http_request(Request::Call, Some(&id), REQUEST_TIMEOUT).await;
         }
+        if is_keyed && self.action.is_write() && self.is_committed() && self.flip_coin(0.03) {
+            sleep(self.choose_delay() * 500).await;
+            self.reuse_key(&id).await;
+        }
         Ok(self.finish(Some(&id)))
+    }
+
+    /// Sends the call with the transaction number 0, which the checks reject in any account's log.
+    async fn reuse_key(&self, id: &TransactionId) {
+        let mut invocation = self.invocation.clone();
+        invocation.arguments[0] = 0.into();
+        let (node_choice, id) = (self.rng.lock().random(), format_transaction_id(id));
+        let reply = self.load.http.send_request(node_choice, Request::Call, &invocation, Some(&id), REQUEST_TIMEOUT);
+        self.record_exchange(Request::KeyReuse, true, reply).await;
     }
 
     async fn ask_outcome(&self, id: &TransactionId) {
@@ -109,19 +130,35 @@ impl<'a> OperationDriver<'a> {
         }
     }
 
-    async fn send_http_request(&self, request: Request, id: Option<&TransactionId>, timeout: Duration) {
+    /// Returns the id in the response.
+    async fn send_http_request(
+        &self,
+        request: Request,
+        id: Option<&TransactionId>,
+        timeout: Duration,
+    ) -> Option<String> {
         let (node_choice, id) = (self.rng.lock().random(), id.map(format_transaction_id));
         let reply = self.load.http.send_request(node_choice, request, &self.invocation, id.as_deref(), timeout);
-        self.record_exchange(request, true, reply).await;
+        self.record_exchange(request, true, reply).await
     }
 
-    async fn record_exchange(&self, request: Request, is_http: bool, reply: impl Future<Output = Reply>) {
+    async fn record_exchange(
+        &self,
+        request: Request,
+        is_http: bool,
+        reply: impl Future<Output = Reply>,
+    ) -> Option<String> {
         let start = get_time();
-        let Reply { answer, license } = reply.await;
+        let Reply { answer, license, id } = reply.await;
         self.exchanges.lock().push(Exchange { request, is_http, start, end: get_time(), answer });
         if let Some(license) = license {
             self.load.licenses.lock()[self.action.list_accounts()[0]].insert(self.number, license);
         }
+        id
+    }
+
+    fn is_committed(&self) -> bool {
+        self.exchanges.lock().iter().any(|exchange| matches!(exchange.answer, Answer::Committed(_)))
     }
 
     fn is_decided(&self) -> bool {

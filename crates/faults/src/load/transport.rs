@@ -1,6 +1,6 @@
 //! One request and its answer, over HTTP or the Rust client.
 
-use std::{fs, path::Path, time::Duration};
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use anyhow::Context;
 use serde::Deserialize;
@@ -12,6 +12,7 @@ use crate::history::{Answer, Failure, Observation, Request};
 /// How much longer than its own `timeout_ms` a node may take to answer over HTTP.
 const HTTP_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub struct Invocation {
     pub target: Token,
     pub method: &'static str,
@@ -21,11 +22,13 @@ pub struct Invocation {
 pub struct Reply {
     pub answer: Answer,
     pub license: Option<Token>,
+    /// The id in an HTTP response.
+    pub id: Option<String>,
 }
 
 impl From<Answer> for Reply {
     fn from(answer: Answer) -> Self {
-        Self { answer, license: None }
+        Self { answer, license: None, id: None }
     }
 }
 
@@ -51,6 +54,7 @@ impl Reply {
             Ok(observations) => Self {
                 answer: Answer::Committed(Some(observations)),
                 license: result["license"]["$ref"].as_str().and_then(|token| parse_token(token).ok()),
+                id: None,
             },
             Err(error) => Answer::Invalid(format!("the result is missing or malformed: {error}")).into(),
         }
@@ -58,7 +62,7 @@ impl Reply {
 
     fn from_http_response(request: Request, status: u16, body: &Json) -> Self {
         let failure = Failure::deserialize(&body["error"]).ok();
-        match (request, status, body["outcome"].as_str(), failure) {
+        let reply = match (request, status, body["outcome"].as_str(), failure) {
             (Request::Outcome, 200, Some("committed"), None) => Answer::Committed(None).into(),
             (Request::Outcome, 200, Some("aborted"), None) => Answer::Aborted(None).into(),
             (Request::Call, 200, Some("committed"), None) | (Request::Query, 200, None, None) => {
@@ -68,7 +72,8 @@ impl Reply {
             (_, 400 | 403 | 413 | 429 | 503, None, Some(failure)) => Answer::Refused(failure).into(),
             (_, 504, None, Some(_)) => Answer::Unknown.into(),
             _ => Answer::Invalid(format!("status={status} with error={}", body["error"])).into(),
-        }
+        };
+        Self { id: body["id"].as_str().map(String::from), ..reply }
     }
 }
 
@@ -81,7 +86,8 @@ pub async fn request_outcome(client: &Client, target: Token, id: &TransactionId)
 
 pub struct HttpClient {
     client: reqwest::Client,
-    base_urls: Vec<String>,
+    /// By node.
+    base_urls: BTreeMap<u32, String>,
 }
 
 impl HttpClient {
@@ -94,9 +100,10 @@ impl HttpClient {
         let nodes = manifest["nodes"].as_array().context("cluster.json has no nodes")?;
         let format_url = |address: &str| {
             let is_loopback = address.parse().is_ok_and(|address: std::net::SocketAddr| address.ip().is_loopback());
-            format!("{}://{address}/v1", if is_loopback { "http" } else { "https" })
+            format!("{}://{address}", if is_loopback { "http" } else { "https" })
         };
-        let base_urls = nodes.iter().filter_map(|node| node["http_address"].as_str()).map(format_url).collect();
+        let read_node = |node: &Json| Some((node["id"].as_u64()? as u32, format_url(node["http_address"].as_str()?)));
+        let base_urls = nodes.iter().filter_map(read_node).collect();
         let authority = reqwest::Certificate::from_pem(&read_file("ca.pem")?)?;
         // An error means that the process has a provider already.
         #[allow(deprecated, reason = "nodes use the ring provider too")]
@@ -104,8 +111,17 @@ impl HttpClient {
         Ok(Self { client: reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build()?, base_urls })
     }
 
+    pub(super) fn list_nodes(&self) -> impl Iterator<Item = u32> {
+        self.base_urls.keys().copied()
+    }
+
+    pub(super) async fn read_metrics(&self, node: u32, timeout: Duration) -> reqwest::Result<String> {
+        let request = self.client.get(format!("{}/metrics", self.base_urls[&node])).timeout(timeout);
+        request.send().await?.error_for_status()?.text().await
+    }
+
     /// `node_choice` selects the node, modulo their count.
-    pub async fn send_request(
+    pub(super) async fn send_request(
         &self,
         node_choice: u32,
         request: Request,
@@ -122,11 +138,12 @@ impl HttpClient {
             body["id"] = id.into();
         }
         let path = match request {
-            Request::Call => "call",
+            Request::Call | Request::KeyReuse => "call",
             Request::Query => "query",
             Request::Outcome => "outcome",
         };
-        let url = format!("{}/{path}", self.base_urls[node_choice as usize % self.base_urls.len()]);
+        let base_url = self.base_urls.values().nth(node_choice as usize % self.base_urls.len());
+        let url = format!("{}/v1/{path}", base_url.expect("the index is below the count"));
         let exchange = async {
             let response = self.client.post(url).json(&body).timeout(timeout + HTTP_TIMEOUT_MARGIN).send().await?;
             reqwest::Result::Ok((response.status().as_u16(), response.bytes().await?))

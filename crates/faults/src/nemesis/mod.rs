@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep};
 
 pub use self::local_cluster::LocalCluster;
 use crate::{
-    history::{Fault, get_time},
-    load::{HOT_ACCOUNT, Load, create_client},
+    history::{Fault, HOT_ACCOUNT, Role, get_time},
+    load::{Load, create_client, list_link_acceptors},
     operator::{Location, retry_until_timeout},
 };
 
@@ -61,6 +61,28 @@ pub enum FaultKind {
     Deploy,
     Backup,
     Overload,
+    KillAggregator,
+    PauseAggregator,
+    /// The leader of a link acceptor is killed.
+    KillLinkAcceptor,
+    IsolateLinkAcceptor,
+    /// Two replicas of a link acceptor are killed or paused.
+    LoseLinkAcceptor,
+    LoseHotMajority,
+    /// The hot leader and a quarter of the nodes, without its followers, are cut off from the others.
+    IsolateHotGroup,
+}
+
+impl FaultKind {
+    /// Returns the role at which the fault is aimed. Such a fault needs a load with a `hot_rate`.
+    pub fn get_role(self) -> Option<Role> {
+        match self {
+            Self::KillAggregator | Self::PauseAggregator => Some(Role::Aggregator),
+            Self::KillLinkAcceptor | Self::IsolateLinkAcceptor | Self::LoseLinkAcceptor => Some(Role::LinkAcceptor),
+            Self::LoseHotMajority | Self::IsolateHotGroup => Some(Role::Linker),
+            _ => None,
+        }
+    }
 }
 
 pub struct Nemesis<'a> {
@@ -90,7 +112,7 @@ impl<'a> Nemesis<'a> {
                 | FaultKind::Deploy
                 | FaultKind::Backup
         );
-        self.fault = Fault { name, is_planned, start: get_time(), ..Fault::default() };
+        self.fault = Fault { name, is_planned, role: kind.get_role(), start: get_time(), ..Fault::default() };
         let mut result = match (kind, &mut cluster) {
             (FaultKind::Move, _) => self.move_timeline().await,
             (FaultKind::Deploy, _) => self.load.operator.deploy_next_revision().await.map(drop),
@@ -110,10 +132,15 @@ impl<'a> Nemesis<'a> {
         (fault, result)
     }
 
-    /// Chooses the hot timeline half of the time. The leader is the first of the replicas.
+    /// For a fault without a role, it chooses the hot timeline half of the time. The leader is the first of the replicas.
     async fn choose_timeline(&mut self) -> anyhow::Result<Location> {
-        let account = if self.rng.random() { HOT_ACCOUNT } else { self.rng.random_range(0..self.load.accounts.len()) };
-        let timeline = self.load.accounts[account].reference.timeline.0;
+        let is_hot = self.fault.role.is_some() || self.rng.random();
+        let account = if is_hot { HOT_ACCOUNT } else { self.rng.random_range(0..self.load.accounts.len()) };
+        let mut timeline = self.load.accounts[account].reference.timeline.0;
+        if self.fault.role == Some(Role::LinkAcceptor) {
+            let acceptors = list_link_acceptors(&create_client(&self.load.operator)?, timeline).await?;
+            timeline = acceptors[self.rng.random_range(0..2)];
+        }
         let mut location = retry_until_timeout(async || {
             let location = self.load.operator.locate_timeline(timeline).await?;
             location.leader.with_context(|| format!("timeline={timeline} has no leader")).map(|_| location)

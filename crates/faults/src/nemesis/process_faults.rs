@@ -13,8 +13,8 @@ use tokio::time::sleep;
 
 use super::{FAULT_DURATION, FaultKind, LocalCluster, Nemesis, disk, proxy::Link};
 use crate::{
-    history::get_time,
-    load::HOT_ACCOUNT,
+    history::{HOT_ACCOUNT, get_time},
+    load::list_aggregators,
     operator::{Location, retry_until_timeout},
 };
 
@@ -30,21 +30,32 @@ impl Nemesis<'_> {
         cluster: &mut LocalCluster,
     ) -> anyhow::Result<()> {
         let location = self.choose_timeline().await?;
-        let &[leader, follower, ..] = &location.replicas[..] else { bail!("{location:?} has too few replicas") };
-        let others: Vec<_> = cluster.nodes.iter().copied().filter(|&node| node != leader).collect();
+        let &[mut victim, follower, ..] = &location.replicas[..] else { bail!("{location:?} has too few replicas") };
+        if matches!(kind, FaultKind::KillAggregator | FaultKind::PauseAggregator) {
+            victim = *list_aggregators(&self.load.http).await?.choose(&mut self.rng).context("no aggregator")?;
+        }
+        let others: Vec<_> = cluster.nodes.iter().copied().filter(|&node| node != victim).collect();
         self.fault.start = get_time();
         match kind {
-            FaultKind::KillLeader => cluster.stop_nodes(&[leader], Signal::KILL).await?,
-            FaultKind::PauseLeader => cluster.signal_node(leader, Signal::STOP)?,
-            FaultKind::IsolateLeader => cluster.network.cut_links(list_links_between(&[leader], &others)),
-            FaultKind::CutLeaderOutput => cluster.network.cut_links(others.iter().map(|&other| (leader, other))),
-            FaultKind::CutLeaderInput => cluster.network.cut_links(others.iter().map(|&other| (other, leader))),
-            FaultKind::CutOneLink => cluster.network.cut_links(list_links_between(&[leader], &[follower])),
+            FaultKind::KillLeader | FaultKind::KillAggregator | FaultKind::KillLinkAcceptor => {
+                cluster.stop_nodes(&[victim], Signal::KILL).await?
+            }
+            FaultKind::PauseLeader | FaultKind::PauseAggregator => cluster.signal_node(victim, Signal::STOP)?,
+            FaultKind::IsolateLeader | FaultKind::IsolateLinkAcceptor => {
+                cluster.network.cut_links(list_links_between(&[victim], &others))
+            }
+            FaultKind::CutLeaderOutput => cluster.network.cut_links(others.iter().map(|&other| (victim, other))),
+            FaultKind::CutLeaderInput => cluster.network.cut_links(others.iter().map(|&other| (other, victim))),
+            FaultKind::CutOneLink => cluster.network.cut_links(list_links_between(&[victim], &[follower])),
             FaultKind::SplitCluster => self.split_cluster(cluster),
+            FaultKind::IsolateHotGroup => self.isolate_group(cluster, &location),
             FaultKind::KillAll => return cluster.stop_nodes(&cluster.nodes.clone(), Signal::KILL).await,
             FaultKind::LoseMajority => return self.stop_vat_majority(cluster, location.timeline).await,
+            FaultKind::LoseLinkAcceptor | FaultKind::LoseHotMajority => {
+                return self.stop_majority(cluster, location.timeline, &[victim, follower]).await;
+            }
             FaultKind::LoseDirectory => return self.stop_directory_majority(cluster).await,
-            FaultKind::LoseNode => return self.kill_until_repaired(cluster, leader).await,
+            FaultKind::LoseNode => return self.kill_until_repaired(cluster, victim).await,
             FaultKind::AddAndDrain => return self.add_and_drain_node(cluster).await,
             FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::RolledBackDisk | FaultKind::DamagedDisk => {
                 return self.replace_disk(kind, cluster, &location).await;
@@ -56,10 +67,11 @@ impl Nemesis<'_> {
             }
         }
         self.fault.target_ms = match kind {
-            FaultKind::KillLeader => Some(1000),
-            FaultKind::SplitCluster => None,
+            FaultKind::KillLeader | FaultKind::KillAggregator | FaultKind::KillLinkAcceptor => Some(1000),
+            FaultKind::SplitCluster | FaultKind::IsolateHotGroup => None,
             _ => Some(1500),
         };
+        self.fault.nodes.extend((kind != FaultKind::SplitCluster).then_some(victim));
         sleep(FAULT_DURATION).await;
         Ok(())
     }
@@ -69,6 +81,14 @@ impl Nemesis<'_> {
         nodes.shuffle(&mut self.rng);
         let (first_side, second_side) = nodes.split_at(self.rng.random_range(1..nodes.len()));
         cluster.network.cut_links(list_links_between(first_side, second_side));
+    }
+
+    fn isolate_group(&mut self, cluster: &LocalCluster, Location { replicas, .. }: &Location) {
+        let mut others: Vec<_> = cluster.nodes.iter().copied().filter(|node| !replicas.contains(node)).collect();
+        others.shuffle(&mut self.rng);
+        self.fault.nodes = others.drain(..cluster.nodes.len() / 4).collect();
+        let group = [&replicas[..1], &self.fault.nodes].concat();
+        cluster.network.cut_links(list_links_between(&group, &[&replicas[1..], &others].concat()));
     }
 
     /// Moves `timeline` to the two nodes that share the fewest other timelines, and stops both.
