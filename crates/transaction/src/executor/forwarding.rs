@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use vatline_commit::Conclusion;
 use vatline_model::{Invocation, Key, Lane, Now, Row, RowAddress, TimelineId};
 
-use super::{Phase, Transaction, advance::Durability, linking::Linking};
+use super::{Phase, Transaction, answers::Durability, linking::Linking};
 use crate::{
     Host, Transactions,
     cells::{Fetched, RowWork, Works},

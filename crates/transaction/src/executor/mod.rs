@@ -7,7 +7,7 @@
 mod acceptors;
 mod admission;
 mod advance;
-
+mod answers;
 mod attempts;
 mod background;
 mod backlog;
@@ -19,9 +19,11 @@ mod members;
 mod progress;
 mod queue;
 mod repeats;
+mod retries;
 mod round;
 mod shedding;
 mod source;
+mod waiting;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -1,0 +1,131 @@
+//! How a transaction ends: with a verdict, a forced failure or a refusal.
+
+use vatline_model::{ErrorCode, Failure, client::ResponseBody};
+
+use super::{Origin, Phase, Transaction};
+use crate::{Host, Transactions, claim::Claim, outcomes::Verdict, wire::Request};
+
+/// Whether an answer can leave now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Durability {
+    Durable,
+    /// It comes from the root's rows, which may not be committed yet.
+    Proposed,
+}
+
+impl Transactions {
+    /// Aborts the transaction for a cause outside its code. A message is not consumed by one, and waits instead.
+    pub(super) fn fail(&mut self, host: &mut Host, mut transaction: Box<Transaction>, failure: Failure) {
+        transaction.invalidate_cache();
+        self.release_reservations(host, &mut transaction);
+        if matches!(transaction.origin, Origin::Delivery { .. }) && failure.code == ErrorCode::TimelineUnavailable {
+            return self.suspend(host, transaction, Phase::Sleeping);
+        }
+        let is_locked = |claim: Claim| {
+            self.leaders.get(&transaction.get_root()).is_some_and(|leader| leader.is_prepared(&claim.get_key()))
+        };
+        if transaction.get_claim().is_some_and(is_locked) {
+            // The id belongs to an attempt in doubt, so it cannot be aborted either.
+            return self.finish(host, transaction, ResponseBody::Interrupted { leader: None }, Durability::Durable);
+        }
+        transaction.forced_failure = Some(failure);
+        self.resume(host, transaction);
+    }
+
+    /// Ends the transaction without an outcome, so that its id can be used again.
+    pub(super) fn refuse(&mut self, host: &mut Host, mut transaction: Box<Transaction>, failure: Failure) {
+        if matches!(transaction.origin, Origin::Delivery { .. }) {
+            transaction.invalidate_cache();
+            self.release_reservations(host, &mut transaction);
+            return self.suspend(host, transaction, Phase::Sleeping);
+        }
+        let body = if transaction.is_in_doubt {
+            ResponseBody::Interrupted { leader: None }
+        } else {
+            ResponseBody::Refused(failure)
+        };
+        self.finish(host, transaction, body, Durability::Durable);
+    }
+
+    pub(super) fn interrupt(&mut self, host: &mut Host, transaction: Box<Transaction>) {
+        let leader = self.find_other_leader(host, transaction.get_root());
+        let body = if transaction.is_in_doubt {
+            ResponseBody::Interrupted { leader }
+        } else {
+            ResponseBody::NotLeader { leader }
+        };
+        self.finish(host, transaction, body, Durability::Durable);
+    }
+
+    /// Answers with the verdict that this transaction has just recorded.
+    pub(super) fn answer_with_verdict(
+        &mut self,
+        host: &mut Host,
+        transaction: Box<Transaction>,
+        verdict: Verdict,
+        durability: Durability,
+    ) {
+        let counters = &mut self.shared.counters;
+        let is_retained = transaction.get_claim().is_some_and(|claim| claim.needs_acknowledgement(&verdict));
+        counters.aborts_total += u64::from(verdict.is_err());
+        let body = match (&transaction.origin, verdict) {
+            (Origin::Delivery { .. }, verdict) => {
+                counters.messages_delivered_total += 1;
+                counters.dead_letters_total += u64::from(verdict.is_err());
+                ResponseBody::Done
+            }
+            (Origin::Outcome { .. }, _) => ResponseBody::Outcome { is_committed: false },
+            (_, Ok(result)) => ResponseBody::Committed { result: Some(result), is_retained },
+            (_, Err(failure)) => ResponseBody::Aborted { failure, is_retained },
+        };
+        self.finish(host, transaction, body, durability);
+    }
+
+    pub(super) fn finish(
+        &mut self,
+        host: &mut Host,
+        mut transaction: Box<Transaction>,
+        body: ResponseBody,
+        durability: Durability,
+    ) {
+        self.release_reservations(host, &mut transaction);
+        self.abandon_job(&mut transaction);
+        self.executor.resume_repeats(&transaction);
+        self.executor.backlog.remove_call(&transaction);
+        if let Some(hot) = &transaction.window {
+            self.executor.windows.record_finish(host, hot);
+        }
+        self.executor.argument_bytes -= transaction.invocation.arguments.len();
+        if !transaction.is_in_doubt {
+            transaction.cache.vats.iter().for_each(|&(_, timeline)| host.placement.return_spare_vat(timeline));
+        }
+        let leader = self.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
+        match transaction.origin {
+            Origin::Call { requester, .. } | Origin::Outcome { requester, .. } | Origin::Query { requester, .. } => {
+                match durability {
+                    Durability::Durable => self.shared.respond(requester, body),
+                    Durability::Proposed => {
+                        leader.expect("the root's rows were just used").respond_after_commit(
+                            &mut self.shared,
+                            host,
+                            requester,
+                            body,
+                        );
+                    }
+                }
+            }
+            Origin::Delivery { claim } => {
+                let (Some(leader), Claim::Inbox { source, .. }) = (leader, claim) else { return };
+                if let Some(next) = leader.take_next_message(&mut self.shared, host, source) {
+                    self.start_delivery(host, transaction.epoch, next);
+                }
+            }
+        }
+    }
+
+    pub(super) fn release_reservations(&mut self, host: &mut Host, transaction: &mut Transaction) {
+        for timeline in transaction.reserved.drain(..) {
+            self.shared.send_request(host, timeline, Request::Release(transaction.priority), false);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! How a transaction starts over: after a conflict, an attempt in doubt, or a failed timeline.
+
+use vatline_commit::Conclusion;
+use vatline_model::{RowAddress, TimelineId};
+
+use super::{Phase, Transaction, admission::describe_unavailable, answers::Durability};
+use crate::{Host, Transactions, cells::Works, router::Health, wire::Refusal};
+
+impl Transactions {
+    pub(super) fn conclude_transaction(
+        &mut self,
+        host: &mut Host,
+        mut transaction: Box<Transaction>,
+        conclusion: Conclusion,
+        refusals: Vec<(TimelineId, Refusal)>,
+    ) {
+        let (verdict, works) = match std::mem::replace(&mut transaction.phase, Phase::Ready) {
+            Phase::Committing { verdict, works } => (verdict, works),
+            Phase::Linking(linking) => return self.conclude_linking(host, transaction, *linking, conclusion, refusals),
+            phase => unreachable!("the owner of an attempt has phase={phase:?}"),
+        };
+        match conclusion {
+            Conclusion::Committed(_) => {
+                self.shared.counters.cross_timeline_commits_total += u64::from(verdict.is_ok());
+
+                transaction.cache.vats.retain(|(_, timeline)| !works.contains_key(timeline));
+                self.answer_with_verdict(host, transaction, verdict, Durability::Durable);
+            }
+            Conclusion::Aborted => self.retry(host, transaction, &works, refusals),
+            Conclusion::Unknown => self.restart_in_doubt(host, transaction),
+        }
+    }
+
+    /// Starts over after an attempt whose decision only the root's log can tell.
+    pub(super) fn restart_in_doubt(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
+        transaction.is_in_doubt = true;
+        transaction.invalidate_cache();
+        self.release_reservations(host, &mut transaction);
+        self.resume(host, transaction);
+    }
+
+    /// Starts over after a conflict, with a reservation on what the last execution used.
+    pub(super) fn retry(
+        &mut self,
+        host: &mut Host,
+        mut transaction: Box<Transaction>,
+        works: &Works,
+        refusals: Vec<(TimelineId, Refusal)>,
+    ) {
+        for (timeline, refusal) in refusals {
+            match refusal {
+                Refusal::Conflict(rows) => {
+                    // Without an exact lock, an addition that escrow refuses would get its reservation at once, and spin.
+                    let is_batched = transaction.can_join_batch();
+                    let addresses = rows
+                        .into_iter()
+                        .filter(|(_, is_hot)| !(*is_hot && is_batched))
+                        .map(|(key, _)| RowAddress { timeline, key });
+                    transaction.exact_rows.extend(addresses);
+                }
+                Refusal::MemberClosed => {}
+                // It runs again on the new code, or on the old if the deploy is refused.
+                Refusal::ClassRetired => {
+                    host.placement.request_refresh();
+                    transaction.invalidate_cache();
+                    self.release_reservations(host, &mut transaction);
+                    return self.suspend(host, transaction, Phase::Sleeping);
+                }
+                Refusal::OutboxFull { destination } => {
+                    let failure = self.describe_overload(&format!(
+                        "the outbox of timeline {timeline} for timeline {destination} is full"
+                    ));
+                    return self.refuse(host, transaction, failure);
+                }
+            }
+        }
+        self.reserve(host, transaction, works);
+    }
+
+    /// Handles a transaction that needs a timeline that is not healthy.
+    pub(super) fn wait_for_timeline(
+        &mut self,
+        host: &mut Host,
+        mut transaction: Box<Transaction>,
+        timeline: TimelineId,
+    ) {
+        self.release_reservations(host, &mut transaction);
+        let vat_count = transaction.cache.vats.len();
+        transaction.cache.vats.retain(|(_, vat)| *vat != timeline);
+        if transaction.cache.vats.len() < vat_count {
+            return self.resume(host, transaction);
+        }
+        if self.shared.probe_timeline(host, timeline) == Health::Unavailable {
+            return self.fail(host, transaction, describe_unavailable(timeline));
+        }
+        self.suspend(host, transaction, Phase::Sleeping);
+    }
+}
