@@ -44,10 +44,10 @@ pub struct Config {
     pub max_uncheckpointed_bytes: usize,
     /// The approximate size of a snapshot message. Default 512 KiB.
     pub snapshot_chunk_bytes: usize,
-    /// The number of received chunks that go to the state store together. Every few jobs start a compaction of up to
-    /// 256 MiB, however small they are, so one job per chunk limits a large snapshot to 2 MB/s. Default 64.
-    pub max_buffered_chunk_count: usize,
-    /// The rate at which this node sends snapshots. Default 32 MiB/s.
+    /// The size of the received chunks that go to the state store together. Every few jobs start a compaction of up to
+    /// 256 MiB, however small they are, so one job per chunk limits a large snapshot to 2 MB/s. Default 32 MiB.
+    pub snapshot_buffer_bytes: usize,
+    /// The rate at which this node sends the rows of snapshots. Default 32 MiB/s.
     pub snapshot_bytes_per_second: usize,
 }
 
@@ -72,7 +72,7 @@ impl Config {
             max_unsynced_bytes: 64 << 20,
             max_uncheckpointed_bytes: 384 << 20,
             snapshot_chunk_bytes: 512 << 10,
-            max_buffered_chunk_count: 64,
+            snapshot_buffer_bytes: 32 << 20,
             snapshot_bytes_per_second: 32 << 20,
         }
     }

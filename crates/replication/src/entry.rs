@@ -63,14 +63,25 @@ pub(crate) fn encode_membership(membership: &Membership) -> Vec<u8> {
 
 /// Iterates over the `(kind, key, value)` writes of the entry `data`, whatever its type.
 pub(crate) fn decode_writes(data: &[u8]) -> impl Iterator<Item = (WriteKind, &[u8], &[u8])> {
-    let mut remaining = match Payload::decode(data) {
+    split_writes(match Payload::decode(data) {
         Payload::Batch(batch) => batch.split_sections().1,
         _ => &[],
-    };
+    })
+}
+
+/// Iterates over a sequence of encoded writes.
+pub(crate) fn split_writes(mut remaining: &[u8]) -> impl Iterator<Item = (WriteKind, &[u8], &[u8])> {
     std::iter::from_fn(move || {
         let kind = [WriteKind::Put, WriteKind::Insert, WriteKind::Patch][usize::from(*remaining.split_off_first()?)];
         Some((kind, split_bytes(&mut remaining), split_bytes(&mut remaining)))
     })
+}
+
+#[inline]
+pub(crate) fn encode_write(output: &mut Vec<u8>, kind: WriteKind, key: &[u8], value: &[u8]) {
+    output.push(kind as u8);
+    push_bytes(output, key);
+    push_bytes(output, value);
 }
 
 pub(crate) fn decode_row(value: &[u8]) -> Row {
@@ -209,9 +220,7 @@ impl Batch {
                 _ if was_absent => (WriteKind::Insert, row.as_bytes()),
                 _ => (WriteKind::Put, row.as_bytes()),
             };
-            output.push(kind as u8);
-            push_bytes(output, &key);
-            push_bytes(output, value);
+            encode_write(output, kind, &key, value);
         }
     }
 }

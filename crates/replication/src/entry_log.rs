@@ -265,7 +265,12 @@ impl EntryLog {
 
     /// Iterates over `(term, data)` of retained entries.
     pub fn entries(&self, indexes: RangeInclusive<u64>) -> impl Iterator<Item = (u64, &[u8])> {
-        indexes.map(|index| self.find_run(index).get_entry(index))
+        indexes.map(|index| self.get_entry(index))
+    }
+
+    /// Returns `(term, data)` of a retained entry.
+    pub fn get_entry(&self, index: u64) -> (u64, &[u8]) {
+        self.find_run(index).get_entry(index)
     }
 
     fn find_run(&self, index: u64) -> &EntryRun {

@@ -8,7 +8,7 @@ use vatline_model::{ErrorCode, Key, NodeId, ObjectId, Row, TimelineId, Timestamp
 
 use crate::{
     Incarnation, Member, Membership, Message, ReplicaId,
-    entry::{Batch, encode_membership},
+    entry::{Batch, WriteKind, encode_membership, encode_write},
     entry_log::{AppliedState, EntryLog, EntryRun, format_digest},
     identity::{Boot, Witness},
     message::{ReplicaMessage::*, *},
@@ -87,12 +87,14 @@ fn build_messages() -> Vec<NodeMessage> {
     };
     let header =
         Some(SnapshotHeader { leader_term: 5, recipient: MEMBER, state: AppliedState::new(build_membership()) });
+    let mut writes = Vec::new();
+    encode_write(&mut writes, WriteKind::Put, b"k", Row::from_value(b"v").as_bytes());
     let chunk = SnapshotChunk {
         session_id: 8,
         number: 0,
         header,
-        rows: vec![(get_key("k"), Row::from_value(b"v"))],
-        is_last: true,
+        writes: writes.into(),
+        final_state: Some(AppliedState::new(build_membership())),
     };
     let node_messages = [
         NodeMessage::Heartbeat(Box::new(heartbeat)),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vatline_model::{Key, Row, TimelineId, append_encoded};
+use vatline_model::{TimelineId, append_encoded};
 
 use crate::{
     Incarnation, Member, Membership,
@@ -296,14 +296,16 @@ pub(crate) struct ProbeId {
     pub number: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SnapshotChunk {
     pub session_id: u64,
     pub number: u64,
     /// Present in the first chunk.
     pub header: Option<SnapshotHeader>,
-    pub rows: Vec<(Key, Row)>,
-    pub is_last: bool,
+    /// Encoded like those of an entry. The writes of all chunks, applied to no rows, yield the rows of `final_state`.
+    pub writes: Bytes,
+    /// Present in the last chunk. It is not before the state in the header.
+    pub final_state: Option<AppliedState>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -141,12 +141,13 @@ impl Replicator {
         let is_due = checkpoints.is_requested
             || context.outbox.bytes_since_checkpoint >= context.config.checkpoint_bytes
             || checkpoints.due_at.is_some_and(|time| context.now >= time);
-        if checkpoints.is_busy() || !(is_due || self.snapshots.has_queued_chunks()) {
+        if checkpoints.is_busy() || !(is_due || self.snapshots.incoming.has_queued_chunks()) {
             return;
         }
         let mut job = CheckpointJob {
             checkpoint: Checkpoint::new(checkpoints.log_start),
             runs: Vec::new(),
+            snapshot_writes: Vec::new(),
             replicas: Vec::new(),
             hash_seed: context.hash_seed,
         };
@@ -154,7 +155,7 @@ impl Replicator {
             self.capture_changes(&mut job);
             self.extend_pins(&job.runs);
         }
-        self.snapshots.take_queued_chunks(&mut job.checkpoint);
+        self.snapshots.incoming.take_buffered_writes(&mut job);
         let runs = job.runs.iter().map(|(timeline, run)| RetainedRun {
             timeline: *timeline,
             last_index: run.last_index(),

@@ -278,7 +278,7 @@ impl Replicator {
             has_work.then_some(self.context.now),
             queues.deferred_batches.front().map(|batch| batch.0),
             queues.timers.peek().map(|timer| timer.0.0),
-            self.snapshots.get_next_timeout(),
+            self.snapshots.outgoing.get_next_timeout(),
         ];
         deadlines.into_iter().flatten().fold(self.liveness.next_tick_time, Duration::min)
     }
@@ -336,7 +336,7 @@ impl Replicator {
     fn detach_replica(&mut self, timeline: TimelineId) -> Option<Box<Replica>> {
         let mut replica = self.replicas.remove(&timeline)?;
         replica.drop_leader(&mut self.context);
-        self.snapshots.cancel_incoming(timeline);
+        self.snapshots.incoming.cancel_session(timeline);
         self.context.peers.is_watch_set_stale = true;
         Some(replica)
     }
@@ -349,9 +349,11 @@ impl Replicator {
         self.context.queues.dirty_replicas.push(timeline);
     }
 
-    /// Starts a transfer and returns true, if this node leads and `node` is a healthy voter that is caught up.
+    /// Starts a transfer and returns true, if this node leads and `node` is a healthy voter that is caught up. It refuses
+    /// while it sends a snapshot of `timeline`, which the next leader would start again.
     pub fn transfer_leadership(&mut self, timeline: TimelineId, node: NodeId) -> bool {
-        self.replicas.get_mut(&timeline).is_some_and(|replica| replica.request_transfer(&mut self.context, node))
+        let replica = self.replicas.get_mut(&timeline).filter(|_| !self.snapshots.outgoing.has_session(timeline));
+        replica.is_some_and(|replica| replica.request_transfer(&mut self.context, node))
     }
 
     /// Hands over all leaderships and takes no new ones.

@@ -412,11 +412,17 @@ impl Cluster {
             assert_eq!((expected.turn_count, history.acknowledged_step_count), (model.step_count, model.step_count));
             for &node in &expected.voters {
                 assert_eq!(self.describe_replica(node, timeline), ReplicaDescription { node, ..expected.clone() });
-                let range = KeyRange { start: Key::default(), end: Key::from(&[0xf0][..]) };
-                let rows =
-                    self.machines[&node].disk.store.scan_rows(timeline, &Scan::forward(range, u32::MAX)).unwrap();
-                assert!(rows.into_iter().eq(model.rows.clone()), "wrong stored rows: node={node}, timeline={timeline}");
+                self.verify_stored_rows(node, timeline);
             }
         }
+    }
+
+    /// Checks the state store of `node` against the model. Its replica must have checkpointed all applied entries.
+    #[track_caller]
+    pub fn verify_stored_rows(&self, node: NodeId, timeline: TimelineId) {
+        let model = Model::from_step_count(self.describe_replica(node, timeline).turn_count);
+        let range = KeyRange { start: Key::default(), end: Key::from(&[0xf0][..]) };
+        let rows = self.machines[&node].disk.store.scan_rows(timeline, &Scan::forward(range, u32::MAX)).unwrap();
+        assert!(rows.into_iter().eq(model.rows), "wrong stored rows: node={node}, timeline={timeline}");
     }
 }

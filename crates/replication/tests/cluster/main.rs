@@ -5,6 +5,7 @@ mod failover;
 mod harness;
 mod membership;
 mod random_faults;
+mod snapshots;
 mod stalled_changes;
 mod steady_state;
 mod workload;
@@ -22,7 +23,7 @@ const NODE_3: NodeId = NodeId(3);
 fn use_small_limits(config: &mut Config) {
     (config.checkpoint_bytes, config.checkpoint_interval) = (40_000, ms(300));
     (config.history_bytes, config.catch_up_bytes, config.cache_bytes) = (0, 0, 2_000);
-    (config.snapshot_chunk_bytes, config.max_buffered_chunk_count) = (1_000, 3);
+    (config.snapshot_chunk_bytes, config.snapshot_buffer_bytes) = (1_000, 3_000);
 }
 
 /// Returns a cluster in which node 1 leads `timeline_count` timelines, with replicas on nodes 1 to 3.
@@ -37,4 +38,10 @@ fn start_cluster(node_count: u32, timeline_count: u32, configure: impl FnOnce(&m
     assert!(cluster.timelines.keys().all(|timeline| cluster.find_leader(*timeline) == Some(NODE_1)));
     cluster.timelines.values_mut().for_each(|history| history.longest_commit_gap = ms(0));
     cluster
+}
+
+fn start_move(cluster: &mut Cluster, generation: u64, ids: &[u32]) {
+    let leader = cluster.find_leader(TIMELINE).unwrap();
+    cluster.get_replicator(leader).reconfigure(TIMELINE, generation, &get_nodes(ids));
+    cluster.run_for(ms(10));
 }

@@ -2,12 +2,6 @@ use vatline_model::{LeaderStatus, Now, Timelines};
 
 use crate::*;
 
-fn start_move(cluster: &mut Cluster, generation: u64, ids: &[u32]) {
-    let leader = cluster.find_leader(TIMELINE).unwrap();
-    cluster.get_replicator(leader).reconfigure(TIMELINE, generation, &get_nodes(ids));
-    cluster.run_for(ms(10));
-}
-
 fn get_voters(cluster: &Cluster) -> Vec<NodeId> {
     let mut voters = cluster.describe_replica(cluster.find_leader(TIMELINE).unwrap(), TIMELINE).voters;
     voters.sort();
@@ -108,20 +102,6 @@ fn lagging_voter_gets_a_snapshot_when_it_is_needed_for_the_majority() {
     assert_eq!(cluster.get_replicator(NODE_3).get_report().snapshots_installed_total, 3);
     cluster.heal_faults();
     cluster.verify_replicas();
-}
-
-#[test]
-fn snapshots_are_throttled() {
-    let mut cluster = start_cluster(4, 1, |config| {
-        use_small_limits(config);
-        config.snapshot_bytes_per_second = 1_000;
-    });
-    cluster.run_for(ms(5_000));
-    cluster.step_probability = 0.0;
-    start_move(&mut cluster, 1, &[1, 2, 4]);
-    cluster.run_for(ms(2_000));
-    assert!(!cluster.is_settled(TIMELINE));
-    cluster.wait_until_settled(ms(30_000));
 }
 
 #[test]

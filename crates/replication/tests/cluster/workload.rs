@@ -24,12 +24,16 @@ pub struct Model {
 }
 
 impl Model {
+    pub fn from_step_count(step_count: u64) -> Self {
+        let mut model = Self::default();
+        (0..step_count).for_each(|_| model.advance(|_, _, _| {}));
+        model
+    }
+
     /// Replays as many steps as the leader of `timeline` has, and checks that it has the same rows.
     pub fn from_leader(timelines: &mut impl Timelines, timeline: TimelineId) -> Self {
-        let mut model = Self::default();
-        for _ in 0..decode_counter(timelines.read_row(timeline, &STEP_COUNT_KEY.into()).get_value()) {
-            model.advance(|_, _, _| {});
-        }
+        let step_count = decode_counter(timelines.read_row(timeline, &STEP_COUNT_KEY.into()).get_value());
+        let model = Self::from_step_count(step_count as u64);
         assert!(get_all_rows(timelines, timeline) == model.rows, "wrong rows: timeline={timeline}");
         model
     }

@@ -1,0 +1,192 @@
+//! The recipient's side of a snapshot transfer.
+//!
+//! It first logs the index at which the snapshot begins, with `has_rows` unset. It then replaces its rows, many chunks
+//! to a checkpoint job, and finally logs the index at which the snapshot ends, with `has_rows`. After a crash in between
+//! it still has its term, its vote and a log position, so it can vote, and it asks for another snapshot. Discarding its
+//! log is safe, because it does so only if the log lacks the first of these entries, which is committed; such a replica
+//! cannot be elected anyway.
+
+use std::{collections::BTreeMap, mem};
+
+use bytes::Bytes;
+use vatline_model::{NodeId, TimelineId};
+
+use crate::{
+    CheckpointJob, ReplicaId, Replicator,
+    entry_log::{AppliedState, EntryRun},
+    message::{LogPosition, NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotReply},
+    record::{HardState, ReplicaImage},
+};
+
+const MAX_SESSION_COUNT: usize = 256;
+const TIMEOUT_TICK_COUNT: u32 = 40;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ChunkState {
+    /// The reply waits for the next job.
+    Queued,
+    /// The reply waits for the running job.
+    Writing,
+    Acknowledged,
+}
+
+struct Session {
+    sender: NodeId,
+    session_id: u64,
+    /// The number of the latest chunk.
+    number: u64,
+    state: ChunkState,
+    final_state: Option<AppliedState>,
+    /// The writes that no job has taken. A crash loses them together with the session.
+    buffered_writes: Vec<Bytes>,
+    /// Whether a job has deleted the rows of the earlier replica.
+    has_wiped_rows: bool,
+    silent_tick_count: u32,
+}
+
+#[derive(Default)]
+pub(in crate::replicator) struct IncomingSessions(BTreeMap<TimelineId, Session>);
+
+impl IncomingSessions {
+    pub fn cancel_session(&mut self, timeline: TimelineId) {
+        self.0.remove(&timeline);
+    }
+
+    pub fn has_queued_chunks(&self) -> bool {
+        self.0.values().any(|session| session.state == ChunkState::Queued)
+    }
+
+    /// Empties all buffers, so that a slow session cannot hold the space of a fast one.
+    pub fn take_buffered_writes(&mut self, job: &mut CheckpointJob) {
+        for (&timeline, session) in &mut self.0 {
+            if !mem::replace(&mut session.has_wiped_rows, true) {
+                job.checkpoint.wipe_rows(timeline);
+            }
+            job.snapshot_writes.push((timeline, mem::take(&mut session.buffered_writes)));
+            if session.state == ChunkState::Queued {
+                session.state = ChunkState::Writing;
+            }
+        }
+    }
+
+    fn get_buffered_bytes(&self) -> usize {
+        self.0.values().flat_map(|session| &session.buffered_writes).map(Bytes::len).sum()
+    }
+
+    pub(super) fn expire_sessions(&mut self) {
+        self.0.retain(|_, session| {
+            session.silent_tick_count += u32::from(session.state == ChunkState::Acknowledged);
+            session.silent_tick_count < TIMEOUT_TICK_COUNT
+        });
+    }
+}
+
+impl Replicator {
+    pub(in crate::replicator) fn handle_snapshot_chunk(&mut self, sender: NodeId, route: Route, chunk: SnapshotChunk) {
+        let SnapshotChunk { session_id, number, header, writes, final_state } = chunk;
+        let (timeline, sessions) = (route.timeline, &self.snapshots.incoming.0);
+        let verdict = match (sessions.get(&timeline).filter(|session| session.session_id == session_id), header) {
+            (Some(session), _) if session.state != ChunkState::Acknowledged => return,
+            (Some(session), _) if number == session.number + 1 => Ok(()),
+            (Some(session), _) => Err(SnapshotReply::Accepted { number: session.number }),
+            // The sender retransmits.
+            (None, Some(_)) if sessions.len() >= MAX_SESSION_COUNT => return,
+            (None, Some(header)) => {
+                let sender = ReplicaId { node: sender, serial: route.sender_serial };
+                self.begin_installation(timeline, sender, session_id, header)
+            }
+            (None, None) => Err(SnapshotReply::Refused),
+        };
+        if let Err(reply) = verdict {
+            return self.context.outbox.send_message(sender, NodeMessage::SnapshotReply { session_id, reply });
+        }
+        let incoming = &mut self.snapshots.incoming;
+        let is_full = incoming.get_buffered_bytes() + writes.len() >= self.context.config.snapshot_buffer_bytes;
+        let session = incoming.0.get_mut(&timeline).expect("an accepted chunk has a session");
+        session.buffered_writes.extend((!writes.is_empty()).then_some(writes));
+        (session.number, session.final_state, session.silent_tick_count) = (number, final_state, 0);
+        if is_full || session.final_state.is_some() {
+            session.state = ChunkState::Queued;
+        } else {
+            let reply = SnapshotReply::Accepted { number };
+            self.context.outbox.send_message(sender, NodeMessage::SnapshotReply { session_id, reply });
+        }
+    }
+
+    fn begin_installation(
+        &mut self,
+        timeline: TimelineId,
+        sender: ReplicaId,
+        session_id: u64,
+        header: SnapshotHeader,
+    ) -> Result<(), SnapshotReply> {
+        let SnapshotHeader { leader_term, recipient: member, state } = header;
+        if !self.can_host(timeline, &member, &state.membership) {
+            return Err(SnapshotReply::Refused);
+        }
+        let mut hard_state = HardState { term: leader_term, vote: raft::INVALID_ID, commit_index: state.index };
+        if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
+            let (old, applied) = (replica.get_hard_state(), &replica.log().applied);
+            let has_entry = state.index <= applied.index || replica.log().get_term(state.index) == Some(state.term);
+            if replica.has_rows && has_entry {
+                return Err(SnapshotReply::Complete);
+            } else if leader_term < old.term {
+                return Err(SnapshotReply::Refused);
+            } else if state.index < applied.index {
+                return Err(SnapshotReply::Outdated(LogPosition { term: applied.term, index: applied.index }));
+            } else if leader_term == old.term {
+                hard_state.vote = old.vote;
+            }
+        }
+        let image = ReplicaImage { member, hard_state, has_rows: false, run: EntryRun::new(state) };
+        self.install_follower(timeline, image, sender.to_raft_id());
+        let session = Session {
+            sender: sender.node,
+            session_id,
+            number: 0,
+            state: ChunkState::Acknowledged,
+            final_state: None,
+            buffered_writes: Vec::new(),
+            has_wiped_rows: false,
+            silent_tick_count: 0,
+        };
+        self.snapshots.incoming.0.insert(timeline, session);
+        Ok(())
+    }
+
+    /// The replica can have voted since the snapshot began, but has taken no entry.
+    fn finish_installation(&mut self, timeline: TimelineId, state: AppliedState) {
+        let replica = &self.replicas[&timeline];
+        let hard_state = HardState { commit_index: state.index, ..replica.get_hard_state() };
+        let image = ReplicaImage { member: replica.member, hard_state, has_rows: true, run: EntryRun::new(state) };
+        self.install_follower(timeline, image, replica.raft.leader_id);
+        self.context.counters.snapshots_installed_total += 1;
+    }
+
+    fn install_follower(&mut self, timeline: TimelineId, image: ReplicaImage, leader_id: u64) {
+        let term = image.hard_state.term;
+        self.install_replica(timeline, image);
+        self.with_replica(timeline, |replica, context| {
+            replica.drive_raft(context, |raft| raft.become_follower(term, leader_id));
+        });
+    }
+
+    /// Follows a checkpoint job, which has stored every chunk that was being written.
+    pub(in crate::replicator) fn acknowledge_stored_chunks(&mut self) {
+        let mut stored = Vec::new();
+        for (&timeline, session) in &mut self.snapshots.incoming.0 {
+            if session.state == ChunkState::Writing {
+                session.state = ChunkState::Acknowledged;
+                stored.push((timeline, session.sender, session.session_id, session.number, session.final_state.take()));
+            }
+        }
+        for (timeline, sender, session_id, number, final_state) in stored {
+            let reply = final_state.map_or(SnapshotReply::Accepted { number }, |state| {
+                self.finish_installation(timeline, state);
+                SnapshotReply::Complete
+            });
+            let message = NodeMessage::SnapshotReply { session_id, reply };
+            self.context.outbox.send_message_after(self.replicas[&timeline].last_sequence, sender, message);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Snapshots that last for many checkpoints of their timeline.
+
+use crate::*;
+
+const NODE_4: NodeId = NodeId(4);
+const MAX_KEPT_BYTES: usize = 80_000;
+
+/// A snapshot of the workload's rows then takes about 10 s, in which the timeline writes several times `MAX_KEPT_BYTES`.
+fn use_slow_snapshots(config: &mut Config) {
+    use_small_limits(config);
+    (config.snapshot_bytes_per_second, config.snapshot_chunk_bytes) = (800, 200);
+    (config.checkpoint_bytes, config.max_uncheckpointed_bytes) = (MAX_KEPT_BYTES / 2, MAX_KEPT_BYTES);
+}
+
+fn count_installations(cluster: &mut Cluster, node: NodeId) -> u64 {
+    cluster.get_replicator(node).get_report().snapshots_installed_total
+}
+
+#[test]
+fn snapshots_are_throttled() {
+    let mut cluster = start_cluster(4, 1, |config| {
+        use_small_limits(config);
+        config.snapshot_bytes_per_second = 1_000;
+    });
+    cluster.run_for(ms(5_000));
+    cluster.step_probability = 0.0;
+    start_move(&mut cluster, 1, &[1, 2, 4]);
+    cluster.run_for(ms(2_000));
+    assert!(!cluster.is_settled(TIMELINE));
+    cluster.wait_until_settled(ms(30_000));
+}
+
+#[test]
+fn one_snapshot_suffices_for_a_timeline_that_writes_more_than_its_leader_keeps() {
+    let mut cluster = start_cluster(4, 1, use_slow_snapshots);
+    cluster.step_probability = 0.2;
+    cluster.run_for(ms(2_000));
+    let get_written_bytes = |cluster: &mut Cluster| cluster.sum_counter(|report| report.entry_bytes_proposed_total);
+    let previous_bytes = get_written_bytes(&mut cluster);
+    start_move(&mut cluster, 1, &[1, 2, 4]);
+    cluster.wait_until_settled(ms(60_000));
+    let written_bytes = get_written_bytes(&mut cluster) - previous_bytes;
+    assert!(written_bytes > 3 * MAX_KEPT_BYTES as u64, "written_bytes={written_bytes}");
+    assert_eq!(count_installations(&mut cluster, NODE_4), 1);
+    cluster.verify_replicas();
+}
+
+/// Later steps overwrite the rows of a snapshot, so the load stops as soon as the last chunk has been stored.
+#[test]
+fn rows_that_change_during_a_snapshot_arrive_right() {
+    for seed in 0..60 {
+        let mut cluster = Cluster::new(seed, 4, |config| {
+            use_small_limits(config);
+            config.checkpoint_interval = ms(20 << (seed % 4));
+            (config.snapshot_bytes_per_second, config.snapshot_chunk_bytes) = (10_000 << (seed % 5), 200);
+        });
+        cluster.create_timelines(1, &get_nodes(&[1, 2, 3]));
+        cluster.step_probability = 0.3;
+        cluster.run_for(ms(1_500));
+        start_move(&mut cluster, 1, &[1, 2, 4]);
+        cluster.run_until(ms(10_000), |cluster| count_installations(cluster, NODE_4) > 0);
+        cluster.verify_stored_rows(NODE_4, TIMELINE);
+    }
+}
+
+#[test]
+fn snapshots_that_wait_long_for_the_throttle_all_finish() {
+    let mut cluster = start_cluster(4, 12, |config| {
+        use_small_limits(config);
+        config.snapshot_bytes_per_second = 1_000;
+    });
+    cluster.run_for(ms(3_000));
+    cluster.step_probability = 0.0;
+    for timeline in (0..12).map(TimelineId) {
+        cluster.get_replicator(NODE_1).reconfigure(timeline, 1, &get_nodes(&[1, 2, 4]));
+    }
+    cluster.run_until(ms(200_000), |cluster| count_installations(cluster, NODE_4) == 12);
+}
+
+#[test]
+fn leadership_stays_with_the_sender_of_a_snapshot() {
+    let mut cluster = start_cluster(4, 1, use_slow_snapshots);
+    cluster.run_for(ms(2_000));
+    start_move(&mut cluster, 1, &[2, 1, 4]);
+    cluster.run_for(ms(1_000));
+    assert!(!cluster.get_replicator(NODE_1).transfer_leadership(TIMELINE, NODE_2));
+    cluster.wait_until_settled(ms(60_000));
+    assert!(cluster.get_replicator(NODE_1).transfer_leadership(TIMELINE, NODE_2));
+}
