@@ -134,7 +134,7 @@ impl Node {
                     request,
                 ) {
                     Ok(BackupReply::Export(job)) => return self.export_jobs.push((connection, request_id, job)),
-                    Ok(BackupReply::Document(document)) => ResponseBody::Admin(document.to_string()),
+                    Ok(BackupReply::Document(document)) => ResponseBody::Admin(document),
                     Err(failure) => ResponseBody::Refused(failure),
                 }
             }

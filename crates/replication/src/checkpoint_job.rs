@@ -12,6 +12,7 @@ use crate::{
     entry::{WriteKind, apply_patch, decode_row, decode_writes, split_writes},
     entry_log::EntryRun,
     record::{StoredReplica, encode_metadata},
+    replicator::Pin,
 };
 
 /// Work for the checkpoint thread. At most one is outstanding.
@@ -21,6 +22,7 @@ pub struct CheckpointJob {
     /// The chunks of incoming snapshots.
     pub(crate) snapshot_writes: Vec<(TimelineId, Vec<Bytes>)>,
     pub(crate) replicas: Vec<(TimelineId, StoredReplica)>,
+    pub(crate) released_pins: Vec<Pin>,
     pub(crate) hash_seed: u64,
 }
 
@@ -91,7 +93,8 @@ impl CheckpointJob {
 
     /// Writes the state store and truncates the log. Then call [`crate::Replicator::handle_checkpoint_done`].
     pub fn execute(self, store: &dyn StateStore, log: &LogHandle) -> Result<(), StorageError> {
-        let Self { mut checkpoint, runs, snapshot_writes, replicas, hash_seed } = self;
+        let Self { mut checkpoint, runs, snapshot_writes, replicas, released_pins, hash_seed } = self;
+        drop(released_pins);
         let mut folder =
             WriteFolder { store, rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() };
         for (timeline, run) in &runs {

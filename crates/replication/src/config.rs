@@ -24,7 +24,7 @@ pub struct Config {
     pub deferred_batch_delay: Duration,
     /// The longest pause of commits for a leadership transfer, after which it is abandoned. Default 150 ms.
     pub transfer_timeout: Duration,
-    /// A checkpoint starts at this many bytes of log records. It bounds the restart time. Default 64 MiB.
+    /// A checkpoint starts at this many bytes of log records. Default 64 MiB.
     pub checkpoint_bytes: usize,
     /// A checkpoint starts this long after the first record that it covers. Default 10 s.
     pub checkpoint_interval: Duration,
@@ -39,9 +39,12 @@ pub struct Config {
     pub max_uncommitted_bytes: usize,
     /// All timelines are backlogged above this many bytes of unsynced log records. Default 64 MiB.
     pub max_unsynced_bytes: usize,
-    /// All timelines are backlogged above this many bytes of records without a checkpoint. It also limits the entries
-    /// kept for followers that are receiving a snapshot or catching up. Default 384 MiB.
+    /// All timelines are backlogged above this many bytes of records whose checkpoint has not finished, which a restart
+    /// would replay. Default 192 MiB, minimum twice `checkpoint_bytes`.
     pub max_uncheckpointed_bytes: usize,
+    /// The entries kept for followers that are receiving a snapshot or catching up. A backup can keep twice as many.
+    /// Default 384 MiB.
+    pub max_pinned_bytes: usize,
     /// The approximate size of a snapshot message. Default 512 KiB.
     pub snapshot_chunk_bytes: usize,
     /// The size of the received chunks that go to the state store together. Every few jobs start a compaction of up to
@@ -70,7 +73,8 @@ impl Config {
             catch_up_bytes: 256 << 20,
             max_uncommitted_bytes: 32 << 20,
             max_unsynced_bytes: 64 << 20,
-            max_uncheckpointed_bytes: 384 << 20,
+            max_uncheckpointed_bytes: 192 << 20,
+            max_pinned_bytes: 384 << 20,
             snapshot_chunk_bytes: 512 << 10,
             snapshot_buffer_bytes: 32 << 20,
             snapshot_bytes_per_second: 32 << 20,
@@ -87,9 +91,9 @@ impl Config {
             Some(format!("tick_interval={tick_interval:?} and election_delay={election_delay:?} must be positive"))
         } else if *suspicion_tick_count < 3 {
             Some(format!("suspicion_tick_count={suspicion_tick_count} must be at least 3"))
-        } else if checkpoint_bytes >= max_uncheckpointed_bytes {
+        } else if *checkpoint_bytes > max_uncheckpointed_bytes / 2 {
             Some(format!(
-                "checkpoint_bytes={checkpoint_bytes} must be less than max_uncheckpointed_bytes={max_uncheckpointed_bytes}"
+                "checkpoint_bytes={checkpoint_bytes} must be at most half of max_uncheckpointed_bytes={max_uncheckpointed_bytes}"
             ))
         } else if *snapshot_bytes_per_second == 0 {
             Some("snapshot_bytes_per_second=0 must be positive".into())

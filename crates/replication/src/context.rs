@@ -115,9 +115,25 @@ impl Context {
         available.count() > membership.voters().count() / 2
     }
 
-    /// Returns true if the log or the checkpoints are behind by more than `factor` times their limit.
-    pub fn is_disk_backlogged(&self, factor: usize) -> bool {
-        self.outbox.get_unsynced_bytes() > factor.saturating_mul(self.config.max_unsynced_bytes)
-            || self.outbox.bytes_since_checkpoint > factor.saturating_mul(self.config.max_uncheckpointed_bytes)
+    /// Returns true if the log or the checkpoints are too far behind for new work.
+    pub fn is_disk_backlogged(&self) -> bool {
+        self.outbox.get_unsynced_bytes() > self.config.max_unsynced_bytes
+            || self.outbox.bytes_since_checkpoint > self.get_max_bytes_since_checkpoint()
+    }
+
+    /// Returns true if they are too far behind even for the entries of other leaders, whose work has been admitted.
+    pub fn is_disk_overrun(&self) -> bool {
+        self.outbox.get_unsynced_bytes() / 2 > self.config.max_unsynced_bytes
+            || self.outbox.bytes_since_checkpoint
+                > self.get_max_bytes_since_checkpoint() + self.config.checkpoint_bytes / 2
+    }
+
+    /// Each of the running checkpoint and the next leaves the other at least `checkpoint_bytes` of the limit. So writes
+    /// continue during any checkpoint, also the large one that follows a restart.
+    fn get_max_bytes_since_checkpoint(&self) -> usize {
+        let Config { checkpoint_bytes, max_uncheckpointed_bytes, .. } = self.config;
+        max_uncheckpointed_bytes
+            .saturating_sub(self.outbox.checkpointing_bytes.max(checkpoint_bytes))
+            .max(checkpoint_bytes)
     }
 }

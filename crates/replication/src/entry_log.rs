@@ -24,6 +24,7 @@ use crate::{
 };
 
 const TYPICAL_ENTRY_BYTES: usize = 224;
+const MIN_EXTRAPOLATED_RUN_BYTES: usize = 4 << 20;
 
 /// Everything except the rows that the entries up to `index` determine.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,6 +152,15 @@ impl EntryRun {
         }
         self.data.extend_from_slice(data);
         self.headers.push(EntryHeader { term, end_offset: self.data.len() });
+    }
+
+    /// Makes room for an entry of `byte_count` bytes. A large run grows at once by `growth_factor`, to its expected final
+    /// size, because each doubling would copy it and fault in its pages again.
+    pub fn reserve_entry(&mut self, byte_count: usize, growth_factor: f64) {
+        let required_bytes = self.data.len() + byte_count;
+        if required_bytes > self.data.capacity().max(MIN_EXTRAPOLATED_RUN_BYTES) {
+            self.data.reserve((required_bytes as f64 * growth_factor) as usize - self.data.len());
+        }
     }
 
     fn truncate_after(&mut self, index: u64) {

@@ -18,7 +18,8 @@ use crate::{
     row_cache::{expect_readable, merge_rows},
 };
 
-const PAGE_BYTES: usize = 1 << 20;
+/// Small enough that reading a page, and sending it, delays no request on the same core by much.
+const PAGE_BYTES: usize = 256 << 10;
 
 /// The effect of the entries between the view and the cut.
 pub(crate) struct Overlay {

@@ -43,6 +43,8 @@ pub(crate) struct Outbox {
     pub durable_sequence: LogSequence,
     /// The log space that was used since the last checkpoint was started.
     pub bytes_since_checkpoint: usize,
+    /// The log space that the running checkpoint will free.
+    pub checkpointing_bytes: usize,
     /// The ticks at which a batch was waiting, since the last sync. Unlike a duration, it does not blame the disk for a
     /// slow protocol thread.
     pub stalled_tick_count: u32,
@@ -67,6 +69,7 @@ impl Outbox {
             durable_record_count: record_count,
             durable_sequence,
             bytes_since_checkpoint: replayed_bytes,
+            checkpointing_bytes: 0,
             stalled_tick_count: 0,
             batch: LogBatch::new(durable_sequence.next()),
             unsynced_batches: VecDeque::new(),

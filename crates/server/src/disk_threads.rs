@@ -25,7 +25,7 @@ use crate::{
 const CHECKPOINT_NICENESS: i32 = 5;
 
 enum StoreTask {
-    ApplyCheckpoint(CheckpointJob),
+    ApplyCheckpoint(Box<CheckpointJob>),
     ClearCopyFlag,
 }
 
@@ -67,7 +67,7 @@ impl DiskThreads {
     }
 
     pub fn apply_checkpoint(&self, checkpoint: CheckpointJob) {
-        let _ = self.store_sender.send(StoreTask::ApplyCheckpoint(checkpoint));
+        let _ = self.store_sender.send(StoreTask::ApplyCheckpoint(Box::new(checkpoint)));
     }
 
     pub fn clear_copy_flag(&self) {

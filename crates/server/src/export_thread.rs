@@ -1,9 +1,10 @@
 //! The thread that reads rows for backups. It starts with the first job.
 
 use std::{
-    io,
+    io, mem,
     sync::mpsc,
     thread::{self, JoinHandle},
+    time::{Duration, Instant},
 };
 
 use vatline_model::{
@@ -16,6 +17,8 @@ use crate::inbox::{Inbox, Input};
 
 /// Like a checkpoint, a backup yields to the protocol thread.
 const BACKUP_NICENESS: i32 = 5;
+/// Small pages share a pause, and a wake-up of the protocol thread.
+const MIN_WORK_TIME: Duration = Duration::from_micros(500);
 
 type Task = (ConnectionId, u64, ExportJob);
 
@@ -47,9 +50,15 @@ fn spawn_thread(inbox: Inbox) -> io::Result<(mpsc::Sender<Task>, JoinHandle<()>)
     let (sender, tasks) = mpsc::channel::<Task>();
     let thread = thread::Builder::new().name("backup".into()).spawn(move || {
         vatline_storage::lower_thread_priority(BACKUP_NICENESS);
+        let mut work_time = Duration::ZERO;
         for (connection, request_id, job) in tasks {
+            let started_at = Instant::now();
             let body = ResponseBody::Admin(serde_json::to_string(&job.execute()).expect("a page is serializable"));
             inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
+            work_time += started_at.elapsed();
+            if work_time >= MIN_WORK_TIME {
+                vatline_storage::pause_after_work(mem::take(&mut work_time));
+            }
         }
     })?;
     Ok((sender, thread))

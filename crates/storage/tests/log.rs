@@ -255,3 +255,26 @@ fn concurrent_reader_gets_consecutive_records_or_learns_of_truncation() {
     assert_eq!(read_sequences(&handle, FRAME_COUNT).unwrap(), [FRAME_COUNT]);
     assert!(matches!(read_sequences(&handle, 1), Err(StorageError::Truncated { .. })));
 }
+
+#[test]
+fn frames_that_cross_or_exceed_the_read_buffer_are_recovered() {
+    let directory = tempfile::tempdir().unwrap();
+    let options =
+        LogOptions { min_segment_bytes: 16 << 20, max_segment_bytes: 16 << 20, ..LogOptions::for_simulation(LOG_ID) };
+    let open = || open_log(Arc::new(FileDisk::new(directory.path())), options.clone(), LogSequence::FIRST).unwrap();
+    let build_record = |kibibytes: u32| (0..kibibytes << 8).flat_map(|word| (word ^ kibibytes).to_le_bytes()).collect();
+    let expected: Vec<Vec<u8>> = [1500, 900, 1, 1200, 5000, 700, 2048].map(build_record).into();
+    let (mut writer, mut batch) = (open(), LogBatch::new(LogSequence::FIRST));
+    for record in &expected {
+        batch.append_bytes(record);
+        writer.commit_batches(&[batch.take_records()]).unwrap();
+    }
+    drop(writer);
+    let mut actual = Vec::new();
+    let collect_record = |_, record: &[u8]| {
+        actual.push(record.to_vec());
+        ControlFlow::Continue(())
+    };
+    open().get_handle().read_records(LogSequence::FIRST, collect_record).unwrap();
+    assert!(actual == expected, "record_count={}", actual.len());
+}

@@ -18,7 +18,7 @@ pub enum BackupRequest {
     Begin {
         id: BackupId,
     },
-    /// Makes each led timeline commit an entry above `cut`, which is the maximum of the answers to [`Self::Begin`].
+    /// Makes some more of the led timelines commit an entry above `cut`, which is the maximum of the answers to [`Self::Begin`].
     /// Answered with a list of [`PinnedReplica`]; repeat the request until they are sealed.
     Seal {
         id: BackupId,

@@ -198,7 +198,7 @@ impl Replica {
                 // The leader retransmits what a backlogged follower drops.
                 if !self.has_rows {
                     self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });
-                } else if entries.is_empty() || !context.is_disk_backlogged(2) {
+                } else if entries.is_empty() || !context.is_disk_overrun() {
                     if !self.try_accept_append(context, sender, &message) {
                         self.step_message(context, sender, message);
                     }

@@ -73,7 +73,7 @@ impl Replicator {
             cache_hits_total: context.cache_account.hit_count,
             cache_misses_total: context.cache_account.miss_count,
             unsynced_bytes: context.outbox.get_unsynced_bytes() as u64,
-            uncheckpointed_bytes: context.outbox.bytes_since_checkpoint as u64,
+            uncheckpointed_bytes: (context.outbox.bytes_since_checkpoint + context.outbox.checkpointing_bytes) as u64,
             retained_entry_bytes: self.checkpoints.get_retained_bytes() as u64,
             ..context.counters.clone()
         }

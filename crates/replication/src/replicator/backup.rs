@@ -6,10 +6,11 @@
 //!
 //! # Invariants
 //! - The view has no entry above the cut, because the cut is at least the clock of every entry at the time of the view.
-//! - Pinned runs are consecutive and hold only committed entries.
+//! - Pinned runs are consecutive and hold only committed entries up to the first above the cut.
 
 use std::{
     collections::BTreeMap,
+    mem,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -31,20 +32,26 @@ use crate::{
 const PIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each pin keeps old tables on disk and entries in memory.
 const MAX_PIN_COUNT: usize = 3;
+/// One request seals this many led timelines, so that their entries do not delay other work.
+const MIN_SEALS_PER_REQUEST: usize = 128;
+/// A node with more leaders seals them within this many requests.
+const MAX_SEAL_REQUEST_COUNT: usize = 48;
 
 pub enum BackupReply {
     /// The answer, in JSON.
-    Document(serde_json::Value),
+    Document(String),
     /// The job's result is the answer.
     Export(ExportJob),
 }
 
-pub(super) struct Pin {
+pub(crate) struct Pin {
     view: Arc<dyn StateReader>,
     /// No entry of the view has a higher clock.
     clock: Timestamp,
     cut: Option<Timestamp>,
     timelines: BTreeMap<TimelineId, PinnedTimeline>,
+    /// The replicas that had no entry above the cut at the last `Seal`.
+    open_count: usize,
     run_bytes: usize,
     expiry_time: Duration,
 }
@@ -88,6 +95,10 @@ fn refuse_request<T>(message: String) -> Result<T, Failure> {
     Err(Failure::new(ErrorCode::InvalidRequest, message))
 }
 
+fn encode_document(document: &impl serde::Serialize) -> String {
+    serde_json::to_string(document).expect("a reply is serializable")
+}
+
 impl Replicator {
     /// `clock` is a fresh reading of the node's hybrid clock, which has observed the `cut` of a `Seal`. Otherwise a
     /// message could depend on an entry above the cut without carrying a clock above it. The timelines from
@@ -101,18 +112,23 @@ impl Replicator {
     ) -> Result<BackupReply, Failure> {
         self.begin_input(now);
         Ok(BackupReply::Document(match request {
-            BackupRequest::Begin { id } => serde_json::json!(self.create_pin(id, clock)?),
+            BackupRequest::Begin { id } => encode_document(&self.create_pin(id, clock)?),
             BackupRequest::Seal { id, cut } => {
                 let mut replicas = self.seal_pin(id, cut, clock)?;
                 let uncreated = self.creations.timelines().filter(|timeline| *timeline >= first_new_timeline);
                 replicas.extend(uncreated.map(|timeline| PinnedReplica { timeline, state: CutState::Uncreated }));
-                serde_json::json!(replicas)
+                encode_document(&replicas)
             }
-            BackupRequest::Renew { id } => self.renew_pin(id).map(|_| serde_json::Value::Null)?,
+            BackupRequest::Renew { id } => self.renew_pin(id).map(|_| encode_document(&()))?,
             BackupRequest::ReadRows { id, timeline, start, is_salvage } => {
                 return self.create_export_job(id, timeline, Key::from(&*start), is_salvage).map(BackupReply::Export);
             }
-            BackupRequest::End { id } => serde_json::json!(self.pins.remove(&id).is_some()),
+            BackupRequest::End { id } => {
+                let pin = self.pins.remove(&id);
+                let document = encode_document(&pin.is_some());
+                self.checkpoints.released_pins.extend(pin);
+                document
+            }
         }))
     }
 
@@ -134,7 +150,15 @@ impl Replicator {
             }
         }
         let (view, expiry_time) = (self.context.store.open_view().into(), self.context.now + PIN_TIMEOUT);
-        let mut pin = Pin { view, clock, cut: None, timelines: BTreeMap::new(), run_bytes: 0, expiry_time };
+        let mut pin = Pin {
+            view,
+            clock,
+            cut: None,
+            timelines: BTreeMap::new(),
+            open_count: usize::MAX,
+            run_bytes: 0,
+            expiry_time,
+        };
         for replica in self.replicas.values() {
             if replica.has_rows && replica.timeline != TimelineId::DIRECTORY {
                 pin.add_timeline(replica.timeline, replica.log(), true);
@@ -160,18 +184,22 @@ impl Replicator {
             return refuse_request(format!("cut={} is below the pinned clock, or differs from an earlier one", cut.0));
         }
         let pin = self.pins.get_mut(&id).expect("the pin was just renewed");
-        let mut unsealed_leaders = Vec::new();
+        let (mut unsealed_leaders, mut open_count, mut needs_checkpoint) = (Vec::new(), 0, false);
         for (&timeline, replica) in self.replicas.iter().filter(|(timeline, _)| **timeline != TimelineId::DIRECTORY) {
             let log = replica.log();
             if !pin.timelines.contains_key(&timeline) && replica.has_rows && log.first_index() == 1 {
                 pin.add_timeline(timeline, log, false);
             }
             if log.applied.clock <= cut {
+                open_count += 1;
                 unsealed_leaders.extend(replica.get_status().is_leader.then_some(timeline));
             } else if let Some(pinned) = pin.timelines.get(&timeline) {
-                self.checkpoints.is_requested |= !pinned.is_sealed(pin.cut) && pinned.is_continued_by(log);
+                needs_checkpoint |= !pinned.is_sealed(pin.cut) && pinned.is_continued_by(log);
             }
         }
+        // One checkpoint serves all replicas, so it waits for as long as further ones pass the cut.
+        let is_advancing = (1..mem::replace(&mut pin.open_count, open_count)).contains(&open_count);
+        self.checkpoints.is_requested |= needs_checkpoint && !is_advancing;
         let describe_replica = |(&timeline, pinned): (&TimelineId, &PinnedTimeline)| {
             let state = if pinned.is_sealed(Some(cut)) {
                 if pinned.is_empty(cut) { CutState::Empty } else { CutState::Sealed }
@@ -182,6 +210,8 @@ impl Replicator {
             Some(PinnedReplica { timeline, state })
         };
         let replicas = pin.timelines.iter().filter_map(describe_replica).collect();
+        let leader_count = self.context.queues.eviction_order.len();
+        unsealed_leaders.truncate(MIN_SEALS_PER_REQUEST.max(leader_count / MAX_SEAL_REQUEST_COUNT));
         for timeline in unsealed_leaders {
             self.request_commit(timeline, clock, Urgency::Immediate);
         }
@@ -196,17 +226,22 @@ impl Replicator {
         is_salvage: bool,
     ) -> Result<ExportJob, Failure> {
         self.renew_pin(id)?;
-        let (node, pin) = (self.context.config.node, &self.pins[&id]);
-        let (Some(cut), Some(pinned)) = (pin.cut, pin.timelines.get(&timeline)) else {
+        let (node, pin) = (self.context.config.node, self.pins.get_mut(&id).expect("the pin was just renewed"));
+        let (Some(cut), Some(pinned)) = (pin.cut, pin.timelines.get_mut(&timeline)) else {
             return refuse_request(format!("node={node} has no cut of timeline={timeline}"));
         };
         let mut runs = pinned.runs.clone();
         if !pinned.is_sealed(pin.cut) {
             let log = self.replicas.get(&timeline).map(|replica| replica.log());
-            let Some(log) = log.filter(|log| is_salvage && pinned.is_continued_by(log)) else {
+            // A replica that stands in for a failed one can be above the cut, and still wait for its checkpoint.
+            let Some(log) = log.filter(|log| (is_salvage || log.applied.clock > cut) && pinned.is_continued_by(log))
+            else {
                 return refuse_request(format!("timeline={timeline} is not sealed on node={node}"));
             };
             runs.push(Arc::new(log.open_run().clone()));
+            if log.applied.clock > cut {
+                (pinned.runs, pinned.end) = (runs.clone(), log.applied.clone());
+            }
         }
         let view = pinned.is_in_view.then(|| pin.view.clone());
         Ok(ExportJob { timeline, cut, view, runs, overlay: pinned.overlay.clone(), start })
@@ -230,13 +265,10 @@ impl Replicator {
 
     /// Drops the pins of abandoned backups, and those that have grown too large while they waited for their seal.
     pub(super) fn expire_pins(&mut self) {
-        let (now, max_bytes) = (self.context.now, self.context.config.max_uncheckpointed_bytes);
-        self.pins.retain(|id, pin| {
-            let is_kept = now < pin.expiry_time && pin.run_bytes <= 2 * max_bytes;
-            if !is_kept {
-                tracing::warn!(id = id.0, run_bytes = pin.run_bytes, "dropped the pin of a backup");
-            }
-            is_kept
-        });
+        let (now, max_bytes) = (self.context.now, self.context.config.max_pinned_bytes);
+        for (id, pin) in self.pins.extract_if(.., |_, pin| now >= pin.expiry_time || pin.run_bytes > 2 * max_bytes) {
+            tracing::warn!(id = id.0, run_bytes = pin.run_bytes, "dropped the pin of a backup");
+            self.checkpoints.released_pins.push(pin);
+        }
     }
 }

@@ -15,7 +15,7 @@ use rand::Rng;
 use vatline_model::{Key, Now, Row, TimelineId};
 use vatline_storage::{Checkpoint, LogSequence};
 
-use super::Replicator;
+use super::{Pin, Replicator};
 use crate::{
     CheckpointJob,
     record::{NODE_VALUE_TIMELINE, StoredNode, StoredReplica, encode_metadata},
@@ -70,8 +70,10 @@ pub(super) struct Checkpoints {
     /// The `log_start` of the latest job.
     pub log_start: LogSequence,
     pub node_values: BTreeMap<Key, Row>,
-    /// A follower needs a snapshot at a later index.
+    /// A follower needs a snapshot at a later index, or a backup needs its runs.
     pub is_requested: bool,
+    /// The next job drops them, because that can delete table files.
+    pub released_pins: Vec<Pin>,
     /// When the changes that the latest job does not cover are due for the next.
     due_at: Option<Duration>,
     /// A job that is not yet handed out, and the record that it waits for.
@@ -111,6 +113,7 @@ impl Replicator {
     pub fn handle_checkpoint_done(&mut self, now: Now) {
         self.begin_input(now);
         let runs = self.checkpoints.job_runs.take().expect("a checkpoint job is outstanding");
+        self.context.outbox.checkpointing_bytes = 0;
         self.visit_with_prefetch(
             runs,
             |run| (run.timeline, Access::Status),
@@ -131,7 +134,9 @@ impl Replicator {
         self.compact_history(MAX_COMPACTIONS_PER_FLUSH);
         let context = &mut self.context;
         let checkpoints = &mut self.checkpoints;
-        if context.outbox.last_sequence() >= checkpoints.log_start || !context.queues.dirty_replicas.is_empty() {
+        let has_changes =
+            context.outbox.last_sequence() >= checkpoints.log_start || !context.queues.dirty_replicas.is_empty();
+        if has_changes || !checkpoints.released_pins.is_empty() {
             // Replicas receive the same writes. Without jitter they would all checkpoint, and be slow, at the same time.
             let interval = context.config.checkpoint_interval;
             checkpoints
@@ -149,6 +154,7 @@ impl Replicator {
             runs: Vec::new(),
             snapshot_writes: Vec::new(),
             replicas: Vec::new(),
+            released_pins: mem::take(&mut checkpoints.released_pins),
             hash_seed: context.hash_seed,
         };
         if is_due {
@@ -187,7 +193,7 @@ impl Replicator {
             is_disk_copied: context.is_disk_copied,
         }));
         job.checkpoint.log_start = context.outbox.last_sequence().next();
-        context.outbox.bytes_since_checkpoint = 0;
+        context.outbox.checkpointing_bytes = mem::take(&mut context.outbox.bytes_since_checkpoint);
         context.counters.checkpoints_total += 1;
         let checkpoints = &mut self.checkpoints;
         (checkpoints.log_start, checkpoints.due_at, checkpoints.is_requested) = (job.checkpoint.log_start, None, false);
@@ -227,7 +233,7 @@ impl Replicator {
                 checkpoints.history.runs.front().is_some_and(|run| self.context.now < run.captured_at + min_age);
             let max_history_bytes =
                 config.history_bytes.saturating_add(if is_recent { config.catch_up_bytes } else { 0 });
-            if let Some(run) = checkpoints.in_transfer.pop_run_above(config.max_uncheckpointed_bytes) {
+            if let Some(run) = checkpoints.in_transfer.pop_run_above(config.max_pinned_bytes) {
                 self.with_replica(run.timeline, |replica, _| replica.raft.mut_store().compact_through(run.last_index));
             } else if let Some(run) = checkpoints.catch_up.pop_run_above(config.catch_up_bytes) {
                 self.release_run(run, Claim::AvailableFollower);

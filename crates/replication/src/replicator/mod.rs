@@ -12,6 +12,7 @@ mod snapshot;
 use std::{borrow::Cow, cmp::Reverse, collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 pub use backup::BackupReply;
+pub(crate) use backup::Pin;
 use bytes::Bytes;
 pub use recovery::StartError;
 pub(crate) use recovery::decode_metadata;
@@ -51,7 +52,7 @@ pub struct Replicator {
     creations: creation::Creations,
     checkpoints: checkpoint::Checkpoints,
     snapshots: snapshot::Snapshots,
-    pins: BTreeMap<BackupId, backup::Pin>,
+    pins: BTreeMap<BackupId, Pin>,
     eviction_cursor: usize,
     recovered_node_values: Vec<(Key, Bytes)>,
 }

@@ -63,11 +63,13 @@ struct Recovered {
     node_values: BTreeMap<Key, Row>,
     is_disk_copied: bool,
     replayed_bytes: usize,
+    /// An upper bound of the final `replayed_bytes`.
+    log_bytes: usize,
 }
 
 impl Recovered {
     fn load(store: &dyn StateStore, log: &LogHandle) -> Result<Self, StartError> {
-        let mut recovered = Self::default();
+        let mut recovered = Self { log_bytes: log.get_retained_bytes() as usize, ..Self::default() };
         if let Some(encoded) = store.get_node_metadata()? {
             let StoredNode { history, record_count, peers, is_disk_copied } = decode_metadata(&encoded)?;
             recovered = Self { history: Some(history), record_count, peers, is_disk_copied, ..recovered };
@@ -97,7 +99,9 @@ impl Recovered {
                 }
             }
             Record::Entry { timeline, index, term, commit_index, data } => {
+                let growth_factor = self.log_bytes as f64 / self.replayed_bytes as f64;
                 let image = self.modify_image(sequence, timeline)?;
+                image.run.reserve_entry(data.len(), growth_factor);
                 image.run.put_entry(index, term, data);
                 image.hard_state.commit_index = image.hard_state.commit_index.max(commit_index);
             }
@@ -134,6 +138,7 @@ impl Replicator {
             node_values,
             is_disk_copied,
             replayed_bytes,
+            ..
         } = Recovered::load(&*store, log)?;
         let stored_values = store.scan_rows(NODE_VALUE_TIMELINE, &Scan::forward(get_full_range(), u32::MAX))?;
         let all_values: BTreeMap<_, _> = stored_values.into_iter().chain(node_values.clone()).collect();

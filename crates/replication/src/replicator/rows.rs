@@ -113,7 +113,7 @@ impl Timelines for Replicator {
 
     fn is_backlogged(&self, timeline: TimelineId) -> bool {
         let max_bytes = self.context.config.max_uncommitted_bytes;
-        self.context.is_disk_backlogged(1)
+        self.context.is_disk_backlogged()
             || self.replicas.get(&timeline).is_some_and(|replica| replica.get_uncommitted_bytes() > max_bytes)
     }
 

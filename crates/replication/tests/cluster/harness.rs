@@ -55,6 +55,7 @@ pub struct Machine {
     pub disk: Disk,
     pub is_disk_copied: bool,
     pub is_disk_stalled: bool,
+    pub is_checkpoint_stalled: bool,
     pub is_paused: bool,
     process: Option<Process>,
 }
@@ -110,15 +111,21 @@ impl Cluster {
         };
         for node in (1..=node_count).map(NodeId) {
             let disk = Disk::new(cluster.rng.random());
-            let machine =
-                Machine { disk, is_disk_copied: false, is_disk_stalled: false, is_paused: false, process: None };
+            let machine = Machine {
+                disk,
+                is_disk_copied: false,
+                is_disk_stalled: false,
+                is_checkpoint_stalled: false,
+                is_paused: false,
+                process: None,
+            };
             cluster.machines.insert(node, machine);
             cluster.start_node(node);
         }
         cluster
     }
 
-    fn get_now(&self) -> Now {
+    pub fn get_now(&self) -> Now {
         Now { monotonic: self.now, wall: self.now }
     }
 
@@ -260,6 +267,7 @@ impl Cluster {
             return;
         }
         let (is_synced, is_checkpointed) = (self.rng.random_bool(0.7), self.rng.random_bool(0.1));
+        let is_checkpointed = is_checkpointed && !self.machines[&node].is_checkpoint_stalled;
         self.give_input(node, |Process { replicator, writer, batches, .. }| {
             if is_synced && !batches.is_empty() {
                 replicator.handle_log_sync(now, writer.commit_batches(&std::mem::take(batches)).unwrap());

@@ -1,5 +1,7 @@
 //! Deterministic tests of several replicators. All durations are simulated time.
 
+mod backups;
+mod checkpoints;
 mod disks;
 mod failover;
 mod harness;

@@ -9,7 +9,7 @@ const MAX_KEPT_BYTES: usize = 80_000;
 fn use_slow_snapshots(config: &mut Config) {
     use_small_limits(config);
     (config.snapshot_bytes_per_second, config.snapshot_chunk_bytes) = (800, 200);
-    (config.checkpoint_bytes, config.max_uncheckpointed_bytes) = (MAX_KEPT_BYTES / 2, MAX_KEPT_BYTES);
+    config.max_pinned_bytes = MAX_KEPT_BYTES;
 }
 
 fn count_installations(cluster: &mut Cluster, node: NodeId) -> u64 {

@@ -1,5 +1,7 @@
 //! Memory that satisfies the alignment rules of direct I/O.
 
+use std::{mem, ops::Range};
+
 use super::BLOCK_BYTES;
 
 /// A reusable buffer whose slices start at a block boundary.
@@ -18,6 +20,22 @@ impl BlockBuffer {
         }
         let start = self.get_start();
         &mut self.0[start..][..byte_count]
+    }
+
+    /// Like [`Self::allocate_slice`], but the new slice starts with the bytes `kept` of the previous one.
+    pub(crate) fn shift_slice(&mut self, kept: Range<usize>, byte_count: usize) -> &mut [u8] {
+        if kept.is_empty() {
+            return self.allocate_slice(byte_count);
+        }
+        let start = self.get_start();
+        if start + byte_count <= self.0.len() {
+            self.0[start..].copy_within(kept, 0);
+            return &mut self.0[start..][..byte_count];
+        }
+        let previous = mem::take(self);
+        let slice = self.allocate_slice(byte_count);
+        slice[..kept.len()].copy_from_slice(&previous.0[start..][kept]);
+        slice
     }
 
     /// Returns the first `byte_count` bytes of the slice that was allocated last.

@@ -167,10 +167,15 @@ impl<'a> SegmentReader<'a> {
         if end > self.segment.length {
             return Ok(None);
         }
-        if offset < self.buffered_offset || end > self.buffered_offset + self.buffered_bytes as u64 {
+        let buffered = self.buffered_offset..self.buffered_offset + self.buffered_bytes as u64;
+        if offset < buffered.start || end > buffered.end {
+            // The start of a frame that crosses the end of the buffer is not read again.
+            let kept =
+                if buffered.contains(&offset) { (offset - buffered.start) as usize..self.buffered_bytes } else { 0..0 };
             let read_bytes = byte_count.max(self.read_ahead_bytes).min((self.segment.length - offset) as usize);
             self.buffered_bytes = 0;
-            let result = self.segment.file.read_exact_at(self.buffer.allocate_slice(read_bytes), offset);
+            let unread = &mut self.buffer.shift_slice(kept.clone(), read_bytes)[kept.len()..];
+            let result = self.segment.file.read_exact_at(unread, offset + kept.len() as u64);
             result.map_err(StorageError::wrap_io("read", &self.segment.path))?;
             (self.buffered_offset, self.buffered_bytes) = (offset, read_bytes);
         }

@@ -13,8 +13,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context};
@@ -24,9 +23,6 @@ use super::tables;
 const SYNC_INTERVAL_BYTES: usize = 2 << 20;
 /// One ingestion and one compaction can run at the same time.
 const OPEN_TABLE_COUNT: usize = 2;
-/// A compaction that is not urgent pauses for this many times as long as it has worked.
-const PAUSE_RATIO: u32 = 3;
-const MAX_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct WriteBack {
     directory: PathBuf,
@@ -74,7 +70,7 @@ impl CompactionFilter for CompactionThrottle {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
         if self.write_back.add_bytes(item.key().len() + item.value()?.len())? && !self.is_urgent.load(Ordering::Relaxed)
         {
-            thread::sleep((self.resumed_at.elapsed() * PAUSE_RATIO).min(MAX_PAUSE));
+            crate::pause_after_work(self.resumed_at.elapsed());
             self.resumed_at = Instant::now();
         }
         Ok(Verdict::Keep)

@@ -1,0 +1,72 @@
+//! What a backup costs a node. The simulator checks that its cut is consistent.
+
+use bytes::Bytes;
+use vatline_model::{
+    Timestamp,
+    admin::backup::{BackupId, BackupRequest, CutState, PinnedReplica, RowPage},
+};
+use vatline_replication::BackupReply;
+
+use crate::*;
+
+const ID: BackupId = BackupId(1);
+const CUT: Timestamp = Timestamp(1_000_000);
+
+fn send_request(cluster: &mut Cluster, node: NodeId, request: BackupRequest) -> BackupReply {
+    let (now, clock) = (cluster.get_now(), Timestamp(CUT.0 + u64::from(matches!(request, BackupRequest::Seal { .. }))));
+    cluster.get_replicator(node).handle_backup_request(now, clock, TimelineId(u32::MAX), request).unwrap()
+}
+
+/// Returns true if all replicas of `node` are sealed.
+fn request_seal(cluster: &mut Cluster, node: NodeId) -> bool {
+    let BackupReply::Document(document) = send_request(cluster, node, BackupRequest::Seal { id: ID, cut: CUT }) else {
+        panic!("a seal is answered with a document");
+    };
+    let replicas: Vec<PinnedReplica> = serde_json::from_str(&document).unwrap();
+    replicas.iter().all(|replica| matches!(replica.state, CutState::Sealed | CutState::Empty))
+}
+
+fn read_page(cluster: &mut Cluster, node: NodeId) -> RowPage {
+    let request = BackupRequest::ReadRows { id: ID, timeline: TimelineId(1), start: Bytes::new(), is_salvage: false };
+    let BackupReply::Export(job) = send_request(cluster, node, request) else { panic!("rows are read by a job") };
+    job.execute()
+}
+
+/// Timeline 0 is the directory, which takes no part.
+fn begin_backup(timeline_count: u32) -> Cluster {
+    let mut cluster = start_cluster(3, 1 + timeline_count, |config| config.checkpoint_interval = ms(600_000));
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(1_000));
+    for node in [NODE_1, NODE_2] {
+        send_request(&mut cluster, node, BackupRequest::Begin { id: ID });
+    }
+    cluster
+}
+
+#[test]
+fn timelines_are_sealed_in_portions_and_with_one_checkpoint() {
+    let mut cluster = begin_backup(300);
+    let (initial_report, mut entry_counts) = (cluster.get_replicator(NODE_1).get_report(), Vec::new());
+    while !request_seal(&mut cluster, NODE_1) {
+        cluster.run_for(ms(150));
+        let report = cluster.get_replicator(NODE_1).get_report();
+        entry_counts.push(report.entries_proposed_total - initial_report.entries_proposed_total);
+        assert!(entry_counts.len() < 10, "entry_counts={entry_counts:?}");
+    }
+    assert_eq!(entry_counts, [128, 256, 300, 300]);
+    assert_eq!(cluster.get_replicator(NODE_1).get_report().checkpoints_total, initial_report.checkpoints_total + 1);
+}
+
+#[test]
+fn follower_without_a_checkpoint_has_the_same_rows_at_the_cut() {
+    let mut cluster = begin_backup(1);
+    request_seal(&mut cluster, NODE_2);
+    while !request_seal(&mut cluster, NODE_1) {
+        cluster.run_for(ms(600));
+    }
+    cluster.step_probability = 0.05;
+    cluster.run_for(ms(500));
+    let expected = read_page(&mut cluster, NODE_1);
+    assert!(expected.position.turn_count > 0);
+    assert_eq!([(); 2].map(|()| read_page(&mut cluster, NODE_2)), [expected.clone(), expected]);
+}

@@ -1,0 +1,54 @@
+//! The limit on what a restart replays.
+
+use vatline_model::{Timelines, Urgency};
+
+use crate::*;
+
+const CHECKPOINT_BYTES: usize = 200_000;
+const MAX_UNCHECKPOINTED_BYTES: usize = 3 * CHECKPOINT_BYTES;
+
+/// Node 1 takes a step in each millisecond in which it is not backlogged. A checkpoint takes `checkpoint_ms` on
+/// `slow_node`. Returns the most log space that a restart of that node would have replayed.
+fn overload_node(cluster: &mut Cluster, slow_node: NodeId, checkpoint_ms: u64) -> u64 {
+    let mut max_bytes = 0;
+    for elapsed_ms in 0..5 * checkpoint_ms {
+        cluster.get_machine(slow_node).is_checkpoint_stalled = elapsed_ms % checkpoint_ms > 20;
+        if !cluster.get_replicator(NODE_1).is_backlogged(TIMELINE) {
+            cluster.run_step(NODE_1, TIMELINE, Urgency::Immediate);
+        }
+        cluster.run_for(ms(1));
+        max_bytes = max_bytes.max(cluster.get_replicator(slow_node).get_report().uncheckpointed_bytes);
+    }
+    max_bytes
+}
+
+fn start_idle_cluster() -> Cluster {
+    let mut cluster = start_cluster(3, 1, |config| {
+        (config.checkpoint_bytes, config.max_uncheckpointed_bytes) = (CHECKPOINT_BYTES, MAX_UNCHECKPOINTED_BYTES);
+    });
+    cluster.step_probability = 0.0;
+    cluster
+}
+
+#[test]
+fn limit_on_uncheckpointed_bytes_includes_the_running_checkpoint() {
+    // Each of the two checkpoints can exceed its share: by a log block on the leader, and on a follower by half of
+    // `checkpoint_bytes` and one message.
+    for (slow_node, excess_bytes) in [(NODE_1, 8 << 10), (NODE_2, CHECKPOINT_BYTES / 2 + (256 << 10))] {
+        let mut cluster = start_idle_cluster();
+        let max_bytes = overload_node(&mut cluster, slow_node, 1_000) as usize;
+        let expected_range = MAX_UNCHECKPOINTED_BYTES..MAX_UNCHECKPOINTED_BYTES + 2 * excess_bytes;
+        assert!(expected_range.contains(&max_bytes), "node={slow_node}, max_bytes={max_bytes}");
+    }
+}
+
+#[test]
+fn restarted_node_takes_work_before_its_first_checkpoint_has_finished() {
+    let mut cluster = start_idle_cluster();
+    overload_node(&mut cluster, NODE_1, 1_000);
+    assert!(cluster.get_replicator(NODE_1).is_backlogged(TIMELINE));
+    cluster.crash_node(NODE_1);
+    cluster.start_node(NODE_1);
+    cluster.run_for(ms(10));
+    assert!(!cluster.get_replicator(NODE_1).is_backlogged(TIMELINE));
+}
