@@ -54,6 +54,9 @@ pub struct Options {
     /// The number of turns of the short history.
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     pub baseline_turns: u64,
+    /// The most turns per second [default: no limit]. A leader keeps seconds of row history, so its memory follows the rate.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: Option<u32>,
     /// The number of restarts and of moves at each age.
     #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..=100))]
     pub repetitions: u32,
@@ -80,6 +83,8 @@ pub struct Measurement {
     /// The peak of any host of the timeline.
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    /// Like `memory_bytes`, over all turns instead of the last.
+    pub lifetime_memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -108,12 +113,12 @@ struct Experiment<'a, Control> {
 }
 
 pub fn run<Control: NodeControl>(baseline: &Control, long: &Control, options: &Options) -> Result<Report> {
-    let Options { turns, baseline_turns, repetitions } = *options;
+    let Options { turns, baseline_turns, rate, repetitions } = *options;
     ensure!(turns > baseline_turns, "--turns {turns} must exceed --baseline-turns {baseline_turns}");
     let runtime = create_runtime()?;
     let (mut baseline, mut long) = (Experiment::create(&runtime, baseline)?, Experiment::create(&runtime, long)?);
-    long.commit_turns(&runtime, turns)?;
-    baseline.commit_turns(&runtime, baseline_turns)?;
+    long.commit_turns(&runtime, turns, rate)?;
+    baseline.commit_turns(&runtime, baseline_turns, rate)?;
 
     let bar = start_phase("Restarts and moves", repetitions as usize);
     for repetition in 0..repetitions {
@@ -183,16 +188,17 @@ impl<'a, Control: NodeControl> Experiment<'a, Control> {
         Ok(())
     }
 
-    /// Ages the timeline to `turn_count` deposits, and samples memory and disk use during the last of them.
-    fn commit_turns(&mut self, runtime: &Runtime, turn_count: u64) -> Result<()> {
+    /// Ages the timeline to `turn_count` deposits, and samples memory and disk use.
+    fn commit_turns(&mut self, runtime: &Runtime, turn_count: u64, rate: Option<u32>) -> Result<()> {
         let start_time = Instant::now();
         let step_count = turn_count.div_ceil(STEP_TURN_COUNT) as usize;
         let bar = start_phase(&format!("{turn_count} turns"), step_count);
         for step in 0..step_count {
-            self.make_deposits(STEP_TURN_COUNT.min(turn_count - self.deposit_count))?;
-            if step + SAMPLED_STEP_COUNT >= step_count {
-                runtime.block_on(self.sample_resources())?;
-            }
+            let (step_start_time, count) = (Instant::now(), STEP_TURN_COUNT.min(turn_count - self.deposit_count));
+            self.make_deposits(count)?;
+            runtime.block_on(self.sample_resources(step + SAMPLED_STEP_COUNT >= step_count))?;
+            let min_duration = rate.map_or(Duration::ZERO, |rate| Duration::from_secs(count) / rate);
+            thread::sleep(min_duration.saturating_sub(step_start_time.elapsed()));
             bar.inc(1);
             if bar.is_hidden() && self.deposit_count.is_multiple_of(LOG_INTERVAL_TURN_COUNT) {
                 eprintln!("turn_count={} after {:.0?}", self.deposit_count, start_time.elapsed());
@@ -241,12 +247,15 @@ impl<'a, Control: NodeControl> Experiment<'a, Control> {
         report[layer][name].as_u64().with_context(|| format!("node={node} does not report {layer}.{name}"))
     }
 
-    async fn sample_resources(&mut self) -> Result<()> {
+    async fn sample_resources(&mut self, is_final_age: bool) -> Result<()> {
         for &node in &self.nodes[..3] {
             let memory_bytes = self.read_gauge(node, "server", "resident_memory_bytes").await?;
             let measurement = &mut self.measurement;
-            measurement.memory_bytes = measurement.memory_bytes.max(memory_bytes);
-            measurement.disk_bytes = measurement.disk_bytes.max(self.control.measure_disk_bytes(node)?);
+            measurement.lifetime_memory_bytes = measurement.lifetime_memory_bytes.max(memory_bytes);
+            if is_final_age {
+                measurement.memory_bytes = measurement.memory_bytes.max(memory_bytes);
+                measurement.disk_bytes = measurement.disk_bytes.max(self.control.measure_disk_bytes(node)?);
+            }
         }
         Ok(())
     }
@@ -321,7 +330,7 @@ fn summarize_samples(samples: &[f64]) -> [f64; 4] {
 }
 
 impl Measurement {
-    fn list_figures(&self) -> [(&'static str, f64); 12] {
+    fn list_figures(&self) -> [(&'static str, f64); 13] {
         let (restart_ms, move_ms) = (summarize_samples(&self.restart_ms), summarize_samples(&self.move_ms));
         [
             ("Turns, millions", self.turn_count as f64 / 1e6),
@@ -335,6 +344,7 @@ impl Measurement {
             ("Move, mean ms", move_ms[2]),
             ("Move, maximum ms", move_ms[3]),
             ("Memory, MiB", self.memory_bytes as f64 / f64::from(1 << 20)),
+            ("Memory at any age, MiB", self.lifetime_memory_bytes as f64 / f64::from(1 << 20)),
             ("Disk, MiB", self.disk_bytes as f64 / f64::from(1 << 20)),
         ]
     }
