@@ -3,11 +3,14 @@
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
+MIB = 1 << 20
 POLL_INTERVAL_SECONDS = 0.1
 
 
@@ -34,6 +37,8 @@ class Cluster:
         self.options = options
         self.path = options.directory / name
         self.base_port = options.base_port + port_offset
+        # The RLIMIT_DATA of the nodes that start from now on.
+        self.memory_limit_mib = None
         self.path.mkdir(parents=True)
 
     def __enter__(self):
@@ -45,6 +50,8 @@ class Cluster:
 
     def build_command(self, arguments, cores=None):
         command = ["taskset", "-c", cores or self.options.client_cores, self.options.binary, *arguments]
+        if cores and self.memory_limit_mib:
+            command = ["prlimit", f"--data={self.memory_limit_mib * MIB}", *command]
         return [*map(str, command), "--cluster", str(self.path), "--json"]
 
     def run(self, *arguments, cores=None):
@@ -74,6 +81,10 @@ class Cluster:
     def read_nodes(self):
         return {node["id"]: node for node in json.loads((self.path / "cluster.json").read_text())["nodes"]}
 
+    def read_peak_resident_mib(self):
+        paths = [Path(f"/proc/{node['pid']}/status") for node in self.read_nodes().values()]
+        return max(int(re.search(r"VmHWM:\s+(\d+)", path.read_text())[1]) for path in paths) // 1024
+
     def signal_nodes(self, nodes, signal_number):
         for node in nodes:
             os.kill(self.read_nodes()[node]["pid"], signal_number)
@@ -102,9 +113,9 @@ class Cluster:
         )
 
 
-def post_request(connection, kind, token, method, *arguments):
+def post_request(connection, kind, token, method, *arguments, **fields):
     """Returns the status and the body of a call or a query."""
-    connection.request("POST", f"/v1/{kind}", json.dumps({"ref": token, "method": method, "args": arguments}))
+    connection.request("POST", f"/v1/{kind}", json.dumps({"ref": token, "method": method, "args": arguments, **fields}))
     response = connection.getresponse()
     return response.status, json.load(response)
 

@@ -1,4 +1,4 @@
-/** The application of the `large-state` and `vats` measurements. */
+/** The application of the measurements that do not use Furlong. */
 import { Persistent, PersistentMap, create, type Ref } from "vatline";
 
 export class Shelf extends Persistent {
@@ -8,11 +8,21 @@ export class Shelf extends Persistent {
     documents.forEach((document, index) => this.documents.set(firstKey + index, document));
   }
 
-  /** Returns the document that it has replaced. */
-  async replaceDocument(key: number, document: string) {
-    const previous = await this.documents.get(key);
-    this.documents.set(key, document);
-    return previous;
+  fillDocuments(firstKey: number, count: number, length: number) {
+    const document = "x".repeat(length);
+    for (let key = firstKey; key < firstKey + count; key++) this.documents.set(key, document);
+  }
+
+  async readPrefixes(firstKey: number, count: number, length: number) {
+    const documents = await Promise.all(Array.from({ length: count }, (_, index) => this.documents.get(firstKey + index)));
+    return documents.map((document) => document?.slice(0, length));
+  }
+
+  /** Returns the prefixes of the documents that it has replaced. */
+  async replaceDocuments(firstKey: number, documents: string[], prefixLength: number) {
+    const prefixes = await this.readPrefixes(firstKey, documents.length, prefixLength);
+    this.writeDocuments(firstKey, documents);
+    return prefixes;
   }
 }
 

@@ -5,29 +5,35 @@ Each result is one line of JSON. A wrong answer or a failed verification ends th
 """
 
 import argparse
-import base64
-import hashlib
+import contextlib
+import http.client
 import itertools
 import json
 import os
 import random
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import Cluster, Furlong, measure_seconds, post_request, wait_until
+from cluster import MIB, Cluster, Furlong, measure_seconds, post_request, wait_until
+from shelf import DOCUMENT_BYTES, DOCUMENTS_PATH, Shelf
 
-DOCUMENTS_PATH = Path(__file__).with_name("documents.ts")
 FURLONG_PATH = Path(__file__).parents[2] / "examples/furlong/app.ts"
-DOCUMENT_BYTES = 4096
-MIB = 1 << 20
 
 
 def print_result(name, **figures):
     print(json.dumps({"name": name, **figures, "load_average": round(os.getloadavg()[0])}), flush=True)
+
+
+def try_commit(cluster, node, token, method, *arguments):
+    try:
+        return post_request(cluster.connect_http(node), "call", token, method, *arguments)[0] == 200
+    except ConnectionError:
+        return False
 
 
 def measure_latency(cluster):
@@ -116,21 +122,60 @@ def measure_restarts(cluster):
         token = cluster.run("call", "root", "createLabel")["result"]["$ref"]
         labels[cluster.run("locate", token)["replicas"][0]] = token
 
-    def try_commit(node):
-        try:
-            return post_request(cluster.connect_http(node), "call", labels[node], "sumBalances")[0] == 200
-        except ConnectionError:
-            return False
+    def wait_for_commit(node):
+        return wait_until(lambda: try_commit(cluster, node, labels[node], "sumBalances"), 60, 0.01)
 
     with Furlong(cluster, 100, "--timeout", 30) as load, ThreadPoolExecutor(9) as pool:
         for nodes in [[2], [5], [8]] + 3 * [list(labels)]:
             time.sleep(12)
             cluster.kill_nodes(nodes)
             time.sleep(1)
-            waits = [pool.submit(wait_until, lambda node=node: try_commit(node), 60, 0.01) for node in nodes]
+            waits = [pool.submit(wait_for_commit, node) for node in nodes]
             cluster.start_nodes()
             print_result("first_commit", node_count=len(nodes), seconds=max(wait.result() for wait in waits))
     print_result("kills", **load.summarize())
+
+
+def measure_bulk_restarts(cluster):
+    """The time to the first commit, after all nodes were killed during a bulk load that outran their checkpoints."""
+    cluster.create_nodes(3)
+    cluster.run("deploy", DOCUMENTS_PATH)
+    first_keys = itertools.count(0, 1 << 12)
+
+    def fill_shelf(shelf, leader, document_bytes):
+        connection, count = cluster.connect_http(leader), min(2048, MIB // document_bytes)
+        with contextlib.suppress(ConnectionError, http.client.HTTPException):
+            while True:
+                status, body = post_request(
+                    connection, "call", shelf, "fillDocuments", next(first_keys), count, document_bytes
+                )
+                assert status in [200, 429, 503], body
+                time.sleep(0 if status == 200 else 0.02)
+
+    for _, document_bytes in itertools.product(range(cluster.options.rounds), [DOCUMENT_BYTES, 100]):
+        shelf = cluster.run("call", "root", "createShelf", 3)["result"]["$ref"]
+        leader = cluster.run("locate", shelf)["leader"]
+        with ThreadPoolExecutor(4) as pool:
+            writers = [pool.submit(fill_shelf, shelf, leader, document_bytes) for _ in range(4)]
+            get_log_bytes = lambda: cluster.read_metric(leader, "server_log_retained_bytes")
+            try:
+                # The kill comes when the log is about as long as it has been, or 15 s later.
+                max_log_bytes = max(time.sleep(0.1) or get_log_bytes() for _ in range(100))
+                with contextlib.suppress(TimeoutError):
+                    wait_until(lambda: get_log_bytes() >= 0.95 * max_log_bytes, 15, 0.02)
+                log_mib = [cluster.read_metric(node, "server_log_retained_bytes") // MIB for node in [1, 2, 3]]
+                written_mib = cluster.read_metric(leader, "server_log_written_bytes_total") // MIB
+                load_seconds = cluster.read_metric(leader, "server_uptime_seconds")
+            finally:
+                cluster.kill_nodes(cluster.read_nodes())
+            for writer in writers:
+                writer.result()
+            time.sleep(1)
+            commit = lambda: try_commit(cluster, leader, shelf, "writeDocuments", 0, [""])
+            wait = pool.submit(wait_until, commit, 60, 0.01)
+            cluster.start_nodes()
+        figures = {"log_mib": log_mib, "written_mib_per_second": round(written_mib / load_seconds)}
+        print_result("bulk_restart", document_bytes=document_bytes, seconds=wait.result(), **figures)
 
 
 def measure_repair(cluster):
@@ -210,78 +255,85 @@ def measure_directory_outage(cluster):
     print_result("directory_outage", **figures, **load.summarize())
 
 
-def build_document(key, revision):
-    return base64.b64encode(hashlib.shake_128(f"{key}/{revision}".encode()).digest(DOCUMENT_BYTES * 3 // 4)).decode()
+@contextlib.contextmanager
+def drop_cached_pages(cluster):
+    """Within the context, the page cache loses the nodes' state stores every 200 ms."""
+
+    def drop_pages():
+        while not is_stopped.wait(0.2):
+            for directory, _, names in os.walk(cluster.path):
+                for name in names if "state" in Path(directory).parts else []:
+                    # A compaction can have deleted the file.
+                    with contextlib.suppress(FileNotFoundError), open(Path(directory, name)) as file:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    is_stopped = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        task = pool.submit(drop_pages)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        task.result()
+
+
+def choose_destination(shelf):
+    """Replaces one replica. The new node leads afterwards, so that later answers come from what it has received."""
+    replicas = shelf.locate()["replicas"]
+    return [random.choice([node for node in shelf.cluster.read_nodes() if node not in replicas]), *replicas[:2]]
+
+
+def move_shelf(shelf, nodes):
+    shelf.cluster.run("timeline", "move", shelf.timeline, "--to", ",".join(map(str, nodes)))
 
 
 def measure_large_state(cluster):
-    """One timeline of --state-mib, with a row cache of 32 MiB and without the page cache. Then it moves under load."""
+    """One timeline of --state-mib under --memory-limit-mib and without the page cache. Then it moves under load."""
     cluster.create_nodes(4)
-    settings = "[storage]\nrow_cache_bytes = 33554432\n"
-    cluster.restart_with_settings(settings)
-    cluster.run("deploy", DOCUMENTS_PATH)
-    shelf = cluster.run("call", "root", "createShelf", 3)["result"]["$ref"]
-    location = cluster.run("locate", shelf)
-    leader, document_count, thread_count = location["leader"], cluster.options.state_mib * MIB // DOCUMENT_BYTES, 4
-    connection = cluster.connect_http(leader)
-    for first_key in range(0, document_count, 128):
-        documents = [build_document(key, 0) for key in range(first_key, first_key + 128)]
-        while (status := post_request(connection, "call", shelf, "writeDocuments", first_key, documents)[0]) == 429:
-            time.sleep(0.1)
-        assert status == 200, f"status={status}"
-    # The restart empties the caches and the heaps. It must not replay a backlog of the bulk load.
-    wait_until(lambda: cluster.sum_metric("server_log_retained_bytes") < 64 * MIB)
-    cluster.restart_with_settings(settings)
-    revisions = [0] * document_count
+    cluster.memory_limit_mib = cluster.options.memory_limit_mib
+    cluster.restart_with_settings("[storage]\nrow_cache_bytes = 33554432\n")
+    shelf = Shelf(cluster, cluster.options.state_mib)
 
-    def replace_documents(thread_index, is_stopped):
-        connection, latencies = cluster.connect_http(leader), []
-        while not is_stopped.wait(0.01):
-            key = random.randrange(thread_index, document_count, thread_count)
-            document, start_time = build_document(key, revisions[key] + 1), time.monotonic()
-            status, body = post_request(connection, "call", shelf, "replaceDocument", key, document)
-            latencies.append(time.monotonic() - start_time)
-            assert status == 200 and body["result"] == build_document(key, revisions[key]), f"key={key}: {status}"
-            revisions[key] += 1
-        return latencies
+    def print_step(name, **figures):
+        print_result(name, **figures, peak_resident_mib=cluster.read_peak_resident_mib())
 
-    def drop_cached_pages(is_stopped):
-        """Also returns the highest resident size of a node."""
-        max_resident_bytes = 0
-        while not is_stopped.wait(0.2):
-            for node in cluster.read_nodes():
-                max_resident_bytes = max(max_resident_bytes, cluster.read_metric(node, "server_resident_memory_bytes"))
-            for directory, _, names in os.walk(cluster.path):
-                for name in names if "state" in Path(directory).parts else []:
-                    try:
-                        with open(Path(directory, name)) as file:
-                            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                    except FileNotFoundError:
-                        pass  # A compaction has deleted it.
-        return max_resident_bytes
+    with drop_cached_pages(cluster):
+        print_step("large_load", seconds=measure_seconds(shelf.load_documents))
+        print_step("large_state", **shelf.run_under_load(lambda: time.sleep(30)))
+        nodes = choose_destination(shelf)
+        figures = shelf.run_under_load(lambda: move_shelf(shelf, nodes))
+        print_step("large_move", **figures)
+        wait_until(lambda: shelf.locate()["leader"] == nodes[0])
+        print_step("large_verification", seconds=measure_seconds(shelf.verify_documents))
 
-    def run_under_load(name, action):
-        is_stopped = threading.Event()
-        with ThreadPoolExecutor(thread_count + 1) as pool:
-            monitor = pool.submit(drop_cached_pages, is_stopped)
-            clients = [pool.submit(replace_documents, index, is_stopped) for index in range(thread_count)]
-            try:
-                seconds = measure_seconds(action)
-            finally:
-                is_stopped.set()
-        latencies = sorted(latency for client in clients for latency in client.result())
-        ranks = {"p50": 0.5, "p99": 0.99, "max": 1}
-        last_index = len(latencies) - 1
-        latency_ms = {name: round(1000 * latencies[int(rank * last_index)], 1) for name, rank in ranks.items()}
-        figures = {"call_count": len(latencies), "latency_ms": latency_ms, "resident_mib": monitor.result() // MIB}
-        print_result(name, seconds=seconds, **figures)
 
-    run_under_load("large_state", lambda: time.sleep(30))
-    # The new node leads afterwards, so the last step reads what it has received.
-    nodes = [node for node in cluster.read_nodes() if node not in location["replicas"]] + location["replicas"][:2]
-    destination = ",".join(map(str, nodes))
-    run_under_load("large_move", lambda: cluster.run("timeline", "move", location["timeline"], "--to", destination))
-    run_under_load("large_state_after_move", lambda: time.sleep(10))
+def measure_move_crashes(cluster):
+    """Moves of 128 MiB under load. Either end or the directory is killed at random; the last destination stays dead."""
+    cluster.create_nodes(7)
+    shelf = Shelf(cluster, 128)
+    shelf.load_documents()
+
+    def interrupt_move(nodes, victims, is_restarted):
+        command = ["timeline", "move", shelf.timeline, "--to", ",".join(map(str, nodes))]
+        with subprocess.Popen(cluster.build_command(command), stdout=subprocess.PIPE, stderr=subprocess.PIPE):
+            time.sleep(random.uniform(0.1, 4.5) if is_restarted else 2)
+            cluster.kill_nodes(victims)
+            time.sleep(2)
+            if is_restarted:
+                cluster.start_nodes()
+        wait_until(cluster.is_healthy)
+
+    for role in [*cluster.options.rounds * ["source", "destination", "directory"], "dead_destination"]:
+        nodes, is_restarted = choose_destination(shelf), role != "dead_destination"
+        previous = shelf.locate()
+        directory_majority = cluster.run("locate", 0)["replicas"][:3]
+        victims = {"source": [previous["leader"]], "directory": directory_majority}.get(role, nodes[:1])
+        figures = shelf.run_under_load(lambda: interrupt_move(nodes, victims, is_restarted))
+        expected = nodes if is_restarted else previous["replicas"]
+        assert shelf.locate()["replicas"] == expected, f"expected={expected}: {shelf.locate()}"
+        wait_until(lambda: shelf.locate()["leader"] == expected[0])
+        shelf.verify_documents()
+        print_result("move_crash", role=role, **figures)
 
 
 def measure_vats(cluster):
@@ -314,7 +366,9 @@ MEASUREMENTS = {
     "latency": measure_latency,
     "restore": measure_restore,
     "moves": measure_moves,
+    "move-crashes": measure_move_crashes,
     "restarts": measure_restarts,
+    "bulk-restarts": measure_bulk_restarts,
     "repair": measure_repair,
     "mass-failures": measure_mass_failures,
     "directory-outage": measure_directory_outage,
@@ -337,10 +391,11 @@ def main():
     parser.add_argument("--client-cores", default=all_cores, help="a list for taskset")
     parser.add_argument("--scale", default=1, help="of the Furlong data set")
     parser.add_argument("--rate", default=10000, help="of the Furlong load, per second")
-    parser.add_argument("--rounds", type=int, default=3, help="of latency")
+    parser.add_argument("--rounds", type=int, default=3, help="of latency, move-crashes and bulk-restarts")
     parser.add_argument("--variants", nargs="+", help="of latency; the default is all")
     parser.add_argument("--backup-location", help="of restore, such as s3://BUCKET/PREFIX; the default is a directory")
     parser.add_argument("--state-mib", type=int, default=2048, help="of large-state")
+    parser.add_argument("--memory-limit-mib", type=int, default=1024, help="of large-state: each node's RLIMIT_DATA")
     options = parser.parse_args()
     options.directory = options.directory.absolute()
     for name in options.measurements:
