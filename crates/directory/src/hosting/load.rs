@@ -41,8 +41,11 @@ pub struct LoadMeter {
 }
 
 impl LoadMeter {
+    /// The directory's writes do not count: they come in bursts, and passing on leaderships causes more of them.
     pub fn record_writes(&mut self, timeline: TimelineId, write_count: u64) {
-        self.timelines.entry(timeline).or_default().write_count += write_count;
+        if timeline != TimelineId::DIRECTORY {
+            self.timelines.entry(timeline).or_default().write_count += write_count;
+        }
     }
 
     pub fn get_node_load(&self) -> Load {

@@ -134,6 +134,14 @@ fn loading_a_data_set_moves_no_leader() {
 }
 
 #[test]
+fn writes_of_the_directory_move_no_leader() {
+    let (mut cluster, _) = start_cluster(9, 9, 90);
+    let transfer_count = count_transfers(&mut cluster);
+    run_load(&mut cluster, 8, &[(TimelineId::DIRECTORY, 100)]);
+    assert_eq!(count_transfers(&mut cluster), transfer_count);
+}
+
+#[test]
 fn leaders_spread_by_load_and_then_stay() {
     let (mut cluster, mut vats) = start_cluster(3, 6, 90);
     vats.retain(|&vat| cluster.find_leader(vat) == Some(NodeId(1)));
