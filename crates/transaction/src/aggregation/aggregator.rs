@@ -4,15 +4,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::NodeId;
 
+use super::MAX_FORWARDING_INTERVAL;
 use crate::{
     Host,
     shared::Shared,
     timers::Timer,
     wire::{Body, Routed},
 };
-
-/// The least time between two frames of an aggregator. It is a fraction of the time that a batch takes.
-const FORWARDING_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, Default)]
 pub(super) struct HeldRequests {
@@ -23,11 +21,13 @@ pub(super) struct HeldRequests {
 impl Shared {
     pub fn aggregate_request(&mut self, host: &Host, leader: NodeId, routed: Routed) {
         self.counters.aggregated_requests_total += 1;
+        let announcement = self.aggregation.get_announcement(host, routed.timeline);
+        let interval = announcement.map_or(MAX_FORWARDING_INTERVAL, |latest| latest.forwarding_interval);
         let held = &mut self.aggregation.held_requests;
         let is_scheduled = !held.by_leader.is_empty();
         held.by_leader.entry(leader).or_default().push(routed);
         if !is_scheduled {
-            match (held.forwarded_at + FORWARDING_INTERVAL).checked_sub(host.now.monotonic) {
+            match (held.forwarded_at + interval).checked_sub(host.now.monotonic) {
                 Some(delay) => self.schedule(host.now, delay, Timer::ForwardAggregates),
                 None => self.forward_aggregates(host),
             }

@@ -7,7 +7,9 @@ use rustc_hash::FxHashMap;
 use vatline_commit::{CommitMessage, QUORUM_SIZE};
 use vatline_model::{Epoch, NodeId, TimelineId};
 
-use super::{ANNOUNCEMENT_INTERVAL, ANNOUNCEMENT_LIFETIME, Aggregation, Announcement, Progress};
+use super::{
+    ANNOUNCEMENT_INTERVAL, ANNOUNCEMENT_LIFETIME, Aggregation, Announcement, MAX_FORWARDING_INTERVAL, Progress,
+};
 use crate::{
     Host,
     executor::choose_link_acceptors,
@@ -24,6 +26,8 @@ const MAX_LINKED_RATE_PER_NODE: f64 = 50.0;
 /// After this time without many requests, a timeline makes a last announcement, without acceptors.
 const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
 const LINK_SUSPENSION_TIME: Duration = Duration::from_secs(10);
+/// The forwarding interval, in commits of the leader.
+const FORWARDING_COMMIT_COUNT: u32 = 3;
 const AGGREGATOR_COUNT: usize = 4;
 /// An aggregator is replaced when this many checks in a row have found no frame from it.
 const MAX_MISSED_CHECKS: u32 = 4;
@@ -82,6 +86,8 @@ pub(super) struct Announcer {
     links_suspended_until: Duration,
     /// The last two times at which an aggregator failed its checks, or else the start.
     failure_times: [Duration; 2],
+    /// The moving average of the time from proposing an entry to its commit.
+    commit_time: Duration,
     /// As of the last check.
     progress: Progress,
 }
@@ -109,6 +115,12 @@ impl Aggregation {
     pub fn suspend_links(&mut self, host: &Host, timeline: TimelineId) {
         if let Some(announcer) = self.announcers.get_mut(&timeline) {
             announcer.links_suspended_until = host.now.monotonic + LINK_SUSPENSION_TIME;
+        }
+    }
+
+    pub fn record_commit_time(&mut self, timeline: TimelineId, time: Duration) {
+        if let Some(announcer) = self.announcers.get_mut(&timeline) {
+            announcer.commit_time = (announcer.commit_time * 15 + time) / 16;
         }
     }
 
@@ -218,6 +230,7 @@ impl Shared {
                 aggregators: inherited.map(|&node| (node, Aggregator::default())).collect(),
                 busy_at: host.now.monotonic,
                 links_suspended_until: Duration::ZERO,
+                commit_time: MAX_FORWARDING_INTERVAL,
                 failure_times: [host.now.monotonic; 2],
                 progress: Progress::AnsweredUntil(Default::default()),
             }
@@ -232,6 +245,7 @@ impl Shared {
         let announcer = self.get_announcer(host, timeline);
         announcer.aggregators = aggregators;
         let (aggregators, progress) = (announcer.list_confirmed_aggregators(), announcer.progress);
+        let forwarding_interval = (announcer.commit_time * FORWARDING_COMMIT_COUNT).min(MAX_FORWARDING_INTERVAL);
         let is_linking = now <= announcer.busy_at + MAX_QUIET_TIME && now >= announcer.links_suspended_until;
         let is_dense = self.aggregation.arrivals.get_rate(timeline) > MAX_LINKED_RATE_PER_NODE * nodes.len() as f64;
 
@@ -243,8 +257,16 @@ impl Shared {
                 .filter(|acceptors| self.are_acceptors_healthy(acceptors))
                 .or_else(|| choose_link_acceptors(self, host, timeline, previous))
         };
-        let announcement =
-            Announcement { timeline, leader: self.node, epoch, sent_at: now, aggregators, link_acceptors, progress };
+        let announcement = Announcement {
+            timeline,
+            leader: self.node,
+            epoch,
+            sent_at: now,
+            aggregators,
+            forwarding_interval,
+            link_acceptors,
+            progress,
+        };
         self.broadcast(host, nodes, &Reply::Announcement(announcement.clone()));
         self.aggregation.announcements.insert(timeline, (announcement, now));
     }

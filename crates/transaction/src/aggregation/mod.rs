@@ -40,6 +40,8 @@ const PROGRESS_LIFETIME: Duration = Duration::from_millis(900);
 /// Longer than an election.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(3);
 
+const MAX_FORWARDING_INTERVAL: Duration = Duration::from_millis(10);
+
 /// The `epoch` and the `sent_at` of an announcement.
 pub(crate) type AnnouncementVersion = (Epoch, Duration);
 
@@ -51,6 +53,9 @@ pub(crate) struct Announcement {
     /// The leader's monotonic time, which orders the announcements of one epoch.
     pub sent_at: Duration,
     pub aggregators: Vec<NodeId>,
+    /// The least time between two frames of an aggregator. It follows the time in which the leader commits an entry, so it
+    /// grows as the leader saturates, and does not multiply the time for which locks are held on a fast network.
+    pub forwarding_interval: Duration,
     /// The acceptors of linked members. `None` while members should not be linked.
     pub link_acceptors: Option<[TimelineId; 3]>,
     pub progress: Progress,

@@ -153,6 +153,9 @@ impl Leader {
 
     pub fn handle_commit(&mut self, shared: &mut Shared, host: &mut Host, batch: BatchNumber) {
         self.committed_batch = Some(batch);
+        if let Some(time) = self.pacing.take_commit_time(batch, host.now.monotonic) {
+            shared.aggregation.record_commit_time(self.timeline, time);
+        }
         self.release_held_batch(shared, host);
         while let Some((_, gated)) = self.gated.pop_front_if(|(required, _)| *required <= batch) {
             release(shared, host, gated);
@@ -181,8 +184,7 @@ impl Leader {
         let batch = host.timelines.request_commit(self.timeline, clock, urgency);
         self.latest_request = Some(CommitRequest { batch, clock });
         if urgency == Urgency::Immediate {
-            self.pacing.immediate_batch = Some(batch);
-            self.pacing.immediate_at = host.now.monotonic;
+            self.pacing.record_immediate_request(batch, host.now.monotonic);
         }
         batch
     }

@@ -15,18 +15,33 @@ use crate::{Host, shared::Shared, timers::LeaderTimer};
 
 const PACING_SCORE: u8 = 4;
 const MAX_SCORE: u8 = 8;
-const MIN_BUSY_ENTRY_INTERVAL: Duration = Duration::from_millis(7);
+/// The distance between the entries of a timeline with aggregators, as a fraction of its forwarding interval.
+const BUSY_ENTRY_FRACTION: f64 = 0.7;
 
 #[derive(Debug, Default)]
 pub(super) struct Pacing {
     /// The last batch that was to be proposed at once.
     pub immediate_batch: Option<BatchNumber>,
     /// When it was requested.
-    pub immediate_at: Duration,
+    immediate_at: Duration,
+    /// The entry whose commit is being timed, and when it was requested.
+    timed_batch: Option<(BatchNumber, Duration)>,
     /// Rises with each entry that is requested while another is in flight, and falls with each that is not.
     overlap_score: u8,
     /// The batch that is proposed when `immediate_batch` has committed.
     held_batch: Option<BatchNumber>,
+}
+
+impl Pacing {
+    pub fn record_immediate_request(&mut self, batch: BatchNumber, now: Duration) {
+        (self.immediate_batch, self.immediate_at) = (Some(batch), now);
+        self.timed_batch.get_or_insert((batch, now));
+    }
+
+    /// Returns the time that the timed entry took, if `committed` includes it.
+    pub fn take_commit_time(&mut self, committed: BatchNumber, now: Duration) -> Option<Duration> {
+        self.timed_batch.take_if(|(batch, _)| *batch <= committed).map(|(_, requested_at)| now - requested_at)
+    }
 }
 
 impl Leader {
@@ -56,8 +71,8 @@ impl Leader {
     }
 
     fn get_remaining_interval(&self, shared: &Shared, host: &Host) -> Option<Duration> {
-        shared.aggregation.get_announcement(host, self.timeline)?;
-        (self.pacing.immediate_at + MIN_BUSY_ENTRY_INTERVAL).checked_sub(host.now.monotonic)
+        let interval = shared.aggregation.get_announcement(host, self.timeline)?.forwarding_interval;
+        (self.pacing.immediate_at + interval.mul_f64(BUSY_ENTRY_FRACTION)).checked_sub(host.now.monotonic)
     }
 
     pub(super) fn release_held_batch(&mut self, shared: &mut Shared, host: &mut Host) {
