@@ -22,7 +22,7 @@ use crate::{
 /// The period in which `min_aggregation_arrivals` requests must arrive.
 const RATE_WINDOW: Duration = Duration::from_millis(50);
 /// In requests per second. Above it, the prepares of an ordinary batch share frames, and linked members would not.
-const MAX_LINKED_RATE_PER_NODE: f64 = 50.0;
+const MAX_LINKED_RATE_PER_NODE: u32 = 50;
 /// After this time without many requests, a timeline makes a last announcement, without acceptors.
 const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
 const LINK_SUSPENSION_TIME: Duration = Duration::from_secs(10);
@@ -65,8 +65,8 @@ impl Arrivals {
     }
 
     /// Returns the requests per second of the last complete window.
-    fn get_rate(&self, timeline: TimelineId) -> f64 {
-        f64::from(self.previous_counts.get(&timeline).copied().unwrap_or(0)) / RATE_WINDOW.as_secs_f64()
+    fn get_rate(&self, timeline: TimelineId) -> u32 {
+        self.previous_counts.get(&timeline).copied().unwrap_or(0) * (1000 / RATE_WINDOW.as_millis() as u32)
     }
 }
 
@@ -144,16 +144,30 @@ impl Shared {
         if !is_counted || routed.origin == self.node || self.node_count < self.settings.min_aggregation_nodes {
             return;
         }
-        let (now, timeline, aggregation) = (host.now.monotonic, routed.timeline, &mut self.aggregation);
-        if aggregation.arrivals.record_request(now, timeline, routed.origin) != self.settings.min_aggregation_arrivals {
+        let (now, timeline) = (host.now.monotonic, routed.timeline);
+        let count = self.aggregation.arrivals.record_request(now, timeline, routed.origin);
+        if count != self.settings.min_aggregation_arrivals || !self.is_among_busiest(host, timeline) {
             return;
         }
+        let aggregation = &mut self.aggregation;
         if let Some(announcer) = aggregation.announcers.get_mut(&timeline) {
             announcer.busy_at = now;
         }
         if aggregation.get_announcement_within(host, timeline, ANNOUNCEMENT_INTERVAL).is_none() {
             self.announce_aggregators(host, timeline, epoch);
         }
+    }
+
+    /// Aggregators only move frames to other nodes, and add some. So one timeline in `min_aggregation_nodes` nodes gets them,
+    /// and another takes them over only at twice its rate.
+    fn is_among_busiest(&self, host: &Host, timeline: TimelineId) -> bool {
+        let aggregation = &self.aggregation;
+        let is_announced = aggregation.get_announcement(host, timeline).is_some();
+        let rate = aggregation.arrivals.get_rate(timeline) / if is_announced { 1 } else { 2 };
+        let others = aggregation.announcements.keys().filter(|&&other| other != timeline);
+        let current = others.filter_map(|&other| aggregation.get_current_announcement(host, other));
+        current.filter(|other| other.request_rate > rate).count()
+            < self.node_count / self.settings.min_aggregation_nodes
     }
 
     /// Returns true if a request of `node` has arrived within `probe_delay`.
@@ -247,7 +261,8 @@ impl Shared {
         let (aggregators, progress) = (announcer.list_confirmed_aggregators(), announcer.progress);
         let forwarding_interval = (announcer.commit_time * FORWARDING_COMMIT_COUNT).min(MAX_FORWARDING_INTERVAL);
         let is_linking = now <= announcer.busy_at + MAX_QUIET_TIME && now >= announcer.links_suspended_until;
-        let is_dense = self.aggregation.arrivals.get_rate(timeline) > MAX_LINKED_RATE_PER_NODE * nodes.len() as f64;
+        let request_rate = self.aggregation.arrivals.get_rate(timeline);
+        let is_dense = request_rate > MAX_LINKED_RATE_PER_NODE * nodes.len() as u32;
 
         let link_acceptors = if is_dense || !is_linking {
             None
@@ -262,6 +277,7 @@ impl Shared {
             leader: self.node,
             epoch,
             sent_at: now,
+            request_rate,
             aggregators,
             forwarding_interval,
             link_acceptors,

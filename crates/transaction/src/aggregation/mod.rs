@@ -52,6 +52,8 @@ pub(crate) struct Announcement {
     pub epoch: Epoch,
     /// The leader's monotonic time, which orders the announcements of one epoch.
     pub sent_at: Duration,
+    /// In requests per second.
+    pub request_rate: u32,
     pub aggregators: Vec<NodeId>,
     /// The least time between two frames of an aggregator. It follows the time in which the leader commits an entry, so it
     /// grows as the leader saturates, and does not multiply the time for which locks are held on a fast network.
