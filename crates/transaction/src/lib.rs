@@ -255,7 +255,7 @@ impl Transactions {
             Request::Fetch(fetch) => leader.handle_fetch(shared, host, routed.origin, fetch),
             Request::Prepare(prepare) => leader.handle_prepare(shared, host, prepare),
             Request::Commit(message) => leader.handle_commit_message(shared, host, message),
-            Request::Release(priority) => leader.release_reservation(shared, host, priority),
+            Request::Release { priority, round } => leader.handle_release(shared, host, priority, round),
             Request::Enqueue(member) => self.enqueue_member(host, routed.timeline, member),
             Request::Deliver { source, messages } => {
                 if let Some(delivery) = leader.handle_deliver(shared, host, source, messages) {

@@ -8,12 +8,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    hash::BuildHasher,
     time::Duration,
 };
 
 use rand::{Rng, seq::IteratorRandom};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxHashMap, FxHashSet};
 use vatline_commit::CommitMessage;
 use vatline_model::{Epoch, LeaderStatus, NodeId, TimelineId};
 
@@ -22,7 +21,7 @@ use crate::{
     aggregation::Announcement,
     shared::Shared,
     timers::Timer,
-    wire::{Body, FetchMode, Reply, Request, Routed},
+    wire::{Body, Reply, Request, Routed},
 };
 
 const MAX_PARKED_REQUESTS: usize = 4096;
@@ -118,23 +117,12 @@ impl Router {
         self.probes.get(&timeline).map_or(Health::Healthy, |probe| probe.health)
     }
 
-    /// All requests of one reservation take the same aggregator. A release that overtook its fetch would leave the rows
-    /// reserved until `reservation_timeout`.
-    fn choose_aggregator(
-        &self,
-        host: &Host,
-        aggregators: &[NodeId],
-        request: &Request,
-        random: &mut impl Rng,
-    ) -> Option<NodeId> {
-        let usable =
-            aggregators.iter().copied().filter(|&node| !self.is_silent(node) && !host.timelines.is_suspected(node));
-        let priority = match request {
-            Request::Release(priority) => priority,
-            Request::Fetch(fetch) if let FetchMode::Reserve { priority, .. } = &fetch.mode => priority,
-            _ => return usable.choose(random),
-        };
-        usable.max_by_key(|node| FxBuildHasher.hash_one((priority, node)))
+    fn choose_aggregator(&self, host: &Host, aggregators: &[NodeId], random: &mut impl Rng) -> Option<NodeId> {
+        aggregators
+            .iter()
+            .copied()
+            .filter(|&node| !self.is_silent(node) && !host.timelines.is_suspected(node))
+            .choose(random)
     }
 
     /// Returns the node to which a request for `timeline` goes now.
@@ -176,8 +164,7 @@ impl Shared {
             && !is_deferrable
             && !matches!(routed.request, Request::Commit(CommitMessage::Vote { .. }))
             && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
-            && let Some(aggregator) =
-                self.router.choose_aggregator(host, aggregators, &routed.request, &mut self.random)
+            && let Some(aggregator) = self.router.choose_aggregator(host, aggregators, &mut self.random)
         {
             self.send(aggregator, Body::Aggregate { leader, routed }, false);
             return Some(Route::Aggregated { aggregator, epoch });

@@ -92,7 +92,11 @@ pub(crate) enum Request {
     Fetch(Arc<Fetch>),
     Prepare(Prepare),
     Commit(CommitMessage),
-    Release(Priority),
+    /// Ends the reservations of all rounds up to `round`, also those that it has overtaken.
+    Release {
+        priority: Priority,
+        round: u32,
+    },
     Enqueue(Box<Member>),
     /// The oldest unacknowledged messages of a channel.
     Deliver {

@@ -125,7 +125,12 @@ impl Transactions {
 
     pub(super) fn release_reservations(&mut self, host: &mut Host, transaction: &mut Transaction) {
         for timeline in transaction.reserved.drain(..) {
-            self.shared.send_request(host, timeline, Request::Release(transaction.priority), false);
+            self.shared.send_request(
+                host,
+                timeline,
+                Request::Release { priority: transaction.priority, round: transaction.round },
+                false,
+            );
         }
     }
 }

@@ -189,7 +189,13 @@ impl Transactions {
         // A stale member aborts its whole batch. The root's rows are the likeliest to change, and reserving them is free.
         let root = transaction.get_root();
         if let Some(leader) = self.leaders.get_mut(&root).filter(|_| works.len() > 1 || root != hot.timeline) {
-            if !leader.try_reserve(&mut self.shared, host, transaction.priority, works[&root].clone()) {
+            if !leader.try_reserve(
+                &mut self.shared,
+                host,
+                transaction.priority,
+                transaction.round,
+                works[&root].clone(),
+            ) {
                 return self.reserve(host, transaction, &works);
             }
             if !transaction.reserved.contains(&root) {

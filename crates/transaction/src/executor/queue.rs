@@ -356,7 +356,7 @@ impl Transactions {
     fn release_shared_rows(&mut self, host: &mut Host, queue: &mut Queue) {
         let Some(Reservation { priority, timelines, .. }) = queue.reservation.take() else { return };
         for timeline in timelines {
-            self.shared.send_request(host, timeline, Request::Release(priority), false);
+            self.shared.send_request(host, timeline, Request::Release { priority, round: queue.round }, false);
         }
     }
 

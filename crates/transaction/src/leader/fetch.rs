@@ -32,11 +32,22 @@ const LONG_QUERY_LEASE: Duration = Duration::from_secs(10);
 /// For each changed key, its changes to undo in order.
 type Undo<'a> = BTreeMap<&'a Key, Vec<&'a Change>>;
 
+/// Orders the requests of one reservation, which can take different routes. A fetch that followed its release would lock
+/// its rows until `reservation_timeout`, and a release that followed the next fetch would leave that without an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ReservationStep {
+    round: u32,
+    is_release: bool,
+}
+
 impl Leader {
     pub fn handle_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
         match fetch.mode {
             FetchMode::Latest => self.reply_latest(shared, host, origin, &fetch),
             FetchMode::Reserve { priority, ref footprint, duration_ms, ref attracting_queue, .. } => {
+                if !self.admit_step(priority, ReservationStep { round: fetch.round, is_release: false }) {
+                    return;
+                }
                 for (queue, (key, _)) in attracting_queue.iter().cycle().zip(&footprint.rows) {
                     let is_lower = (queue.timeline, &queue.key) < (self.timeline, key);
                     self.contention.record_queueing(host.now, key, is_lower.then_some(queue));
@@ -70,11 +81,19 @@ impl Leader {
     }
 
     /// Reserves the rows of `work` that are not hot, for as long as a batch may take, unless that would have to wait.
-    pub fn try_reserve(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority, work: Arc<Work>) -> bool {
+    pub fn try_reserve(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        priority: Priority,
+        round: u32,
+        work: Arc<Work>,
+    ) -> bool {
         let work = self.strip_hot_rows(host, &work).unwrap_or(work);
         if self.locks.iter_conflicts(&work, priority).next().is_some() {
             return false;
         }
+        self.admit_step(priority, ReservationStep { round, is_release: false });
         let waiters = self.insert_reservation(shared, host, priority, work, shared.settings.recovery_timeout);
         self.wake_waiters(shared, host, waiters);
         true
@@ -107,14 +126,31 @@ impl Leader {
         })
     }
 
-    pub fn release_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
+    /// Returns false if a later step has already arrived. Otherwise the caller schedules an expiry, unless one is due.
+    fn admit_step(&mut self, priority: Priority, step: ReservationStep) -> bool {
+        let latest = self.reservation_steps.entry(priority).or_insert(step);
+        *latest = step.max(*latest);
+        *latest == step
+    }
+
+    pub fn handle_release(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority, round: u32) {
+        if !self.reservation_steps.contains_key(&priority) {
+            self.schedule(shared, host, shared.settings.reservation_timeout, LeaderTimer::ExpireReservation(priority));
+        }
+        if self.admit_step(priority, ReservationStep { round, is_release: true }) {
+            self.release_reservation(shared, host, priority);
+        }
+    }
+
+    fn release_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
         if let Some(holder) = self.locks.remove(Owner::Reserved(priority)) {
             self.wake_waiters(shared, host, holder.waiters);
         }
     }
 
     pub(super) fn expire_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
-        if self.locks.get_holder(Owner::Reserved(priority)).is_some_and(|holder| holder.time <= host.now.monotonic) {
+        if self.locks.get_holder(Owner::Reserved(priority)).is_none_or(|holder| holder.time <= host.now.monotonic) {
+            self.reservation_steps.remove(&priority);
             self.release_reservation(shared, host, priority);
         }
     }

@@ -42,7 +42,7 @@ use crate::{
     outcomes::Outcomes,
     shared::Shared,
     timers::{LeaderTimer, Timer},
-    wire::{Body, Reply, Request},
+    wire::{Body, Priority, Reply, Request},
 };
 
 /// An answer that leaves when a batch is committed.
@@ -70,6 +70,8 @@ pub(crate) struct Leader {
     locks: Locks,
     /// For the prepared attempts that are being recovered, when the next ballot starts.
     recovery_deadlines: BTreeMap<AttemptId, Duration>,
+    /// The latest step of each recent reservation.
+    reservation_steps: BTreeMap<Priority, fetch::ReservationStep>,
     history: History,
     pub contention: Contention,
     gated: VecDeque<(BatchNumber, Gated)>,
@@ -102,6 +104,7 @@ impl Leader {
             site: Site::new(timeline, epoch, clock, votes, accepted.iter().cloned()),
             locks: Locks::default(),
             recovery_deadlines: BTreeMap::new(),
+            reservation_steps: BTreeMap::new(),
             history: History::new(clock),
             contention: Contention::default(),
             gated: VecDeque::new(),
