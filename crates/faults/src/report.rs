@@ -103,7 +103,8 @@ fn measure_recovery(history: &History, fault: &Fault) -> [String; 10] {
     };
     let slow_writes = history.operations.iter().filter(is_slow).filter(is_timed);
     let backlog = slow_writes.filter_map(|operation| Some(operation.find_decision()?.end - fault.start)).max();
-    let hit_roles = history.list_hit_roles(fault);
+    let mut hit_roles: Vec<_> = history.list_hit_roles(fault).into_iter().map(|(role, _)| role).collect();
+    hit_roles.dedup();
     let exchanges = history.operations.iter().flat_map(|operation| operation.exchanges.first().map(|e| (operation, e)));
     let (lost_refusals, other_refusals): (Vec<_>, Vec<_>) = exchanges
         .filter(|(_, e)| {

@@ -21,6 +21,8 @@ use crate::{
 };
 
 pub(super) const CONCURRENT_OUTCOME_REQUESTS: usize = 256;
+/// Many more would overload the single node of a restored cluster.
+const CONCURRENT_ACCOUNT_READS: usize = 8;
 const PAGE_ENTRY_COUNT: i64 = 2000;
 /// Replaces [`LIVENESS_TIMEOUT`] in a run that has failed already, so that it reaches its verdict soon.
 const FAILED_RUN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -97,7 +99,8 @@ impl Load {
     ) -> anyhow::Result<(Vec<Account>, Vec<Transaction>)> {
         let client = create_client(operator)?;
         let read_state = async || {
-            let states = try_join_all(self.accounts.iter().map(|&token| read_account(&client, token))).await?;
+            let reads = stream::iter(&self.accounts).map(|&token| read_account(&client, token));
+            let states: Vec<_> = reads.buffered(CONCURRENT_ACCOUNT_READS).try_collect().await?;
             let (mut accounts, versions): (Vec<_>, Vec<_>) = states.into_iter().unzip();
             if self.options.hot_rate > 0 {
                 insert_sales(&mut accounts, &versions[HOT_ACCOUNT]);
