@@ -258,6 +258,8 @@ pub(crate) struct Member {
     pub inputs: Fetched,
     /// The columns of the queue's row on which it conflicts with its like.
     pub columns: Vec<Key>,
+    /// False if it joins only because the queue has attracted one of its `hot_rows`.
+    pub uses_queue_row: bool,
     /// It may execute as if a collection entry that `inputs` lacks were absent.
     pub may_assume_absence: bool,
     /// The leaders of its participants, as its root has just found them.

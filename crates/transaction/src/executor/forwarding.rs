@@ -65,6 +65,11 @@ impl HotHints {
         }
     }
 
+    /// Directs no other row to `queue` any more, because its own row has stopped being hot.
+    fn remove_queue(&mut self, queue: &RowAddress) {
+        self.hints.values_mut().for_each(|hint| _ = hint.row.advice.queue.take_if(|advised| advised == queue));
+    }
+
     fn get(&self, now: Now, address: &RowAddress) -> Option<&HotRow> {
         self.hints.get(address).filter(|hint| now.monotonic < hint.expires_at).map(|hint| &hint.row)
     }
@@ -172,6 +177,8 @@ impl Transactions {
             claim: transaction.get_claim().expect("a query does not commit"),
             inputs,
             columns,
+            uses_queue_row: works.is_empty()
+                || works.get(&hot.timeline).is_some_and(|work| work.get_row(&hot.key).is_some()),
             may_assume_absence: !works.is_empty() && transaction.ejection_score < MAX_ASSUMING_EJECTION_SCORE,
             is_linkable: transaction.is_linkable(hot.timeline, &hot_rows),
             hot_rows,
@@ -219,6 +226,9 @@ impl Transactions {
             return;
         };
         let Some(hot) = transaction.phase.get_queue() else { return };
+        if hot_row.is_none() {
+            self.executor.hot_hints.remove_queue(hot);
+        }
         self.executor.hot_hints.update(host.now, hot.timeline, std::slice::from_ref(&hot.key), hot_row);
         if let Phase::Linking(linking) = &mut transaction.phase {
             let MemberResult::Linked { timestamp, amendments, .. } = &result else {

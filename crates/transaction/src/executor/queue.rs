@@ -166,7 +166,8 @@ impl Transactions {
                 queue.advanced_at = host.now.monotonic;
             }
             member.link.iter().for_each(|link| this.shared.clock.observe(host.now, link.timestamp));
-            if let Some(leader) = this.leaders.get_mut(&timeline).filter(|_| !queue.is_idle()) {
+            if let Some(leader) = this.leaders.get_mut(&timeline).filter(|_| !queue.is_idle() && member.uses_queue_row)
+            {
                 // This also makes the row hot for a new leader, whose roots still know it as hot.
                 if member.columns.is_empty() {
                     leader.contention.record_queueing(host.now, &address.key, None);
@@ -315,6 +316,9 @@ impl Transactions {
         let member_count = queue.members.len().min(self.shared.settings.max_batch_members - executed_count);
         let executed = queue.forming.members.iter().map(|executed| &executed.queued);
         let members = executed.chain(queue.members.iter().take(member_count));
+        // Members that are here only because this queue has attracted their row must not renew that advice.
+        let is_attracting =
+            executed_count + member_count > 1 && members.clone().any(|queued| queued.member.uses_queue_row);
         let mut rows: BTreeMap<&RowAddress, RowWork> = BTreeMap::new();
         for (address, row) in members.flat_map(|queued| queue.iter_shared_rows(&queued.member)) {
             rows.entry(address).or_default().merge_footprint(row);
@@ -334,7 +338,7 @@ impl Transactions {
         let (mut round, timelines) = (Round::new(host), footprints.keys().copied().collect());
         for (timeline, footprint) in footprints {
             let footprint = Arc::new(footprint);
-            let attracting_queue = (executed_count + member_count > 1).then(|| queue.address.clone());
+            let attracting_queue = is_attracting.then(|| queue.address.clone());
             let mode = FetchMode::Reserve {
                 priority,
                 footprint: footprint.clone(),
