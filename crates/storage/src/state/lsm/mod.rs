@@ -7,6 +7,7 @@
 //! - A view owns its tables, so compaction keeps no old versions of rows.
 
 mod damage;
+mod deletion;
 mod ingestion;
 mod keys;
 mod tables;
@@ -35,6 +36,7 @@ use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
 
 use self::{
     damage::convert_error,
+    deletion::HeldTables,
     view::View,
     write_back::{ThrottleFactory, WriteBack},
 };
@@ -147,6 +149,8 @@ impl SharedTree {
         let _guard = self.compaction_lock.lock().expect(NOT_POISONED);
         loop {
             let version_id = tables::get_version_id(&self.tree);
+            let held_tables = HeldTables::open(&self.directory)
+                .map_err(StorageError::wrap_io("list the tables of", &self.directory))?;
             self.tree
                 .compact(Arc::new(Leveled::default()), SeqNo::MAX)
                 .map_err(convert_error("compact", &self.directory))?;
@@ -154,6 +158,8 @@ impl SharedTree {
                 return Ok(());
             }
             self.publish_view();
+            (held_tables.free_deleted_tables(&self.is_compaction_urgent))
+                .map_err(StorageError::wrap_io("free a replaced table of", &self.directory))?;
         }
     }
 }
