@@ -24,7 +24,7 @@ pub struct Config {
     pub deferred_batch_delay: Duration,
     /// The longest pause of commits for a leadership transfer, after which it is abandoned. Default 150 ms.
     pub transfer_timeout: Duration,
-    /// A checkpoint starts at this many bytes of log records. Default 64 MiB.
+    /// A checkpoint starts at 75 to 100% of this many bytes of log records. Default 80 MiB.
     pub checkpoint_bytes: usize,
     /// A checkpoint starts this long after the first record that it covers. Default 10 s.
     pub checkpoint_interval: Duration,
@@ -66,7 +66,7 @@ impl Config {
             disk_stall_timeout: Duration::from_millis(1250),
             deferred_batch_delay: Duration::from_millis(400),
             transfer_timeout: Duration::from_millis(150),
-            checkpoint_bytes: 64 << 20,
+            checkpoint_bytes: 80 << 20,
             checkpoint_interval: Duration::from_secs(10),
             cache_bytes: 256 << 20,
             history_bytes: 32 << 20,

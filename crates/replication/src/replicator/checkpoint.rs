@@ -143,8 +143,11 @@ impl Replicator {
                 .due_at
                 .get_or_insert_with(|| context.now + interval * context.rng.random_range(768..=1024) / 1024);
         }
+        // The size is constant for a process, because the log's spare segments follow it.
+        let checkpoint_bytes = context.config.checkpoint_bytes;
+        let due_bytes = checkpoint_bytes - checkpoint_bytes / 1024 * (context.hash_seed % 256) as usize;
         let is_due = checkpoints.is_requested
-            || context.outbox.bytes_since_checkpoint >= context.config.checkpoint_bytes
+            || context.outbox.bytes_since_checkpoint >= due_bytes
             || checkpoints.due_at.is_some_and(|time| context.now >= time);
         if checkpoints.is_busy() || !(is_due || self.snapshots.incoming.has_queued_chunks()) {
             return;
