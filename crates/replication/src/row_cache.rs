@@ -25,6 +25,11 @@ const SLOT_OVERHEAD_BYTES: usize = 160;
 const SWEPT_SLOTS_PER_INSERTION: usize = 3;
 /// Consecutive slots share their cache misses.
 const INSERTIONS_PER_SWEEP: usize = 8;
+/// The ordered index is dropped after this many insertions without a scan. Most key spaces are scanned only by a new
+/// leader, and each insertion costs several cache misses.
+const MAX_UNSCANNED_KEY_COUNT: usize = 16;
+/// A larger cache keeps its index, because the next scan would stall to rebuild it.
+const MAX_REINDEXED_SLOT_COUNT: usize = 4096;
 
 /// What the caches of all timelines share.
 pub(crate) struct CacheAccount {
@@ -55,6 +60,8 @@ pub(crate) struct RowCache {
     scanned_spaces: SmallVec<[u8; 16]>,
     /// The written keys of `scanned_spaces`.
     ordered_keys: BTreeSet<Key>,
+    /// The insertions into `ordered_keys` since the last scan.
+    unscanned_key_count: usize,
 }
 
 /// A replica cannot answer without its rows, and the failure must not become the result of a turn.
@@ -73,6 +80,7 @@ impl RowCache {
             byte_count: 0,
             scanned_spaces: SmallVec::new(),
             ordered_keys: BTreeSet::new(),
+            unscanned_key_count: 0,
         }
     }
 
@@ -174,6 +182,16 @@ impl RowCache {
         };
         self.adjust_byte_count(account, old_bytes, new_bytes);
         if !was_written && self.scanned_spaces.contains(&get_space(key)) {
+            self.index_key(key);
+        }
+    }
+
+    fn index_key(&mut self, key: &Key) {
+        self.unscanned_key_count += 1;
+        if self.unscanned_key_count > MAX_UNSCANNED_KEY_COUNT && self.slots.len() <= MAX_REINDEXED_SLOT_COUNT {
+            self.scanned_spaces.clear();
+            self.ordered_keys.clear();
+        } else {
             self.ordered_keys.insert(key.clone());
         }
     }
@@ -227,6 +245,7 @@ impl RowCache {
     }
 
     fn index_spaces(&mut self, scan: &Scan) {
+        self.unscanned_key_count = 0;
         let last_space = get_space(&scan.range.end) - u8::from(scan.range.end.len() == 1 && scan.range.end[0] > 0);
         let indexed_count = self.scanned_spaces.len();
         for space in get_space(&scan.range.start)..=last_space {
