@@ -29,7 +29,7 @@ mod shared;
 mod timers;
 mod wire;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 pub use api::*;
 pub use cells::{Fetched, Needs};
@@ -193,7 +193,7 @@ impl Transactions {
         mut step: impl FnMut(&mut Self, &mut Host) -> bool,
     ) {
         let time_limit = host.engine.get_busy_time() + time_budget * scale;
-        self.dispatch_loopback(host);
+        self.dispatch_waiting_loopback(host);
         for _ in 0..MAX_RUN_STEPS * scale as usize {
             let has_run = step(self, host);
             self.dispatch_loopback(host);
@@ -205,9 +205,13 @@ impl Transactions {
 
     fn dispatch_loopback(&mut self, host: &mut Host) {
         while let Some(body) = self.shared.loopback.pop_front() {
-            tracing::trace!(?body, "received from this node");
-            self.dispatch(host, body);
+            self.dispatch_own_message(host, body);
         }
+    }
+
+    fn dispatch_own_message(&mut self, host: &mut Host, body: Body) {
+        tracing::trace!(?body, "received from this node");
+        self.dispatch(host, body);
     }
 
     fn dispatch(&mut self, host: &mut Host, body: Body) {
@@ -221,7 +225,7 @@ impl Transactions {
                 self.handle_refusal(attempt, timeline, refusal)
             }
             Body::Reply(Reply::Dequeued { task, round, result, hot_row }) => {
-                self.handle_dequeued(host, task, round, result, hot_row)
+                self.handle_dequeued(host, task, round, result, hot_row.map(Arc::unwrap_or_clone))
             }
             Body::Reply(Reply::QueueFull { task, duration_ms }) => self.handle_queue_full(host, task, duration_ms),
             Body::Reply(Reply::Announcement(announcement)) => self.shared.handle_announcement(host, announcement),

@@ -47,6 +47,14 @@ impl Transactions {
         self.inputs = Inputs { messages, requests };
     }
 
+    /// Like `dispatch_loopback`, for messages that commits and other inputs have caused, and whose memory is not in use.
+    pub(crate) fn dispatch_waiting_loopback(&mut self, host: &mut Host) {
+        while !self.shared.loopback.is_empty() {
+            let mut messages = Vec::from(mem::take(&mut self.shared.loopback));
+            self.drain_in_groups(host, &mut messages, Self::prefetch_messages, Self::dispatch_own_message);
+        }
+    }
+
     pub(crate) fn drain_in_groups<T>(
         &mut self,
         host: &mut Host,
@@ -71,7 +79,9 @@ impl Transactions {
             Timer::Leader { timeline, .. } => Some(*timeline),
             _ => None,
         });
-        self.prefetch_leaders(timelines).into_iter().for_each(Leader::prefetch_attempts);
+        let leaders = self.prefetch_leaders(timelines);
+        leaders.iter().for_each(|leader| leader.prefetch_queues());
+        leaders.into_iter().for_each(Leader::prefetch_attempts);
     }
 
     /// Starts to load the rows that the next transactions read first.

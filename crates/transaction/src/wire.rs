@@ -132,7 +132,7 @@ pub(crate) enum Reply {
         task: TaskId,
         round: u32,
         result: MemberResult,
-        hot_row: Option<HotRow>,
+        hot_row: Option<Arc<HotRow>>,
     },
     LeaderReport {
         timeline: TimelineId,

@@ -1,6 +1,6 @@
 //! Accepts or refuses requests and messages, and creates their transactions.
 
-use std::time::Duration;
+use std::{io::Read, time::Duration};
 
 use bytes::Bytes;
 use vatline_model::{
@@ -181,7 +181,7 @@ impl Transactions {
         let Target { kind, reference, method, arguments } = target;
         self.executor.argument_bytes += arguments.len();
         let mut seed = [0; 16];
-        self.executor.seeds.fill(&mut seed);
+        self.executor.seeds.read_exact(&mut seed).expect("the output of BLAKE3 is endless");
         let wall_time_ms = host.now.wall.as_millis() as u64;
         let transaction = Transaction {
             id: self.executor.create_task_id(),

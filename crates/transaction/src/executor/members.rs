@@ -1,5 +1,7 @@
 //! How a member leaves a [`Queue`]. Each gets one reply, and a linked one without a commit also gets a refusal.
 
+use std::sync::Arc;
+
 use vatline_commit::AttemptId;
 use vatline_model::TimelineId;
 
@@ -22,7 +24,7 @@ impl Member {
 }
 
 impl Queue {
-    pub fn take_reply(&mut self, member: &Member, result: MemberResult, hot_row: &Option<HotRow>) -> Reply {
+    pub fn take_reply(&mut self, member: &Member, result: MemberResult, hot_row: &Option<Arc<HotRow>>) -> Reply {
         let round = self.rounds.remove(&member.get_identity()).expect("a member has one reply");
         Reply::Dequeued { task: member.task, round, result, hot_row: hot_row.clone() }
     }
@@ -35,7 +37,7 @@ impl Transactions {
         queue: &mut Queue,
         member: &Member,
         result: MemberResult,
-        hot_row: &Option<HotRow>,
+        hot_row: &Option<Arc<HotRow>>,
     ) {
         let refused_link = member.link.as_ref().filter(|_| !matches!(result, MemberResult::Linked { .. }));
         self.shared.reply(member.priority.executor, queue.take_reply(member, result, hot_row));

@@ -27,6 +27,7 @@ mod waiting;
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    io::BufReader,
     time::Duration,
 };
 
@@ -52,6 +53,9 @@ use crate::{
     router::Route,
     wire::{Priority, TaskId},
 };
+
+/// BLAKE3 computes 16 blocks at once for about the price of two.
+const SEED_BUFFER_BYTES: usize = 1024;
 
 #[derive(Debug)]
 enum Origin {
@@ -191,7 +195,7 @@ impl Transaction {
 pub(crate) struct Executor {
     next_task: u64,
     /// The source of the seeds of invocations.
-    seeds: blake3::OutputReader,
+    seeds: BufReader<blake3::OutputReader>,
     /// Transactions that have not run yet, in order of arrival.
     admitted: VecDeque<Box<Transaction>>,
     /// Transactions that have run.
@@ -216,7 +220,7 @@ impl Executor {
     pub fn new(first_task: u64, seeds: blake3::OutputReader) -> Self {
         Self {
             next_task: first_task,
-            seeds,
+            seeds: BufReader::with_capacity(SEED_BUFFER_BYTES, seeds),
             admitted: VecDeque::new(),
             waiting: FxHashMap::default(),
             resumed: VecDeque::new(),

@@ -428,12 +428,9 @@ impl Transactions {
         }
     }
 
-    pub(super) fn describe_hot_row(&self, host: &mut Host, address: &RowAddress) -> Option<HotRow> {
+    pub(super) fn describe_hot_row(&self, host: &mut Host, address: &RowAddress) -> Option<Arc<HotRow>> {
         let leader = self.leaders.get(&address.timeline)?;
-        leader.contention.describe_hot_row(
-            host.now,
-            &address.key,
-            &host.timelines.read_row(address.timeline, &address.key),
-        )
+        let row = host.timelines.read_row(address.timeline, &address.key);
+        leader.contention.describe_hot_row(host.now, &address.key, &row).map(Arc::new)
     }
 }

@@ -17,6 +17,9 @@ use crate::{Host, shared::Shared, timers::LeaderTimer};
 pub(super) const LONG_RETENTION: Duration = Duration::from_secs(120);
 /// Above this size on one node, long queries no longer extend the retention.
 const MAX_HISTORY_BYTES: usize = 1 << 30;
+/// One trim frees at most this many changes, which takes about 0.1 ms, and continues after [`TRIM_PAUSE`].
+const MAX_TRIMMED_COUNT: usize = 1024;
+const TRIM_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
 pub(super) struct Change {
@@ -86,6 +89,26 @@ impl History {
         prefetch_queue_ends(&self.entries);
     }
 
+    /// Returns the number of bytes freed.
+    fn discard_oldest(&mut self, count: usize) -> usize {
+        let prefetch_rows = |Entry { change, .. }: &Entry| {
+            change.before.prefetch_reference_count();
+            change.after.prefetch_reference_count();
+        };
+        self.entries.iter().take(count.min(PREFETCH_GROUP_SIZE)).for_each(prefetch_rows);
+        let mut freed_bytes = 0;
+        for remaining_count in (0..count).rev() {
+            if remaining_count >= PREFETCH_GROUP_SIZE {
+                prefetch_rows(&self.entries[PREFETCH_GROUP_SIZE]);
+            }
+            let Entry { change, .. } = self.entries.pop_front().expect("count is at most the length");
+            self.floor = self.floor.max(change.committed_at);
+            freed_bytes += change.get_byte_count();
+        }
+        self.byte_count -= freed_bytes;
+        freed_bytes
+    }
+
     /// Iterates over the changes that committed after `timestamp`, last applied first. `None` if some are discarded.
     pub fn iter_changes_after(&self, timestamp: Timestamp) -> Option<impl Iterator<Item = &Change>> {
         let candidates = self.entries.iter().rev().take_while(move |entry| entry.clock > timestamp);
@@ -110,23 +133,16 @@ impl Leader {
         let is_extended = now < shared.long_query_deadline && shared.history_bytes < MAX_HISTORY_BYTES;
         let retention = if is_extended { LONG_RETENTION } else { shared.settings.history_retention };
         let history = &mut self.history;
-        for Entry { change, .. } in
-            history.entries.iter().take_while(|entry| entry.applied_at + retention <= now).take(PREFETCH_GROUP_SIZE)
-        {
-            change.before.prefetch();
-            change.after.prefetch();
-        }
-        while let Some(Entry { change, .. }) = history.entries.pop_front_if(|entry| entry.applied_at + retention <= now)
-        {
-            history.floor = history.floor.max(change.committed_at);
-            history.byte_count -= change.get_byte_count();
-            shared.history_bytes -= change.get_byte_count();
-        }
+        let is_expired = |entry: &&Entry| entry.applied_at + retention <= now;
+        let expired_count = history.entries.iter().take(MAX_TRIMMED_COUNT).take_while(is_expired).count();
+        shared.history_bytes -= history.discard_oldest(expired_count);
         if history.entries.len() <= history.entries.capacity() / 8 {
             history.entries.shrink_to(history.entries.len() * 2);
         }
         if !history.entries.is_empty() {
-            self.schedule(shared, host, shared.settings.history_retention / 2, LeaderTimer::TrimHistory);
+            let is_unfinished = expired_count == MAX_TRIMMED_COUNT;
+            let delay = if is_unfinished { TRIM_PAUSE } else { shared.settings.history_retention / 2 };
+            self.schedule(shared, host, delay, LeaderTimer::TrimHistory);
         }
     }
 }
