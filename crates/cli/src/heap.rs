@@ -2,7 +2,7 @@
 //!
 //! - Huge pages halve the cost of a cache miss, and double the size of a small heap. They start at a threshold,
 //!   and then replace the small pages too, which hold the oldest and most used state.
-//! - A page fault on a huge page takes up to milliseconds, so a growing heap is faulted in ahead of its use.
+//! - A page fault on a huge page takes up to milliseconds, so a busy heap is faulted in ahead of its use.
 //! - A busy node would reuse purged memory within a checkpoint interval, so it purges rarely. It purges only whole huge
 //!   pages, because a smaller purge splits one for good.
 //!
@@ -29,8 +29,10 @@ const MAX_ARENA_OBJECT_BYTES: usize = 16 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The resident size from which new memory uses huge pages.
 const MIN_LARGE_HEAP_BYTES: u64 = 128 << 20;
-/// The free memory that is made resident while a large heap grows.
-const RESERVE_BYTES: usize = 64 << 20;
+/// A large heap of a busy process keeps free memory resident: this part of its resident size, and at least the minimum.
+/// That covers a doubling of the load.
+const RESERVE_DIVISOR: usize = 5;
+const MIN_RESERVE_BYTES: usize = 64 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The fraction of a core from which the process counts as busy.
 const MIN_BUSY_UTILIZATION: f64 = 0.2;
@@ -50,7 +52,7 @@ pub fn start_heap_manager() -> io::Result<()> {
 }
 
 fn manage_heap() {
-    let (mut last_cpu_seconds, mut last_resident_bytes, mut is_large) = (0.0, 0, false);
+    let (mut last_cpu_seconds, mut is_large) = (0.0, false);
     let (mut purged_at, mut busy_at) = (Instant::now(), Instant::now());
     loop {
         thread::sleep(POLL_INTERVAL);
@@ -64,8 +66,8 @@ fn manage_heap() {
         }
         if cpu_seconds - last_cpu_seconds >= MIN_BUSY_UTILIZATION * POLL_INTERVAL.as_secs_f64() {
             busy_at = Instant::now();
-            if is_large && resident_bytes >= last_resident_bytes + HUGE_PAGE_BYTES as u64 {
-                fault_in_reserve();
+            if is_large {
+                fault_in_reserve(MIN_RESERVE_BYTES.max(resident_bytes as usize / RESERVE_DIVISOR));
             }
         }
         if purged_at.max(busy_at).elapsed() >= IDLE_PURGE_INTERVAL || purged_at.elapsed() >= BUSY_PURGE_INTERVAL {
@@ -73,28 +75,35 @@ fn manage_heap() {
             unsafe { libmimalloc_sys::mi_collect(true) };
             purged_at = Instant::now();
         }
-        (last_cpu_seconds, last_resident_bytes) = (cpu_seconds, resident_bytes);
+        last_cpu_seconds = cpu_seconds;
     }
 }
 
 /// Makes the memory resident that mimalloc would hand out next. The blocks that locate it are freed first, because
 /// while they are held the other threads take memory beyond them, and fault.
 #[cfg(target_os = "linux")]
-fn fault_in_reserve() {
-    let allocate_block = |_| std::hint::black_box(Vec::<u8>::with_capacity(HUGE_PAGE_BYTES));
-    let blocks: Vec<_> = (0..RESERVE_BYTES / HUGE_PAGE_BYTES).map(allocate_block).collect();
-    let addresses: Vec<_> = blocks.iter().map(|block| block.as_ptr().addr()).collect();
+fn fault_in_reserve(byte_count: usize) {
+    /// mimalloc dedicates each aligned chunk of this size to one range of block sizes.
+    const CHUNK_BYTES: usize = 32 << 20;
+    /// Two fill a chunk. Smaller blocks would fit into gaps, and miss the unused chunks that other sizes take next.
+    const BLOCK_BYTES: usize = 12 << 20;
+
+    let allocate_block = |_| std::hint::black_box(Vec::<u8>::with_capacity(BLOCK_BYTES));
+    let blocks: Vec<_> = (0..2 * byte_count / CHUNK_BYTES).map(allocate_block).collect();
+    let chunk_indexes: std::collections::BTreeSet<_> =
+        blocks.iter().map(|block| block.as_ptr().addr() / CHUNK_BYTES).collect();
     drop(blocks);
-    for address in addresses {
-        let page = std::ptr::without_provenance_mut(address - address % HUGE_PAGE_BYTES);
+    let list_pages = |index| (index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES).step_by(HUGE_PAGE_BYTES);
+    for address in chunk_indexes.into_iter().flat_map(list_pages) {
+        let page = std::ptr::without_provenance_mut(address);
         // SAFETY: the advice changes no contents, whoever owns them. It fails where nothing writable is mapped, and
         // before Linux 5.14.
-        unsafe { libc::madvise(page, 2 * HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
+        unsafe { libc::madvise(page, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
     }
 }
 
 #[cfg(not(target_os = "linux"))]
-fn fault_in_reserve() {}
+fn fault_in_reserve(_: usize) {}
 
 #[cfg(target_os = "linux")]
 fn set_huge_pages_enabled(is_enabled: bool) {
