@@ -6,6 +6,11 @@
 //! The last quarter of the allowed cores is never reserved, and runs the disk threads of the nodes that hold a
 //! reservation. A reservation is a name in the abstract socket namespace, so it is exclusive among all local nodes and
 //! ends with its process. A node that is not busy holds none.
+//!
+//! On those cores a log sync would wait several times for the time slice of a checkpoint to end. A thread with a
+//! shorter slice preempts it, since Linux 6.12.
+
+#![allow(unsafe_code)]
 
 use std::{
     fs, io,
@@ -18,7 +23,7 @@ use std::{
 };
 
 use rustix::{
-    process::Pid,
+    process::{Pid, getpriority_process},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 use vatline_server::get_process_cpu_seconds;
@@ -29,7 +34,10 @@ const MIN_RESERVING_UTILIZATION: f64 = 0.6;
 const MIN_KEEPING_UTILIZATION: f64 = 0.3;
 /// A reservation ends after this many consecutive polls with a low utilization.
 const IDLE_POLL_COUNT: u32 = 6;
-const SHARED_CORE_THREADS: [&str; 5] = ["log-sync", "log-maintenance", "checkpoint", "compaction", "heap"];
+/// The shortest that Linux allows.
+const LOG_TIME_SLICE: Duration = Duration::from_micros(100);
+const LOG_THREAD: &str = "log-sync";
+const SHARED_CORE_THREADS: [&str; 5] = [LOG_THREAD, "log-maintenance", "checkpoint", "compaction", "heap"];
 
 struct Reservation {
     core: usize,
@@ -69,9 +77,9 @@ fn manage_affinity(cores: &[usize], reservable_count: usize) {
         }
         // It is repeated, because a thread that the protocol thread starts inherits its core.
         let result = if reservation.take_if(|_| idle_poll_count == IDLE_POLL_COUNT).is_some() {
-            set_affinities(|_| cores)
+            schedule_threads(Duration::ZERO, |_| cores)
         } else if let Some(Reservation { core, .. }) = &reservation {
-            set_affinities(|name| match name {
+            schedule_threads(LOG_TIME_SLICE, |name| match name {
                 "protocol" => std::slice::from_ref(core),
                 _ if SHARED_CORE_THREADS.contains(&name) => shared_cores,
                 _ => cores,
@@ -93,7 +101,7 @@ fn reserve_core(namespace: &str, cores: &[usize]) -> Option<Reservation> {
 }
 
 /// Restricts each thread of this process to the cores that `get_cores` returns for its name.
-fn set_affinities<'a>(get_cores: impl Fn(&str) -> &'a [usize]) -> io::Result<()> {
+fn schedule_threads<'a>(log_time_slice: Duration, get_cores: impl Fn(&str) -> &'a [usize]) -> io::Result<()> {
     for entry in fs::read_dir("/proc/self/task")? {
         let entry = entry?;
         let thread_id = entry.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
@@ -104,8 +112,30 @@ fn set_affinities<'a>(get_cores: impl Fn(&str) -> &'a [usize]) -> io::Result<()>
         if let Err(error) = sched_setaffinity(Some(thread_id), &set) {
             tracing::debug!(%error, name = name.trim_end(), "cannot set the affinity of a thread");
         }
+        if name.trim_end() == LOG_THREAD
+            && let Err(error) = set_time_slice(thread_id, log_time_slice)
+        {
+            tracing::debug!(%error, ?log_time_slice, "cannot set the time slice of the log thread");
+        }
     }
     Ok(())
+}
+
+/// Zero selects the default. An older kernel ignores `time_slice`.
+fn set_time_slice(thread_id: Pid, time_slice: Duration) -> io::Result<()> {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: getpriority_process(Some(thread_id))?,
+        sched_priority: 0,
+        sched_runtime: time_slice.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel accesses only the `size` bytes of `attributes`, and writes none if it knows that size.
+    let result = unsafe { libc::syscall(libc::SYS_sched_setattr, thread_id.as_raw_pid(), &raw const attributes, 0) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 #[cfg(test)]

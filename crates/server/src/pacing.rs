@@ -91,6 +91,11 @@ impl Pacer {
         if self.backlog_start.is_some() { Duration::ZERO } else { self.pause_interval.saturating_sub(duration) }
     }
 
+    /// Returns true if the longest pause does not bring the utilization down to the target.
+    pub fn is_busy(&self) -> bool {
+        self.pause_interval == MAX_PAUSE_INTERVAL
+    }
+
     /// Returns the minimum time between two writes to a client. Unlike a peer's, a client's wait is paid only once per
     /// transaction.
     pub fn get_client_interval(&self) -> Duration {

@@ -176,7 +176,11 @@ impl ProtocolThread {
             Flush::Log => node.flush_log(perform),
             Flush::All => {
                 node.flush_outputs(clock.advance_to(now), perform);
-                // Sockets come first: a follower's round trip and sync take longer than the local sync.
+                // Sockets come first, because a follower's round trip and sync take longer than the local sync. A busy
+                // node is itself a follower in every flush, and has many sockets to write.
+                if pacer.is_busy() {
+                    batches.drain(..).for_each(|batch| self.disk.append_log(batch));
+                }
                 self.transport.flush_paced(now, pacer.get_client_interval());
             }
         }
