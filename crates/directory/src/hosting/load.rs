@@ -76,10 +76,12 @@ impl LoadMeter {
         self.detect_bulk_creation(context);
         replicator.take_write_counts().into_iter().for_each(|(timeline, count)| self.record_writes(timeline, count));
         self.node_load = Load::default();
+        let is_creating = self.is_bulk_creation_running(context);
         self.timelines.retain(|timeline, rates| {
             let measured_rate = std::mem::take(&mut rates.write_count) as f64 / elapsed.as_secs_f64();
             let latest = measured_rate.min(MAX_INITIAL_RATE + MAX_GROWTH_FACTOR * rates.measured_rate);
-            let average = rates.load.average + WINDOW_WEIGHT * (latest - rates.load.average);
+            let average =
+                if is_creating { 0.0 } else { rates.load.average + WINDOW_WEIGHT * (latest - rates.load.average) };
             (rates.measured_rate, rates.load) = (measured_rate, Load { latest, average });
             let is_retained = average.max(latest) >= MIN_AVERAGE_RATE && context.led_timelines.contains(timeline);
             if is_retained {

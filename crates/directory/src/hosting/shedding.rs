@@ -23,6 +23,8 @@ use crate::{
 /// The pause after shedding. A transfer interrupts turns and empties the row cache, and the receivers' averages need
 /// time to show it.
 const COOL_DOWN: Duration = Duration::from_secs(60);
+/// A step that began with the averages of an earlier load is too small, which a nearly saturated node cannot afford.
+const SATURATED_COOL_DOWN: Duration = Duration::from_secs(15);
 /// The number of windows in which the imbalance with one peer must show. A window without it cancels two.
 const MIN_IMBALANCED_WINDOW_COUNT: u32 = 10;
 /// A peer receives leaderships only if this node's load is this many times its own.
@@ -44,7 +46,7 @@ pub(super) struct Candidate<'a> {
 pub struct Shedder {
     pub meter: LoadMeter,
     isolation: Isolation,
-    cool_down_end: Duration,
+    shed_at: Option<Duration>,
     imbalanced_window_counts: BTreeMap<NodeId, u32>,
     survey: Option<ExchangeId>,
     call: Option<ExchangeId>,
@@ -87,7 +89,10 @@ impl Shedder {
         // While a peer is down, loads are not what they will be.
         let is_peer_down =
             replicator.suspected_peers().any(|node| context.map.get_state(node) == Some(MemberState::Active));
-        if self.isolation.is_active(context) || is_peer_down || context.now < self.cool_down_end {
+        let is_saturated = self.meter.get_node_load().latest >= SATURATING_LOAD;
+        let cool_down = if is_saturated { SATURATED_COOL_DOWN } else { COOL_DOWN };
+        let is_cooling_down = self.shed_at.is_some_and(|time| context.now < time + cool_down);
+        if self.isolation.is_active(context) || is_peer_down || is_cooling_down {
             self.imbalanced_window_counts.clear();
         } else if command.is_none() {
             command = self.spread_leaders(context, peer_loads);
@@ -133,7 +138,7 @@ impl Shedder {
             return None;
         }
         tracing::info!(timeline_count = leaders.len(), load = own_load.average as u64, "shedding leaderships");
-        self.cool_down_end = context.now + COOL_DOWN;
+        self.shed_at = Some(context.now);
         Some(Command::PreferLeaders(leaders))
     }
 }
