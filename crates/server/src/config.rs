@@ -354,7 +354,7 @@ impl Config {
         settings.replication.cache_bytes = self.storage.row_cache_bytes;
         settings.replication.checkpoint_bytes = self.storage.checkpoint_bytes;
         settings.replication.max_uncheckpointed_bytes =
-            settings.replication.max_uncheckpointed_bytes.max(3 * self.storage.checkpoint_bytes);
+            settings.replication.max_uncheckpointed_bytes.max(self.storage.checkpoint_bytes * 12 / 5);
         settings.replication.checkpoint_interval = self.storage.checkpoint_interval;
         settings.transaction.max_queue_delay = self.execution.max_queue_delay;
         settings.transaction.max_running_transactions = self.execution.max_running_transactions;
