@@ -118,7 +118,8 @@ impl Context {
     /// Returns true if the log or the checkpoints are too far behind for new work.
     pub fn is_disk_backlogged(&self) -> bool {
         self.outbox.get_unsynced_bytes() > self.config.max_unsynced_bytes
-            || self.outbox.bytes_since_checkpoint > self.get_max_bytes_since_checkpoint()
+            || self.outbox.bytes_since_checkpoint + self.outbox.get_pending_padding_bytes()
+                > self.get_max_bytes_since_checkpoint()
     }
 
     /// Returns true if they are too far behind even for the entries of other leaders, whose work has been admitted.

@@ -99,6 +99,11 @@ impl Outbox {
         self.submitted_bytes + self.batch.byte_count()
     }
 
+    /// Returns what the sync in progress can still add to `bytes_since_checkpoint`.
+    pub fn get_pending_padding_bytes(&self) -> usize {
+        self.unsynced_batches.front().map_or(0, |batch| MIN_BATCH_BYTES.saturating_sub(batch.byte_count))
+    }
+
     pub fn handle_tick(&mut self) {
         self.stalled_tick_count += u32::from(!self.unsynced_batches.is_empty());
     }
