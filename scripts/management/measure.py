@@ -152,18 +152,18 @@ def measure_bulk_restarts(cluster):
                 assert status in [200, 429, 503], body
                 time.sleep(0 if status == 200 else 0.02)
 
-    for _, document_bytes in itertools.product(range(cluster.options.rounds), [DOCUMENT_BYTES, 100]):
+    for _, document_bytes in itertools.product(range(cluster.options.rounds), [DOCUMENT_BYTES, 100, 1]):
         shelf = cluster.run("call", "root", "createShelf", 3)["result"]["$ref"]
         leader = cluster.run("locate", shelf)["leader"]
         with ThreadPoolExecutor(4) as pool:
             writers = [pool.submit(fill_shelf, shelf, leader, document_bytes) for _ in range(4)]
-            get_log_bytes = lambda: cluster.read_metric(leader, "server_log_retained_bytes")
+            get_log_bytes = lambda node=leader: cluster.read_metric(node, "replication_uncheckpointed_bytes")
             try:
                 # The kill comes when the log is about as long as it has been, or 15 s later.
                 max_log_bytes = max(time.sleep(0.1) or get_log_bytes() for _ in range(100))
                 with contextlib.suppress(TimeoutError):
                     wait_until(lambda: get_log_bytes() >= 0.95 * max_log_bytes, 15, 0.02)
-                log_mib = [cluster.read_metric(node, "server_log_retained_bytes") // MIB for node in [1, 2, 3]]
+                log_mib = [int(get_log_bytes(node)) // MIB for node in cluster.read_nodes()]
                 written_mib = cluster.read_metric(leader, "server_log_written_bytes_total") // MIB
                 load_seconds = cluster.read_metric(leader, "server_uptime_seconds")
             finally:

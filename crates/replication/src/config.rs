@@ -26,6 +26,9 @@ pub struct Config {
     pub transfer_timeout: Duration,
     /// A checkpoint starts at 75 to 100% of this many bytes of log records. Default 80 MiB.
     pub checkpoint_bytes: usize,
+    /// A checkpoint also starts when this many further rows of the led timelines wait for one, and all timelines are
+    /// backlogged until it can. A new leader caches those rows, which takes longer than reading small ones. Default 400,000.
+    pub checkpoint_row_count: usize,
     /// A checkpoint starts this long after the first record that it covers. Default 10 s.
     pub checkpoint_interval: Duration,
     /// The size of the row cache of all led timelines. Rows that wait for a checkpoint can exceed it. Default 256 MiB.
@@ -67,6 +70,7 @@ impl Config {
             deferred_batch_delay: Duration::from_millis(400),
             transfer_timeout: Duration::from_millis(150),
             checkpoint_bytes: 80 << 20,
+            checkpoint_row_count: 400_000,
             checkpoint_interval: Duration::from_secs(10),
             cache_bytes: 256 << 20,
             history_bytes: 32 << 20,

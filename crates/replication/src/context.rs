@@ -86,7 +86,7 @@ impl Context {
             peers,
             events: VecDeque::new(),
             counters: ReplicationReport::default(),
-            cache_account: CacheAccount { byte_count: 0, max_bytes: config.cache_bytes, hit_count: 0, miss_count: 0 },
+            cache_account: CacheAccount { max_bytes: config.cache_bytes, ..CacheAccount::default() },
             queues: Queues::default(),
             is_ready: false,
             is_disk_copied: config.is_disk_copied,
@@ -120,9 +120,14 @@ impl Context {
         self.outbox.get_unsynced_bytes() > self.config.max_unsynced_bytes
             || self.outbox.bytes_since_checkpoint + self.outbox.get_pending_padding_bytes()
                 > self.get_max_bytes_since_checkpoint()
+            || (self.outbox.checkpointing_bytes > 0 && self.has_rows_for_checkpoint())
     }
 
-    /// Returns true if they are too far behind even for the entries of other leaders, whose work has been admitted.
+    pub fn has_rows_for_checkpoint(&self) -> bool {
+        self.cache_account.pinned_row_count >= self.config.checkpoint_row_count
+    }
+
+    /// Returns true if the disk is too far behind even for the entries of other leaders, whose work has been admitted.
     pub fn is_disk_overrun(&self) -> bool {
         self.outbox.get_unsynced_bytes() / 2 > self.config.max_unsynced_bytes
             || self.outbox.bytes_since_checkpoint

@@ -32,9 +32,12 @@ const MAX_UNSCANNED_KEY_COUNT: usize = 16;
 const MAX_REINDEXED_SLOT_COUNT: usize = 4096;
 
 /// What the caches of all timelines share.
+#[derive(Default)]
 pub(crate) struct CacheAccount {
     pub byte_count: usize,
     pub max_bytes: usize,
+    /// The rows that writes have pinned since the last checkpoint was started.
+    pub pinned_row_count: usize,
     pub hit_count: u64,
     pub miss_count: u64,
 }
@@ -131,7 +134,7 @@ impl RowCache {
         is_known_absent: bool,
     ) {
         let batch_row = row.clone();
-        self.put_slot(account, index, &key, row, |old_slot| match old_slot {
+        let old_index = self.put_slot(account, index, &key, row, |old_slot| match old_slot {
             Some(slot) if slot.written_index == index => {
                 batch.replace_write(slot.write_position as usize, batch_row);
                 slot.write_position
@@ -141,6 +144,7 @@ impl RowCache {
                 batch.push_write(key.clone(), batch_row, old_row) as u32
             }
         });
+        account.pinned_row_count += usize::from(old_index <= self.checkpointed_index);
     }
 
     /// Overlays the writes of the entry at `index`, for a new leader.
@@ -155,6 +159,7 @@ impl RowCache {
         }
     }
 
+    /// Returns the previous `written_index`.
     fn put_slot(
         &mut self,
         account: &mut CacheAccount,
@@ -162,13 +167,13 @@ impl RowCache {
         key: &Key,
         row: Row,
         get_write_position: impl FnOnce(Option<&mut Slot>) -> u32,
-    ) {
+    ) -> u64 {
         let new_bytes = get_slot_bytes(key, &row);
         let mut slot = Slot { is_referenced: !row.is_empty(), row, written_index, write_position: 0 };
-        let (old_bytes, was_written) = match self.slots.entry(key.clone()) {
+        let (old_bytes, old_index) = match self.slots.entry(key.clone()) {
             Entry::Occupied(entry) => {
                 let old_slot = entry.into_mut();
-                let old = (get_slot_bytes(key, &old_slot.row), old_slot.written_index > 0);
+                let old = (get_slot_bytes(key, &old_slot.row), old_slot.written_index);
                 slot.write_position = get_write_position(Some(old_slot));
                 *old_slot = slot;
                 old
@@ -177,13 +182,14 @@ impl RowCache {
                 slot.write_position = get_write_position(None);
                 entry.insert(slot);
                 self.record_insertion(account);
-                (0, false)
+                (0, 0)
             }
         };
         self.adjust_byte_count(account, old_bytes, new_bytes);
-        if !was_written && self.scanned_spaces.contains(&get_space(key)) {
+        if old_index == 0 && self.scanned_spaces.contains(&get_space(key)) {
             self.index_key(key);
         }
+        old_index
     }
 
     fn index_key(&mut self, key: &Key) {

@@ -148,6 +148,7 @@ impl Replicator {
         let due_bytes = checkpoint_bytes - checkpoint_bytes / 1024 * (context.hash_seed % 256) as usize;
         let is_due = checkpoints.is_requested
             || context.outbox.bytes_since_checkpoint >= due_bytes
+            || context.has_rows_for_checkpoint()
             || checkpoints.due_at.is_some_and(|time| context.now >= time);
         if checkpoints.is_busy() || !(is_due || self.snapshots.incoming.has_queued_chunks()) {
             return;
@@ -197,6 +198,7 @@ impl Replicator {
         }));
         job.checkpoint.log_start = context.outbox.last_sequence().next();
         context.outbox.checkpointing_bytes = mem::take(&mut context.outbox.bytes_since_checkpoint);
+        context.cache_account.pinned_row_count = 0;
         context.counters.checkpoints_total += 1;
         let checkpoints = &mut self.checkpoints;
         (checkpoints.log_start, checkpoints.due_at, checkpoints.is_requested) = (job.checkpoint.log_start, None, false);

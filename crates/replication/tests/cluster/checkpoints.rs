@@ -1,6 +1,6 @@
 //! The limit on what a restart replays.
 
-use vatline_model::{Timelines, Urgency};
+use vatline_model::{Key, Row, Timelines, Timestamp, Urgency};
 
 use crate::*;
 
@@ -51,4 +51,24 @@ fn restarted_node_takes_work_before_its_first_checkpoint_has_finished() {
     cluster.start_node(NODE_1);
     cluster.run_for(ms(10));
     assert!(!cluster.get_replicator(NODE_1).is_backlogged(TIMELINE));
+}
+
+#[test]
+fn many_small_rows_start_a_checkpoint_and_then_a_backlog() {
+    let mut cluster = start_cluster(3, 1, |config| config.checkpoint_row_count = 100);
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(2_000));
+    cluster.get_machine(NODE_1).is_checkpoint_stalled = true;
+    let mut row_count = 0;
+    while !cluster.get_replicator(NODE_1).is_backlogged(TIMELINE) && row_count < 255 {
+        let replicator = cluster.get_replicator(NODE_1);
+        // A repeated write pins no further row.
+        (0..2).for_each(|_| replicator.write_row(TIMELINE, Key::from(&[9, row_count][..]), Row::from_value(b"v")));
+        replicator.request_commit(TIMELINE, Timestamp(0), Urgency::Immediate);
+        row_count += 1;
+        cluster.run_for(ms(1));
+    }
+    assert_eq!(row_count, 200);
+    cluster.get_machine(NODE_1).is_checkpoint_stalled = false;
+    cluster.run_until(ms(200), |cluster| !cluster.get_replicator(NODE_1).is_backlogged(TIMELINE));
 }
