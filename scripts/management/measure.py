@@ -6,7 +6,6 @@ Each result is one line of JSON. A wrong answer or a failed verification ends th
 
 import argparse
 import contextlib
-import http.client
 import itertools
 import json
 import os
@@ -136,46 +135,49 @@ def measure_restarts(cluster):
     print_result("kills", **load.summarize())
 
 
-def measure_bulk_restarts(cluster):
-    """The time to the first commit, after all nodes were killed during a bulk load that outran their checkpoints."""
+@contextlib.contextmanager
+def starve_checkpoints(cluster):
+    """Until the nodes restart, their checkpoint threads share a core with a busy process, at the lowest priority."""
+    core = max(os.sched_getaffinity(0))
+    for node in cluster.read_nodes().values():
+        for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+            if (thread / "comm").read_text() == "checkpoint\n":
+                os.sched_setaffinity(int(thread.name), [core])
+                os.sched_setscheduler(int(thread.name), os.SCHED_IDLE, os.sched_param(0))
+    with subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def measure_bulk_restart(cluster, document_bytes):
     cluster.create_nodes(3)
     cluster.run("deploy", DOCUMENTS_PATH)
-    first_keys = itertools.count(0, 1 << 12)
+    shelf = cluster.run("call", "root", "createShelf", 3)["result"]["$ref"]
+    leader, count = cluster.run("locate", shelf)["leader"], min(2048, MIB // document_bytes)
+    connection = cluster.connect_http(leader)
+    with starve_checkpoints(cluster):
+        for first_key in itertools.count(0, count):
+            status, body = post_request(connection, "call", shelf, "fillDocuments", first_key, count, document_bytes)
+            if status != 200:
+                assert "is behind" in body["error"]["message"], body
+                break
+        log_mib = round(cluster.read_metric(leader, "server_log_retained_bytes") / MIB)
+        cluster.kill_nodes(cluster.read_nodes())
+    time.sleep(2)
+    with ThreadPoolExecutor(1) as pool:
+        wait = pool.submit(wait_until, lambda: try_commit(cluster, leader, shelf, "writeDocuments", 0, [""]), 60, 0.01)
+        cluster.start_nodes()
+    figures = {"document_bytes": document_bytes, "row_count": first_key, "log_mib": log_mib}
+    print_result("bulk_restart", seconds=wait.result(), **figures)
 
-    def fill_shelf(shelf, leader, document_bytes):
-        connection, count = cluster.connect_http(leader), min(2048, MIB // document_bytes)
-        with contextlib.suppress(ConnectionError, http.client.HTTPException):
-            while True:
-                status, body = post_request(
-                    connection, "call", shelf, "fillDocuments", next(first_keys), count, document_bytes
-                )
-                assert status in [200, 429, 503], body
-                time.sleep(0 if status == 200 else 0.02)
 
+def measure_bulk_restarts(cluster):
+    """The time to the first commit, after all nodes were killed when a bulk load had outrun their checkpoints."""
     for _, document_bytes in itertools.product(range(cluster.options.rounds), [DOCUMENT_BYTES, 100, 1]):
-        shelf = cluster.run("call", "root", "createShelf", 3)["result"]["$ref"]
-        leader = cluster.run("locate", shelf)["leader"]
-        with ThreadPoolExecutor(4) as pool:
-            writers = [pool.submit(fill_shelf, shelf, leader, document_bytes) for _ in range(4)]
-            get_log_bytes = lambda node=leader: cluster.read_metric(node, "replication_uncheckpointed_bytes")
-            try:
-                # The kill comes when the log is about as long as it has been, or 15 s later.
-                max_log_bytes = max(time.sleep(0.1) or get_log_bytes() for _ in range(100))
-                with contextlib.suppress(TimeoutError):
-                    wait_until(lambda: get_log_bytes() >= 0.95 * max_log_bytes, 15, 0.02)
-                log_mib = [int(get_log_bytes(node)) // MIB for node in cluster.read_nodes()]
-                written_mib = cluster.read_metric(leader, "server_log_written_bytes_total") // MIB
-                load_seconds = cluster.read_metric(leader, "server_uptime_seconds")
-            finally:
-                cluster.kill_nodes(cluster.read_nodes())
-            for writer in writers:
-                writer.result()
-            time.sleep(1)
-            commit = lambda: try_commit(cluster, leader, shelf, "writeDocuments", 0, [""])
-            wait = pool.submit(wait_until, commit, 60, 0.01)
-            cluster.start_nodes()
-        figures = {"log_mib": log_mib, "written_mib_per_second": round(written_mib / load_seconds)}
-        print_result("bulk_restart", document_bytes=document_bytes, seconds=wait.result(), **figures)
+        with Cluster(cluster.options, "bulk") as new_cluster:
+            measure_bulk_restart(new_cluster, document_bytes)
 
 
 def measure_repair(cluster):
