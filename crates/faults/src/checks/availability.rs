@@ -8,7 +8,7 @@ use std::{
 use vatline_client::ErrorCode;
 
 use super::Evidence;
-use crate::history::{AccountIndex, Action, Answer, Exchange, Fault, History, Operation, Request, Time};
+use crate::history::{AccountIndex, Action, Answer, Exchange, Failure, Fault, History, Operation, Request, Time};
 
 /// Covers a commit that was complete before an outage and whose answer was still on its way.
 const OUTAGE_MARGIN_MICROSECONDS: u64 = 100_000;
@@ -118,7 +118,10 @@ impl<'a> Outage<'a> {
         // The loss of one timeline leaves nothing in doubt, not even for the operations that it has interrupted.
         for operation in self.earlier.iter().chain(&self.unaffected) {
             let mut failures = operation.exchanges.iter().filter_map(|exchange| exchange.answer.get_failure());
-            if let Some(failure) = failures.find(|failure| list_named_timelines(&failure.message) == lost) {
+            let is_for_lost_timeline = |failure: &&Failure| {
+                failure.code == ErrorCode::TimelineUnavailable && list_named_timelines(&failure.message) == lost
+            };
+            if let Some(failure) = failures.find(is_for_lost_timeline) {
                 violations.push(format!("operation={} does not use the timeline of {failure:?}", operation.number));
             }
         }
@@ -142,7 +145,10 @@ impl<'a> Outage<'a> {
         // One slow request can be bad luck. An account is blocked if, besides, nothing of that kind executes on it.
         let (quarter, mut blocked) = (first_quarter - start, BTreeMap::new());
         for operation in self.unaffected.iter().filter(|operation| operation.get_start() < last_quarter) {
-            if self.is_served(operation) || operation.exchanges.iter().any(has_missed_its_node) {
+            // The backlog of the first seconds is a documented limit. A call that was given up then has not waited.
+            let mut answers = operation.exchanges.iter().filter(|exchange| exchange.start < end);
+            let is_given_up_early = answers.all(|e| e.end < first_quarter && e.answer.has_code(ErrorCode::Overloaded));
+            if self.is_served(operation) || is_given_up_early || self.has_missed_its_node(operation) {
                 continue;
             }
             // A cluster that lacks CPU can skip an account for seconds, but must still write it once in the outage.
@@ -173,7 +179,7 @@ impl<'a> Outage<'a> {
         let measure_percent = |operations: &mut dyn Iterator<Item = &&Operation>, is_hot: bool| {
             let results: Vec<_> = operations
                 .filter(|operation| operation.action.is_sale() == is_hot)
-                .filter(|operation| !operation.exchanges.iter().any(has_missed_its_node))
+                .filter(|operation| !self.has_missed_its_node(operation))
                 .map(|operation| self.is_served(operation))
                 .collect();
             (100 * results.iter().filter(|&&is_served| is_served).count()).checked_div(results.len())
@@ -186,6 +192,13 @@ impl<'a> Outage<'a> {
             })
         };
         [false, true].into_iter().filter_map(compare).collect()
+    }
+
+    /// Returns true if a request may have gone to a stopped node, which says nothing of the others. Such a node answers
+    /// only after the outage, if at all.
+    fn has_missed_its_node(&self, operation: &Operation) -> bool {
+        let is_unanswered = |e: &Exchange| e.answer == Answer::Unknown || (e.start..e.end).contains(&self.times[4]);
+        operation.exchanges.iter().any(|exchange| exchange.is_http && is_unanswered(exchange))
     }
 
     /// Returns true if `operation` was decided within a quarter of the outage, and not as `timeline_unavailable`.
@@ -217,11 +230,6 @@ fn list_accesses(operation: &Operation) -> impl Iterator<Item = (AccountIndex, A
         _ => Access::Read,
     };
     operation.action.list_accounts().into_iter().map(move |account| (account, access))
-}
-
-/// Returns true if the request may have gone to a stopped node, which says nothing of the others.
-fn has_missed_its_node(exchange: &Exchange) -> bool {
-    exchange.is_http && exchange.answer == Answer::Unknown
 }
 
 /// A deploy, a move, a drain, a backup or a rolling restart makes no timeline unavailable to a native client.

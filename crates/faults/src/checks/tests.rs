@@ -91,7 +91,7 @@ impl Builder {
     fn abandon(&mut self, action: Action, answer: Answer) {
         let operation = self.add_operation(action, Request::Call, answer);
         add_answer(operation, Request::Outcome, Answer::Aborted(None));
-        operation.exchanges[1].end = 100 * SECOND;
+        (operation.exchanges[1].start, operation.exchanges[1].end) = (100 * SECOND, 100 * SECOND);
     }
 
     fn finish(mut self) -> History {
@@ -391,6 +391,17 @@ fn detects_hot_object_that_is_shed_after_one_commit_during_outage() {
             1 => _ = builder.commit(sale()),
             2..11 if is_corrupted => builder.abandon(sale(), create_overload_refusal()),
             11 => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
+            _ => {}
+        });
+    });
+}
+
+#[test]
+fn detects_account_that_is_still_shed_after_the_first_quarter_of_an_outage() {
+    assert_detected("availability", |builder, is_corrupted| {
+        builder.add_outage(|builder, second| match (second, is_corrupted) {
+            (1, false) | (5, true) => builder.abandon(transfer(&[(1, 1)], None), create_overload_refusal()),
+            (11, _) => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
             _ => {}
         });
     });

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::json;
@@ -56,16 +56,17 @@ async fn sample_metrics(http: &HttpClient) -> Vec<MetricSample> {
     samples
 }
 
-/// Returns the nodes that are passing on requests as aggregators, in ascending order.
+/// Returns the aggregators of the busiest timeline, in ascending order.
 pub async fn list_aggregators(http: &HttpClient) -> anyhow::Result<Vec<u32>> {
     retry_until(Instant::now() + DISCOVERY_TIMEOUT, async || {
         let mut samples = sample_metrics(http).await;
         sleep(SAMPLE_INTERVAL).await;
         samples.extend(sample_metrics(http).await);
-        let roles = sum_increases(&samples).into_keys();
-        let nodes: Vec<_> = roles.filter(|(role, _)| *role == Role::Aggregator).map(|(_, node)| node).collect();
-        ensure!(!nodes.is_empty(), "no node is an aggregator");
-        Ok(nodes)
+        let mut increases = sum_increases(&samples);
+        increases.retain(|(role, _), _| *role == Role::Aggregator);
+        // Other timelines can have aggregators for a time, with far fewer requests.
+        let highest = *increases.values().max().context("no node is an aggregator")?;
+        Ok(increases.into_iter().filter(|(_, increase)| 2 * increase > highest).map(|((_, node), _)| node).collect())
     })
     .await
 }
