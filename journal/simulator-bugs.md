@@ -95,6 +95,27 @@ each has a scripted test, which was seen to fail with its fix reverted.
 | 2822, 847, 48934, 13325, 82258, 299358 | `crates/replication/tests/cluster/stalled_changes.rs` |
 | 12285, 251598 | Unit tests in `crates/directory/src`: `exchanges.rs`, `leader/spares.rs` |
 
+The rules of linked members and aggregators are in `crates/simulator/tests/scenarios/link_recovery.rs`. Each was turned off by
+a temporary switch, and its test then failed:
+
+| Rule | Measure | With it | Without it |
+|---|---|---|---|
+| A deposed linker's recovery waits for its log | Acceptors that hear of the batch | 0 | 3 |
+| A participant's new leader waits before it recovers a member | Batches that the member joins | 1 | 2 |
+| An acceptor names a batch to one member at a time | Bytes sent until 100 members are resolved | 0.55 MB | 11.5 MB |
+| A member is not repeated for being late | Repeats of 60 members | 0 | 50 |
+| A batch does not time out after 200 ms | Acceptors that it reaches | 2 | 3 |
+| A root prepares no member while the hot leader is silent | Prepared attempts | 0 | 12 |
+| A batch whose vote went to a failed leader is recovered at once | Latency | 120 ms | 518 ms |
+| A queue ejects a linked member that holds a row which it reserves | Slowest call | 93 ms | 252 ms |
+| Link acceptors avoid the nodes of a failed one | Slowest call | 837 ms | 1,704 ms |
+| An aggregator is announced only after it has answered | Slowest call | 31 ms | 578 ms |
+| A silent aggregator is replaced | Slowest call | 882 ms | The test fails before it measures |
+
+These have no scripted test: a linker repeats a rejected ballot at once; a requested recovery is repeated; old members are
+refused; the leader answers a member with failed acceptors with its announcement; relays are nodes with a recent request; an
+announced timeline is suspected after a returned request; a reservation's requests are ordered.
+
 Three first attempts passed without their fix:
 
 - **4560.** The long queue drains either way in a short run. The test now counts batches: 79 for 200 calls, against 301.

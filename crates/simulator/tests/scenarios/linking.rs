@@ -28,14 +28,14 @@ use crate::{
 };
 
 const NODE_COUNT: u32 = 18;
-const HOT: TimelineId = A;
+pub const HOT: TimelineId = A;
 /// The timelines that follow `HOT`. Each is the root of some purchases and the payee of others.
-const BUYER_COUNT: u8 = 6;
+pub const BUYER_COUNT: u8 = 6;
 /// Enough for the hot leader to announce itself.
 const WARM_UP_COUNT: u8 = 5 * BUYER_COUNT;
-const CALL_INTERVAL: Duration = Duration::from_millis(2);
+pub const CALL_INTERVAL: Duration = Duration::from_millis(2);
 const BURST_SIZE: u8 = BUYER_COUNT;
-const MILLISECOND: Duration = Duration::from_millis(1);
+pub const MILLISECOND: Duration = Duration::from_millis(1);
 /// The limit of promise 5.
 const MAX_OUTAGE: Duration = Duration::from_secs(2);
 
@@ -51,18 +51,18 @@ enum Victim {
 const VICTIMS: [Victim; 5] = [Victim::Root, Victim::Payee, Victim::Linker, Victim::Acceptor(0), Victim::Acceptor(1)];
 
 /// What a run without faults shows. Every other run of the seed is the same until its fault.
-struct ReferenceRun {
-    acceptors: Vec<TimelineId>,
+pub struct ReferenceRun {
+    pub acceptors: Vec<TimelineId>,
     /// From the submission of a burst until no attempt is prepared.
     duration_ms: u32,
 }
 
-fn get_buyer(index: u8) -> TimelineId {
+pub fn get_buyer(index: u8) -> TimelineId {
     TimelineId(2 + u32::from(index % BUYER_COUNT))
 }
 
 /// Returns the root and the payee of purchase `index`.
-fn get_parties(index: u8) -> [TimelineId; 2] {
+pub fn get_parties(index: u8) -> [TimelineId; 2] {
     [get_buyer(index), get_buyer(index + 1)]
 }
 
@@ -73,7 +73,7 @@ fn list_payment_steps(index: u8) -> Vec<Step> {
 }
 
 /// Submits purchase `index` after `delay`, with `extra_steps` first.
-fn submit_purchase(simulation: &mut Simulation, index: u8, delay: Duration, extra_steps: Vec<Step>) -> TaskId {
+pub fn submit_purchase(simulation: &mut Simulation, index: u8, delay: Duration, extra_steps: Vec<Step>) -> TaskId {
     let [root, payee] = get_parties(index);
     let steps = [extra_steps, list_payment_steps(index), vec![append(HOT, 0), Step::CopyRecord(payee)]].concat();
     let program = simulation.generator.create_program(steps);
@@ -84,16 +84,16 @@ fn submit_burst(simulation: &mut Simulation, get_extra_steps: impl Fn(u8) -> Vec
     (0..BURST_SIZE).map(|index| submit_purchase(simulation, index, Duration::ZERO, get_extra_steps(index))).collect()
 }
 
-fn count_linked_members(simulation: &Simulation) -> u64 {
+pub fn count_linked_members(simulation: &Simulation) -> u64 {
     sum_reports(simulation, None, |report| report.linked_members_total)
 }
 
-fn count_prepared(simulation: &Simulation) -> u64 {
+pub fn count_prepared(simulation: &Simulation) -> u64 {
     sum_reports(simulation, None, |report| report.prepared_count)
 }
 
 /// Returns a cluster without running transactions, in which every buyer's leader links its next purchase.
-fn start_linking_cluster(seed: u64) -> Result<Simulation, Violation> {
+pub fn start_linking_cluster(seed: u64) -> Result<Simulation, Violation> {
     let mut options = ClusterOptions::new(NODE_COUNT);
     options.settings.transaction.min_aggregation_nodes = 1;
     let mut simulation = Simulation::new(seed, options);
@@ -111,7 +111,7 @@ fn start_linking_cluster(seed: u64) -> Result<Simulation, Violation> {
 }
 
 /// Runs a burst without faults, and asserts that each of its purchases is linked.
-fn run_reference_burst(seed: u64) -> Result<ReferenceRun, Violation> {
+pub fn run_reference_burst(seed: u64) -> Result<ReferenceRun, Violation> {
     let start_burst = || {
         let mut simulation = start_linking_cluster(seed)?;
         let tasks = submit_burst(&mut simulation, |_| Vec::new());
@@ -163,13 +163,13 @@ fn sweep_leader_faults(step_ms: usize, inject_fault: impl Fn(&mut Simulation, No
 }
 
 /// Returns the node that placement prefers, which leads `timeline` until the first fault.
-fn get_first_leader(simulation: &Simulation, timeline: TimelineId) -> NodeId {
+pub fn get_first_leader(simulation: &Simulation, timeline: TimelineId) -> NodeId {
     simulation.clients.placement[timeline.0 as usize][0]
 }
 
 /// Asserts that each purchase has the same record in its root and its payee, and that their serial numbers count up to
 /// the hot register's length. Returns that length.
-fn expect_whole_purchases(simulation: &mut Simulation) -> Result<u32, Violation> {
+pub fn expect_whole_purchases(simulation: &mut Simulation) -> Result<u32, Violation> {
     let steps = (0..BUYER_COUNT).map(|index| Step::ListRecords(get_buyer(index))).collect();
     let mut copies: BTreeMap<ProgramId, Vec<Record>> = BTreeMap::new();
     for observation in simulation.run_query(HOT, steps)? {

@@ -12,6 +12,7 @@ mod contention;
 mod deploys;
 mod disks;
 mod group_commit;
+mod link_recovery;
 mod linking;
 mod messages;
 mod peak;
