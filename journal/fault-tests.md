@@ -189,3 +189,59 @@ old and rolled-back disks, a lost node, a slow disk, packet loss and a clock ste
 
 Nine nodes never use aggregators or linked members. Those are covered by the model, by Furlong's verification on 150 and
 600 machines under faults, and by the simulator: seeds 700000 to 799999 passed on this commit, with 127,888 linked members.
+
+## Third review, and 30 nodes
+
+**Promises that had no check on real processes,** from a new list of those in the README and the docs:
+
+| Promise | Why it was missed | Now |
+|---|---|---|
+| A value from the hot object is right in other timelines | Nothing flowed out of it but the result, so no amendment changed an object | Every entry and message of a sale has its serial number, and 1 sale in 199 depends on its parity |
+| A counter's reads and refusals are true, and it is never overdrawn | Only totals and the final value were checked | Bounds from the additions that had begun or were acknowledged |
+| Upgrades | The check passed if nothing ever migrated | Every entry has the version of its code |
+| Scope and reuse of keys, assigned ids, retained results | The load used none of them | It does |
+
+New vats, `destroy`, the retry of a dead letter and the archive are still not tested under faults on real processes.
+
+**`availability`.** The earlier corrections were sound, and left three holes. A locked hot object makes the cluster shed over 10%,
+which the check took for a lack of CPU, and then one commit per account passed. Calls that the loss had interrupted, and those of
+the first half, could fail for a timeline that they did not use. Any number in a message, such as a node id, counted as naming
+the timeline. Each now has a rule and a unit test.
+
+This review then corrected three false alarms of its own, after seeing them: on 768 accounts, a call that was shed within 1.5 s of
+the loss and then abandoned counted as a blocked account; so did an HTTP call that a paused node answered after the outage; and the
+new rule on unrelated timelines also matched `overloaded`. The commit gap of a timeline means little while the hot one is lost,
+because it then gets under 3 calls a second.
+
+**What the hot load found,** on 30 processes that shared 8 cores:
+
+| Symptom | Cause |
+|---|---|
+| After the first fault, 6% of all sales were linked, and their p50 stayed at 37 ms instead of 14 | A lower row was hot for a moment and its queue attracted the hot row. Each batch renewed that. Fixed in 20b869f |
+| 400 mixed operations and 500 sales a second collapsed without a fault, with a p50 of seconds. 23 nodes had 4 to 19 ms | Wide calls were the first guess, and limiting them changed nothing. With that fix and 85639e5 the p50 was 19 to 134 ms, in one run |
+| A hot object that appends to its own map was hardly ever linked | The row of the next key becomes hot too. Under `--hot-rate` the hot account therefore logs no sales, and its log is rebuilt from the serial numbers |
+
+The runs under faults use 100 mixed operations a second instead of 400, because only that rate kept members linked when it was chosen.
+
+`vatline-faults local` passed the seven new faults on 24 nodes, with 43,096 operations. A quarter of those were shed, and the run
+used more system than user time, probably for the proxies' lookups in `/proc`. So its recovery times are of no use at that size.
+
+**30 one-core machines, at 20b869f:** 303,001 operations, 163,655 linked members and 360,274 aggregated requests, with the faults of the
+nine machines and those of the new roles. No wrong answer. `availability` reported 2 of the false alarms above, and none when the
+history was judged again.
+
+| Fault | Longest gap in the hot object's commits, ms | Notes |
+|---|---|---|
+| Hot leader killed, paused, cut off | 63; 1,271; 1,238 | |
+| Aggregators paused | 424 | |
+| A link acceptor's leader loses power; its majority is cut off | 363; 587 | |
+| The hot leader and 7 others cut off | 1,191 | The heal cost 5 s with a p50 of up to 1.2 s |
+| 14 against 16 | 7,037 | Two link acceptors were on the other side, which is a documented limit |
+| 3% packet loss for 10 s | 1,018 | Hot commits fell from 480 a second to between 2 and 270 |
+
+**The simulated clients of the peak scenario** were compared with `crates/client` and the server. Both changes are faithful. The real
+client never sends a second copy to a node that has one, and the server writes each connection once per flush. Up to 20 responses
+the model charges more frames than 20 clients would cause, and it charges one for each request, which real clients share. It is
+lenient in three ways: a saturated node always answers pings, responses beyond the twentieth cost no bytes, and all clients together
+search for a leader 100 times a second, where 20 real ones send up to 1,500 probes. With 1,500 searches and a charge for those bytes,
+the three tests of `peak.rs` still pass. The first was not tested.
