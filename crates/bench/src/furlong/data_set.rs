@@ -116,14 +116,21 @@ impl DataSet {
     }
 
     pub async fn read_state(&self, cluster: &Cluster) -> Result<State> {
-        let rights = run_phase("Reading rights", self.layout.vat_count, BULK_CONCURRENCY, async |vat| {
-            parse_list(&cluster.query(self.labels[vat], "readRights", &[]).await?, |right| {
+        // Consecutive vats share a few leaders, which would do all the work in turn.
+        let mut vats: Vec<_> = (0..self.layout.vat_count).collect();
+        vats.sort_unstable_by_key(|vat| vat.reverse_bits());
+        let mut rights = run_phase("Reading rights", vats.len(), BULK_CONCURRENCY, async |index| {
+            let vat = vats[index];
+            let rights = parse_list(&cluster.query(self.labels[vat], "readRights", &[]).await?, |right| {
                 let [price, play_count, sale_count, serial] = parse_integers(right)?;
                 let license = parse_token(&right[4]).context("a right has no license")?;
                 Ok(RightState { price, play_count, sale_count, serial, license })
-            })
+            })?;
+            Ok((vat, rights))
         })
         .await?;
+        rights.sort_unstable_by_key(|(vat, _)| *vat);
+        let rights: Vec<_> = rights.into_iter().map(|(_, rights)| rights).collect();
         let rights = self.layout.interleave(&rights, self.layout.right_count)?;
         let (catalogs, accounts) = self.read_catalogs_and_accounts(cluster).await?;
         Ok(State { catalogs, accounts, rights })
