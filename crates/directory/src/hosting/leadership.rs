@@ -14,6 +14,8 @@ use crate::{
 /// How long the preferred node must have been unsuspected, and this node the leader. It keeps a node that fails
 /// again and again from interrupting its timelines each time.
 const STABLE_TIME: Duration = Duration::from_secs(2);
+/// The same for a timeline with attempts in flight, which also has to work off the backlog that follows a node's return.
+const BUSY_STABLE_TIME: Duration = Duration::from_secs(6);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(16);
 /// How long a transfer waits for a moment without attempts. One that it interrupts can be a batch of 1,000 transactions.
 const MAX_BUSY_DELAY: Duration = Duration::from_secs(4);
@@ -78,8 +80,9 @@ impl LeadershipReturn {
             }
             let assignment = context.map.get_assignment(timeline).expect("the timeline has a preferred leader");
             let preferred = assignment.replicas()[0];
+            let stable_time = if is_busy(timeline) { BUSY_STABLE_TIME } else { STABLE_TIME };
             if assignment.goal().contains(&preferred)
-                && !suspects.was_suspected_since(preferred, context.now.saturating_sub(STABLE_TIME))
+                && !suspects.was_suspected_since(preferred, context.now.saturating_sub(stable_time))
                 && replicator.transfer_leadership(timeline, preferred)
             {
                 // A transfer that fails has paused the timeline, so failures must become rare.

@@ -21,10 +21,12 @@ use crate::{
 
 /// The period in which `min_aggregation_arrivals` requests must arrive.
 const RATE_WINDOW: Duration = Duration::from_millis(50);
-/// In requests per second. Above it, the prepares of an ordinary batch share frames, and linked members would not.
+/// In members per second. Above it, the prepares of an ordinary batch share frames, and linked members would not.
 const MAX_LINKED_RATE_PER_NODE: u32 = 50;
 /// After this time without many requests, a timeline makes a last announcement, without acceptors.
 const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
+/// How long that rate must last. The burst after a failover is when links are most needed.
+const MIN_DENSE_TIME: Duration = Duration::from_millis(500);
 const LINK_SUSPENSION_TIME: Duration = Duration::from_secs(10);
 /// The forwarding interval, in commits of the leader.
 const FORWARDING_COMMIT_COUNT: u32 = 3;
@@ -36,21 +38,28 @@ const HANDOVER_WINDOW: Duration = Duration::from_secs(2);
 /// The time without a failure that must precede those two. Where checks always fail, each successor would hand over too.
 const MIN_STABLE_TIME: Duration = Duration::from_millis(1500);
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Counts {
+    requests: u32,
+    /// Those requests that are members of a queue.
+    members: u32,
+}
+
 /// The recent requests for the timelines that this node leads.
 #[derive(Debug, Default)]
 pub(super) struct Arrivals {
     counted_since: Duration,
-    counts: FxHashMap<TimelineId, u32>,
+    counts: FxHashMap<TimelineId, Counts>,
     /// The counts of the window before.
-    previous_counts: FxHashMap<TimelineId, u32>,
+    previous_counts: FxHashMap<TimelineId, Counts>,
     /// When the last counted request of each node arrived.
     arrival_times: FxHashMap<NodeId, Duration>,
 }
 
 impl Arrivals {
-    /// Returns the count of `timeline` in the current window.
-    fn record_request(&mut self, now: Duration, timeline: TimelineId, origin: NodeId) -> u32 {
-        self.arrival_times.insert(origin, now);
+    /// Returns the number of requests for its timeline in the current window.
+    fn record_request(&mut self, now: Duration, routed: &Routed) -> u32 {
+        self.arrival_times.insert(routed.origin, now);
         if now > self.counted_since + RATE_WINDOW {
             std::mem::swap(&mut self.counts, &mut self.previous_counts);
             self.counts.clear();
@@ -59,14 +68,17 @@ impl Arrivals {
             }
             self.counted_since = now;
         }
-        let count = self.counts.entry(timeline).or_default();
-        *count += 1;
-        *count
+        let counts = self.counts.entry(routed.timeline).or_default();
+        counts.members += u32::from(matches!(routed.request, Request::Enqueue(_)));
+        counts.requests += 1;
+        counts.requests
     }
 
-    /// Returns the requests per second of the last complete window.
-    fn get_rate(&self, timeline: TimelineId) -> u32 {
-        self.previous_counts.get(&timeline).copied().unwrap_or(0) * (1000 / RATE_WINDOW.as_millis() as u32)
+    /// Returns the counts per second of the last complete window.
+    fn get_rates(&self, timeline: TimelineId) -> Counts {
+        let Counts { requests, members } = self.previous_counts.get(&timeline).copied().unwrap_or_default();
+        let window_count = 1000 / RATE_WINDOW.as_millis() as u32;
+        Counts { requests: requests * window_count, members: members * window_count }
     }
 }
 
@@ -84,6 +96,8 @@ pub(super) struct Announcer {
     /// When the timeline last had `min_aggregation_arrivals`, had a backlog, or was taken over.
     busy_at: Duration,
     links_suspended_until: Duration,
+    /// Since when every announcement has found more than [`MAX_LINKED_RATE_PER_NODE`].
+    dense_since: Option<Duration>,
     /// The last two times at which an aggregator failed its checks, or else the start.
     failure_times: [Duration; 2],
     /// The moving average of the time from proposing an entry to its commit.
@@ -145,7 +159,7 @@ impl Shared {
             return;
         }
         let (now, timeline) = (host.now.monotonic, routed.timeline);
-        let count = self.aggregation.arrivals.record_request(now, timeline, routed.origin);
+        let count = self.aggregation.arrivals.record_request(now, routed);
         if count != self.settings.min_aggregation_arrivals || !self.is_among_busiest(host, timeline) {
             return;
         }
@@ -163,7 +177,7 @@ impl Shared {
     fn is_among_busiest(&self, host: &Host, timeline: TimelineId) -> bool {
         let aggregation = &self.aggregation;
         let is_announced = aggregation.get_announcement(host, timeline).is_some();
-        let rate = aggregation.arrivals.get_rate(timeline) / if is_announced { 1 } else { 2 };
+        let rate = aggregation.arrivals.get_rates(timeline).requests / if is_announced { 1 } else { 2 };
         let others = aggregation.announcements.keys().filter(|&&other| other != timeline);
         let current = others.filter_map(|&other| aggregation.get_current_announcement(host, other));
         current.filter(|other| other.request_rate > rate).count()
@@ -244,6 +258,7 @@ impl Shared {
                 aggregators: inherited.map(|&node| (node, Aggregator::default())).collect(),
                 busy_at: host.now.monotonic,
                 links_suspended_until: Duration::ZERO,
+                dense_since: None,
                 commit_time: MAX_FORWARDING_INTERVAL,
                 failure_times: [host.now.monotonic; 2],
                 progress: Progress::AnsweredUntil(Default::default()),
@@ -256,13 +271,17 @@ impl Shared {
         let last = self.aggregation.get_announcement(host, timeline).cloned();
         let mut aggregators = std::mem::take(&mut self.get_announcer(host, timeline).aggregators);
         self.replace_failed_aggregators(host, timeline, &nodes, &mut aggregators);
+        let rates = self.aggregation.arrivals.get_rates(timeline);
         let announcer = self.get_announcer(host, timeline);
         announcer.aggregators = aggregators;
+        announcer.dense_since = announcer
+            .dense_since
+            .or(Some(now))
+            .filter(|_| rates.members > MAX_LINKED_RATE_PER_NODE * nodes.len() as u32);
+        let is_dense = announcer.dense_since.is_some_and(|time| now >= time + MIN_DENSE_TIME);
         let (aggregators, progress) = (announcer.list_confirmed_aggregators(), announcer.progress);
         let forwarding_interval = (announcer.commit_time * FORWARDING_COMMIT_COUNT).min(MAX_FORWARDING_INTERVAL);
         let is_linking = now <= announcer.busy_at + MAX_QUIET_TIME && now >= announcer.links_suspended_until;
-        let request_rate = self.aggregation.arrivals.get_rate(timeline);
-        let is_dense = request_rate > MAX_LINKED_RATE_PER_NODE * nodes.len() as u32;
 
         let link_acceptors = if is_dense || !is_linking {
             None
@@ -277,7 +296,7 @@ impl Shared {
             leader: self.node,
             epoch,
             sent_at: now,
-            request_rate,
+            request_rate: rates.requests,
             aggregators,
             forwarding_interval,
             link_acceptors,

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use vatline_model::{Failure, Key, Reference, RowAddress, TimelineId};
 
 use super::{Origin, Transaction};
-use crate::{Host, Transactions, wire::TaskId};
+use crate::{Host, Transactions, router::Health, wire::TaskId};
 
 const TARGET_DELAY: Duration = Duration::from_millis(200);
 /// A node on which calls wait this long to execute has no time to find out which of them need a full queue.
@@ -114,7 +114,9 @@ impl Transactions {
             return Ok(());
         }
         let mut windows = self.executor.windows.0.iter();
-        match windows.find(|(_, window)| window.is_full(now) && window.method == method) {
+        // The window of a lost timeline stays full, and its calls fail at once anyway.
+        let is_healthy = |hot: &RowAddress| self.shared.router.get_health(hot.timeline) == Health::Healthy;
+        match windows.find(|(hot, window)| window.is_full(now) && window.method == method && is_healthy(hot)) {
             Some((hot, _)) => Err(self.describe_full_queue(hot.timeline)),
             None => Ok(()),
         }
