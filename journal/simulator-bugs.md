@@ -114,7 +114,7 @@ a temporary switch, and its test then failed:
 
 These have no scripted test: a linker repeats a rejected ballot at once; a requested recovery is repeated; old members are
 refused; the leader answers a member with failed acceptors with its announcement; relays are nodes with a recent request; an
-announced timeline is suspected after a returned request; a reservation's requests are ordered.
+announced timeline is suspected after a returned request.
 
 Three first attempts passed without their fix:
 

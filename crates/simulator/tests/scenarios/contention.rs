@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use vatline_model::{
     TimelineId,
     admin::{AdminRequest, directory::DirectoryRequest},
@@ -225,5 +226,26 @@ fn purchases_are_linked_again_after_a_lower_row_was_hot_for_a_time() -> TestResu
     expect_latencies(&mut simulation, &calls, Duration::from_secs(1))?;
     let linked_count = count_linked_members(&simulation) - initial_count;
     assert!(linked_count >= 450, "linked_count={linked_count} of the last 500 purchases");
+    simulation.verify()
+}
+
+/// The queues of many rows send reservations through relays, and a release that overtook one left it to its timeout.
+#[test]
+fn no_call_waits_for_a_reservation_to_expire_when_all_rows_are_contended() -> TestResult {
+    let mut simulation = Simulation::new(0, ClusterOptions::new(23));
+    simulation.deploy(23)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    (1..=23).try_for_each(|number| simulation.find_leader(TimelineId(number)).map(drop))?;
+    let submit_call = |index: u32| {
+        let timelines = [(); 4].map(|()| TimelineId(simulation.rng.random_range(2..=23)));
+        let mut steps = timelines.map(|timeline| append(timeline, simulation.rng.random_range(0..32))).to_vec();
+        steps.extend(index.is_multiple_of(2).then(|| append(HOT, 0)));
+        let (program, offset) = (simulation.generator.create_program(steps), CALL_INTERVAL * index / 2);
+        let task =
+            simulation.clients.submit_call(&simulation.cluster, simulation.time() + offset, timelines[0], &program);
+        Call { task, offset, timelines: [timelines[0], timelines[1]] }
+    };
+    let calls: Vec<_> = (0..4000).map(submit_call).collect();
+    expect_latencies(&mut simulation, &calls, Duration::from_millis(500))?;
     simulation.verify()
 }
