@@ -81,6 +81,26 @@ def measure_restore(cluster):
         print_result("restore", seconds=restore_seconds, **load.summarize())
 
 
+def measure_archive(cluster):
+    """Under load, and across a restart that drops them from the nodes, all turns of the hot timeline reach the archive."""
+    cluster.create_nodes(3)
+    location = cluster.options.backup_location or cluster.path / "archive"
+    settings = f"[archive]\nlocation = {json.dumps(str(location))}\n"
+    cluster.restart_with_settings(settings)
+    with Furlong(cluster, 30) as load:
+        pass
+    time.sleep(12)
+    cluster.restart_with_settings(settings)
+    start_time = time.monotonic()
+    # The command verifies each digest, and that the archive continues into the live replica.
+    command = cluster.build_command(["timeline", "turns", load.hot_timeline, "--from", 1])
+    lines = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout.splitlines()
+    assert lines and [json.loads(line)["index"] for line in lines] == list(range(1, len(lines) + 1))
+    uploaded_mib = cluster.sum_metric("archive_uploaded_bytes_total") // MIB
+    figures = {"turn_count": len(lines), "uploaded_mib": uploaded_mib, "seconds": round(time.monotonic() - start_time, 1)}
+    print_result("archive", **figures, **load.summarize())
+
+
 def measure_moves(cluster):
     """Moves of the hot timeline to three other nodes, so that each includes a change of the leader."""
     cluster.create_nodes(9)
@@ -290,7 +310,7 @@ def move_shelf(shelf, nodes):
 
 
 def measure_large_state(cluster):
-    """One timeline of --state-mib under --memory-limit-mib and without the page cache. Then it moves under load."""
+    """One timeline of --state-mib under --memory-limit-mib and without the page cache. A move and a repair under load."""
     cluster.create_nodes(4)
     cluster.memory_limit_mib = cluster.options.memory_limit_mib
     cluster.restart_with_settings("[storage]\nrow_cache_bytes = 33554432\n")
@@ -307,6 +327,10 @@ def measure_large_state(cluster):
         print_step("large_move", **figures)
         wait_until(lambda: shelf.locate()["leader"] == nodes[0])
         print_step("large_verification", seconds=measure_seconds(shelf.verify_documents))
+        cluster.kill_nodes([nodes[1]])
+        shutil.rmtree(cluster.path / f"nodes/{nodes[1]}/data")
+        wait_until(lambda: not cluster.is_healthy())
+        print_result("large_repair", **shelf.run_under_load(lambda: wait_until(cluster.is_healthy, 900, 1)))
 
 
 def measure_move_crashes(cluster):
@@ -367,6 +391,7 @@ def measure_vats(cluster):
 MEASUREMENTS = {
     "latency": measure_latency,
     "restore": measure_restore,
+    "archive": measure_archive,
     "moves": measure_moves,
     "move-crashes": measure_move_crashes,
     "restarts": measure_restarts,
@@ -395,8 +420,8 @@ def main():
     parser.add_argument("--rate", default=10000, help="of the Furlong load, per second")
     parser.add_argument("--rounds", type=int, default=3, help="of latency, move-crashes and bulk-restarts")
     parser.add_argument("--variants", nargs="+", help="of latency; the default is all")
-    parser.add_argument("--backup-location", help="of restore, such as s3://BUCKET/PREFIX; the default is a directory")
-    parser.add_argument("--state-mib", type=int, default=2048, help="of large-state")
+    parser.add_argument("--backup-location", help="of restore and archive, such as s3://BUCKET/PREFIX; else a directory")
+    parser.add_argument("--state-mib", type=int, default=4096, help="of large-state")
     parser.add_argument("--memory-limit-mib", type=int, default=1024, help="of large-state: each node's RLIMIT_DATA")
     options = parser.parse_args()
     options.directory = options.directory.absolute()

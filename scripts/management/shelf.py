@@ -19,6 +19,9 @@ THREAD_COUNT = 4
 BLOCK_SIZE = 8
 CALL_INTERVAL_SECONDS = 0.01
 PREFIX_LENGTH = 16
+REQUEST_TIMEOUT_SECONDS = 60
+# A load that outruns the checkpoints needs memory for their backlog, whatever the size of the state.
+LOAD_BYTES_PER_SECOND = 24 * MIB
 
 
 def build_document(key, revision, length=DOCUMENT_BYTES):
@@ -40,6 +43,7 @@ class Shelf:
     def send_request(self, kind, method, *arguments):
         """Repeats the request, through any node and with the same id, until it has a result."""
         request_id = {"id": uuid.uuid4().hex} if kind == "call" else {}
+        deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
         while True:
             if not hasattr(self.connections, "current"):
                 self.connections.current = self.cluster.connect_http(random.choice(list(self.cluster.read_nodes())))
@@ -51,12 +55,15 @@ class Shelf:
             if status == 200:
                 return body.get("result")
             assert status in [None, 429, 503, 504], f"status={status}: {body}"
+            assert time.monotonic() < deadline, f"status={status} after timeout_seconds={REQUEST_TIMEOUT_SECONDS}"
             time.sleep(0.02)
 
     def load_documents(self):
         for first_key in range(0, len(self.revisions) * BLOCK_SIZE, 128):
+            end_time = time.monotonic() + 128 * DOCUMENT_BYTES / LOAD_BYTES_PER_SECOND
             documents = [build_document(key, 0) for key in range(first_key, first_key + 128)]
             self.send_request("call", "writeDocuments", first_key, documents)
+            time.sleep(max(0, end_time - time.monotonic()))
 
     def build_prefixes(self, keys):
         return [build_document(key, self.revisions[key // BLOCK_SIZE], PREFIX_LENGTH) for key in keys]

@@ -1,0 +1,36 @@
+# The restart after a bulk load
+
+## Problem
+
+A node's first commit must come within 2 s of its start. After a bulk load that outran the checkpoints it took 5 s.
+
+## Causes
+
+Three nodes on one shared disk, killed together. The machine was busy, and equal runs differed by up to three times.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| The limit of 384 MiB left out the running checkpoint, and was doubled for followers | 552 to 574 MiB of log, 4.8 s | 192 MiB for both checkpoints together. A follower takes half a checkpoint more into each. |
+| A large run doubled again and again during the replay | Growing vectors had 9% of the samples, besides their page faults | It grows once, by the ratio of the log's size to what has been read. |
+| A frame that crossed the end of the read buffer was read again | 403 MiB read for 151 MiB of log | The buffer keeps that part. About 495 MiB are now read for 245 MiB. |
+| A new leader caches every row without a checkpoint | 3.8 s with 161 MiB of rows of 100 bytes, after the three changes above | A checkpoint also starts at a number of rows, and a second such number is a backlog. 0.84 s at twice 300,000. |
+
+The gains of the second and third were not timed apart. The row limit became 400,000, to keep clear of Furlong's checkpoints.
+
+A plain lower limit has a flaw: after a restart the whole replayed log is one checkpoint, and the node would refuse its first
+call until that had finished. So each checkpoint leaves the next at least `checkpoint_bytes`, and replayed rows do not count. The
+price is that a second crash during that checkpoint replays up to 80 MiB more: 2.7 s in one such run.
+
+## What it costs
+
+A checkpoint can now stall for 112 MiB of log instead of 384 before work is refused. A load that outruns the checkpoints for
+good gets `overloaded` earlier, at the same throughput.
+
+## Not done
+
+The log is read twice: once to tell a torn tail from damage, and once to replay it. Reads were 60% of the recovery. One pass
+needs either a copy of the log in memory, whose page faults cost about as much here, or a replay before the data directory is
+known to be intact.
+
+The first measurement only wrote as fast as it could, and hoped to outrun the checkpoints. Its logs had 50 to 570 MiB. It now
+starves the checkpoint threads and kills the nodes at the first refusal, which is the worst case every time.
