@@ -61,7 +61,6 @@ impl<'a> WriteFolder<'a> {
                 WriteKind::Put | WriteKind::Insert => FoldedRow::Encoded(value),
                 WriteKind::Patch => FoldedRow::Patched(match rows.get(key) {
                     Some((_, row)) => apply_patch(&row.to_row(), value),
-                    None if checkpoint.wiped_timelines.contains(&timeline) => apply_patch(&Row::default(), value),
                     None => apply_patch(&store.get_row(timeline, &Key::from(key))?, value),
                 }),
             };

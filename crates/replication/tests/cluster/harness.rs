@@ -48,6 +48,8 @@ struct Process {
     writer: LogWriter,
     batches: Vec<LogBatch>,
     job: Option<CheckpointJob>,
+    /// A job is in the state store, and the replicator has not been told.
+    has_unreported_job: bool,
     leaderships: BTreeMap<TimelineId, Leadership>,
 }
 
@@ -83,6 +85,8 @@ pub struct Cluster {
     pub step_probability: f64,
     /// If present, it collects every message as `(sender, recipient, bytes)`.
     pub recorded_messages: Option<Vec<(NodeId, NodeId, Vec<u8>)>>,
+    /// Whether the state store shows a checkpoint for a while before its job has finished, as a real one does.
+    pub is_checkpoint_visible_early: bool,
     pub frame_count: u64,
     pub sent_bytes: u64,
     config: Config,
@@ -103,6 +107,7 @@ impl Cluster {
             message_fault_probability: 0.0,
             step_probability: 0.05,
             recorded_messages: None,
+            is_checkpoint_visible_early: false,
             frame_count: 0,
             sent_bytes: 0,
             config,
@@ -166,8 +171,14 @@ impl Cluster {
         for (timeline, history) in &self.timelines {
             replicator.create_replica(*timeline, &history.initial_nodes);
         }
-        machine.process =
-            Some(Process { replicator, writer, batches: Vec::new(), job: None, leaderships: BTreeMap::new() });
+        machine.process = Some(Process {
+            replicator,
+            writer,
+            batches: Vec::new(),
+            job: None,
+            has_unreported_job: false,
+            leaderships: BTreeMap::new(),
+        });
     }
 
     /// Cuts the power, possibly in the middle of a log write. The peers are not told.
@@ -273,9 +284,13 @@ impl Cluster {
                 replicator.handle_log_sync(now, writer.commit_batches(&std::mem::take(batches)).unwrap());
             }
         });
-        self.give_input(node, |Process { replicator, writer, job, .. }| {
-            if let Some(job) = job.take_if(|_| is_checkpointed) {
+        let is_visible_early = self.is_checkpoint_visible_early;
+        self.give_input(node, |Process { replicator, writer, job, has_unreported_job, .. }| {
+            if let Some(job) = job.take_if(|_| is_checkpointed || is_visible_early) {
                 job.execute(&*store, &writer.get_handle()).unwrap();
+                *has_unreported_job = true;
+            }
+            if is_checkpointed && std::mem::take(has_unreported_job) {
                 replicator.handle_checkpoint_done(now);
             }
         });

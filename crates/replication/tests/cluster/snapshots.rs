@@ -45,18 +45,40 @@ fn one_snapshot_suffices_for_a_timeline_that_writes_more_than_its_leader_keeps()
     cluster.verify_replicas();
 }
 
+#[test]
+fn leader_frees_the_entries_that_a_snapshot_has_passed() {
+    let mut cluster = start_cluster(4, 1, |config| {
+        use_slow_snapshots(config);
+        config.max_pinned_bytes = usize::MAX;
+    });
+    cluster.step_probability = 0.2;
+    cluster.run_for(ms(2_000));
+    let initial_bytes = cluster.get_replicator(NODE_1).get_report().entry_bytes_proposed_total;
+    start_move(&mut cluster, 1, &[1, 2, 4]);
+    let mut max_retained_bytes = 0;
+    cluster.run_until(ms(60_000), |cluster| {
+        max_retained_bytes = max_retained_bytes.max(cluster.get_replicator(NODE_1).get_report().retained_entry_bytes);
+        cluster.is_settled(TIMELINE)
+    });
+    let written_bytes = cluster.get_replicator(NODE_1).get_report().entry_bytes_proposed_total - initial_bytes;
+    assert!(
+        max_retained_bytes < written_bytes / 2,
+        "max_retained_bytes={max_retained_bytes}, written_bytes={written_bytes}"
+    );
+}
+
 /// Later steps overwrite the rows of a snapshot, so the load stops as soon as the last chunk has been stored.
 #[test]
 fn rows_that_change_during_a_snapshot_arrive_right() {
-    for seed in 0..60 {
+    for seed in 0..200 {
         let mut cluster = Cluster::new(seed, 4, |config| {
             use_small_limits(config);
             config.checkpoint_interval = ms(20 << (seed % 4));
             (config.snapshot_bytes_per_second, config.snapshot_chunk_bytes) = (10_000 << (seed % 5), 200);
         });
         cluster.create_timelines(1, &get_nodes(&[1, 2, 3]));
-        cluster.step_probability = 0.3;
-        cluster.run_for(ms(1_500));
+        (cluster.step_probability, cluster.is_checkpoint_visible_early) = (0.3, true);
+        cluster.run_for(ms(700));
         start_move(&mut cluster, 1, &[1, 2, 4]);
         cluster.run_until(ms(10_000), |cluster| count_installations(cluster, NODE_4) > 0);
         cluster.verify_stored_rows(NODE_4, TIMELINE);
