@@ -210,7 +210,9 @@ the timeline. Each now has a rule and a unit test.
 
 This review then corrected three false alarms of its own, after seeing them: on 768 accounts, a call that was shed within 1.5 s of
 the loss and then abandoned counted as a blocked account; so did an HTTP call that a paused node answered after the outage; and the
-new rule on unrelated timelines also matched `overloaded`. The commit gap of a timeline means little while the hot one is lost,
+new rule on unrelated timelines also matched `overloaded`. **A second reader found that the third was no false alarm:** a saturated
+node shed unrelated calls for a lost timeline's full queue throughout an outage. That is fixed in 9a10c48, and the rule is back for
+all but the outage's first quarter. The first excuse now ends after 2 s. The second still covers HTTP calls to any node. The commit gap of a timeline means little while the hot one is lost,
 because it then gets under 3 calls a second.
 
 **What the hot load found,** on 30 processes that shared 8 cores:

@@ -155,11 +155,13 @@ impl EntryRun {
     }
 
     /// Makes room for an entry of `byte_count` bytes. A large run grows at once by `growth_factor`, to its expected final
-    /// size, because each doubling would copy it and fault in its pages again.
-    pub fn reserve_entry(&mut self, byte_count: usize, growth_factor: f64) {
+    /// size, because each doubling would copy it and fault in its pages again. At most `remaining_bytes` can follow.
+    pub fn reserve_entry(&mut self, byte_count: usize, growth_factor: f64, remaining_bytes: usize) {
         let required_bytes = self.data.len() + byte_count;
         if required_bytes > self.data.capacity().max(MIN_EXTRAPOLATED_RUN_BYTES) {
-            self.data.reserve((required_bytes as f64 * growth_factor) as usize - self.data.len());
+            let expected_bytes = ((required_bytes as f64 * growth_factor) as usize)
+                .clamp(required_bytes, required_bytes + remaining_bytes);
+            self.data.reserve(expected_bytes - self.data.len());
         }
     }
 
@@ -428,11 +430,23 @@ impl raft::Storage for EntryLog {
 mod tests {
     use super::*;
 
-    #[test]
-    fn entries_exceed_max_size_only_if_there_is_one() {
+    fn create_run() -> EntryRun {
         let membership =
             Membership { version: 0, term: 0, members: Default::default(), target: Default::default(), generation: 0 };
-        let mut log = EntryLog::new(EntryRun::new(AppliedState::new(Arc::new(membership))));
+        EntryRun::new(AppliedState::new(Arc::new(membership)))
+    }
+
+    #[test]
+    fn a_run_from_a_checkpoint_grows_by_no_more_than_the_remaining_log() {
+        let mut run = create_run();
+        run.put_entry(1, 1, &vec![0; 2 * MIN_EXTRAPOLATED_RUN_BYTES]);
+        run.reserve_entry(40, 5e6, 1000);
+        assert!((2 * MIN_EXTRAPOLATED_RUN_BYTES + 40..=4 * MIN_EXTRAPOLATED_RUN_BYTES).contains(&run.data.capacity()));
+    }
+
+    #[test]
+    fn entries_exceed_max_size_only_if_there_is_one() {
+        let mut log = EntryLog::new(create_run());
         for (index, byte_count) in (1..).zip([100, 100, 5000, 100]) {
             log.put_entry(index, 1, &vec![0; byte_count]);
         }

@@ -15,7 +15,7 @@ use vatline_model::{NodeId, TimelineId};
 use crate::{
     Host, Output,
     shared::Shared,
-    wire::{Body, PeerMessage, Relayed, Reply, Request},
+    wire::{Body, FetchResult, PeerMessage, Relayed, Reply, Request},
 };
 
 impl From<Relayed> for Body {
@@ -28,6 +28,8 @@ impl From<Relayed> for Body {
     }
 }
 
+const MAX_RELAYED_ROW_BYTES: usize = 64 << 10;
+
 /// The messages for each destination, in order.
 type Queues = BTreeMap<NodeId, Vec<Relayed>>;
 
@@ -35,6 +37,13 @@ type Queues = BTreeMap<NodeId, Vec<Relayed>>;
 fn is_urgent(message: &Relayed) -> bool {
     let Relayed::Request(routed) = message else { return false };
     !matches!(routed.request, Request::Commit(CommitMessage::Phase1a { .. } | CommitMessage::Phase2a { .. }))
+}
+
+/// Returns true if `reply` would delay the other messages of a relay.
+fn is_large(reply: &Reply) -> bool {
+    let Reply::Fetched { result: FetchResult::Rows { rows, scans, .. }, .. } = reply else { return false };
+    let scanned = scans.iter().flatten().map(|(_, row)| row);
+    rows.iter().chain(scanned).map(|row| row.as_bytes().len()).sum::<usize>() > MAX_RELAYED_ROW_BYTES
 }
 
 impl Shared {
@@ -50,7 +59,9 @@ impl Shared {
                 } => {
                     queues.entry(node).or_default().push(Relayed::Request(routed));
                 }
-                Output::Send { node, message: PeerMessage { body: Body::Reply(reply), .. }, is_deferrable: false } => {
+                Output::Send { node, message: PeerMessage { body: Body::Reply(reply), .. }, is_deferrable: false }
+                    if !is_large(&reply) =>
+                {
                     queues.entry(node).or_default().push(Relayed::Reply(reply));
                 }
                 other => self.outputs.push(other),

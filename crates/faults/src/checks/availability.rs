@@ -14,6 +14,8 @@ use crate::history::{AccountIndex, Action, Answer, Exchange, Failure, Fault, His
 const OUTAGE_MARGIN_MICROSECONDS: u64 = 100_000;
 /// A client whose timeout is a few milliseconds can report `timeline_unavailable` before it has a connection.
 const MIN_REFUSAL_MICROSECONDS: u64 = 100_000;
+/// The time in which promise 5 lets the other operations resume.
+const MAX_BACKLOG_MICROSECONDS: u64 = 2_000_000;
 /// A cluster that refuses more of the operations as `overloaded` is saturated.
 const MAX_SHED_PERCENT: usize = 10;
 /// An outage may lower the share of the other operations that are served promptly by at most this factor.
@@ -117,10 +119,13 @@ impl<'a> Outage<'a> {
         }
         // The loss of one timeline leaves nothing in doubt, not even for the operations that it has interrupted.
         for operation in self.earlier.iter().chain(&self.unaffected) {
-            let mut failures = operation.exchanges.iter().filter_map(|exchange| exchange.answer.get_failure());
-            let is_for_lost_timeline = |failure: &&Failure| {
-                failure.code == ErrorCode::TimelineUnavailable && list_named_timelines(&failure.message) == lost
-            };
+            // Until a node has noticed the loss, it may shed calls for that timeline's full queue.
+            let exchanges = operation
+                .exchanges
+                .iter()
+                .filter(|e| !e.answer.has_code(ErrorCode::Overloaded) || (first_quarter..end).contains(&e.start));
+            let mut failures = exchanges.filter_map(|exchange| exchange.answer.get_failure());
+            let is_for_lost_timeline = |failure: &&Failure| list_named_timelines(&failure.message) == lost;
             if let Some(failure) = failures.find(is_for_lost_timeline) {
                 violations.push(format!("operation={} does not use the timeline of {failure:?}", operation.number));
             }
@@ -147,7 +152,9 @@ impl<'a> Outage<'a> {
         for operation in self.unaffected.iter().filter(|operation| operation.get_start() < last_quarter) {
             // The backlog of the first seconds is a documented limit. A call that was given up then has not waited.
             let mut answers = operation.exchanges.iter().filter(|exchange| exchange.start < end);
-            let is_given_up_early = answers.all(|e| e.end < first_quarter && e.answer.has_code(ErrorCode::Overloaded));
+            let is_given_up_early = answers.all(|e| {
+                e.end < first_quarter.min(start + MAX_BACKLOG_MICROSECONDS) && e.answer.has_code(ErrorCode::Overloaded)
+            });
             if self.is_served(operation) || is_given_up_early || self.has_missed_its_node(operation) {
                 continue;
             }

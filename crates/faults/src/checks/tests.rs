@@ -397,10 +397,10 @@ fn detects_hot_object_that_is_shed_after_one_commit_during_outage() {
 }
 
 #[test]
-fn detects_account_that_is_still_shed_after_the_first_quarter_of_an_outage() {
+fn detects_account_that_is_still_shed_after_two_seconds_of_an_outage() {
     assert_detected("availability", |builder, is_corrupted| {
         builder.add_outage(|builder, second| match (second, is_corrupted) {
-            (1, false) | (5, true) => builder.abandon(transfer(&[(1, 1)], None), create_overload_refusal()),
+            (0, false) | (3, true) => builder.abandon(transfer(&[(1, 1)], None), create_overload_refusal()),
             (11, _) => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
             _ => {}
         });
@@ -638,5 +638,23 @@ fn detects_crash_and_lasting_outage() {
     assert_detected("liveness", |builder, is_corrupted| {
         builder.0.faults.push(Fault { end: 2 * SECOND - 1, ..Fault::default() });
         builder.commit(transfer(&[(0, 1), (if is_corrupted { 1 } else { 2 }, 1)], None));
+    });
+}
+
+#[test]
+fn detects_unrelated_call_that_is_shed_for_the_queue_of_a_lost_timeline() {
+    assert_detected("availability", |builder, is_corrupted| {
+        builder.add_outage(|builder, second| match second {
+            5 => {
+                let message = if is_corrupted { "the queue in timeline 11 is full" } else { "requests have waited" };
+                builder.abandon(
+                    transfer(&[(1, 1)], None),
+                    Answer::Refused(Failure { code: ErrorCode::Overloaded, message: message.into() }),
+                );
+            }
+            6 => _ = builder.commit(transfer(&[(1, 1)], None)),
+            11 => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
+            _ => {}
+        });
     });
 }

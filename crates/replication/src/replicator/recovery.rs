@@ -100,8 +100,9 @@ impl Recovered {
             }
             Record::Entry { timeline, index, term, commit_index, data } => {
                 let growth_factor = self.log_bytes as f64 / self.replayed_bytes as f64;
+                let remaining_bytes = self.log_bytes.saturating_sub(self.replayed_bytes);
                 let image = self.modify_image(sequence, timeline)?;
-                image.run.reserve_entry(data.len(), growth_factor);
+                image.run.reserve_entry(data.len(), growth_factor, remaining_bytes);
                 image.run.put_entry(index, term, data);
                 image.hard_state.commit_index = image.hard_state.commit_index.max(commit_index);
             }

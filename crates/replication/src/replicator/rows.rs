@@ -117,13 +117,14 @@ impl Timelines for Replicator {
             || self.replicas.get(&timeline).is_some_and(|replica| replica.get_uncommitted_bytes() > max_bytes)
     }
 
-    /// A node suspects itself while its disk is stalled.
+    /// It does not wait for a snapshot, because this leader may be unable to finish one.
     fn request_handover(&mut self, timeline: TimelineId) {
         if let Some(replica) = self.replicas.get_mut(&timeline) {
             replica.request_any_transfer(&mut self.context);
         }
     }
 
+    /// A node suspects itself while its disk is stalled.
     fn is_suspected(&self, node: NodeId) -> bool {
         self.context.peers.is_suspected(node) || (self.context.is_disk_stalled && node == self.context.config.node)
     }

@@ -255,7 +255,8 @@ fn aggregator_is_announced_only_after_it_has_answered() -> TestResult {
     for node in list_uninvolved_nodes(&simulation) {
         simulation.cluster.network.block_link(node, leader);
     }
-    let tasks = submit_cold_calls(&mut simulation, 150);
+    // Several rounds of candidates, since all four of a round can be among the blocked nodes.
+    let tasks = submit_cold_calls(&mut simulation, 600);
     expect_at_most("latency", measure_max_latency(&mut simulation, &tasks)?, 200 * MILLISECOND);
     assert!(count_aggregated_requests(&simulation) > request_count, "no request went through an aggregator");
     simulation.verify()

@@ -323,8 +323,8 @@ fn member_that_throws_only_at_the_hot_leader_writes_nothing() -> TestResult {
         let errors = wait_for_errors(&mut simulation, &tasks)?;
         let expected = if is_counter { ErrorCode::CounterOutOfBounds } else { ErrorCode::ApplicationError };
         assert_eq!(errors.iter().filter(|&&error| error == Some(expected)).count(), usize::from(BURST_SIZE - 2));
-        // A member that throws can be linked on its second try, with its failure as the verdict.
-        assert!((2..=u64::from(BURST_SIZE)).contains(&(count_linked_members(&simulation) - initial_count)));
+        // Three of those that throw are linked on their second try, with the failure as their verdict.
+        assert_eq!(count_linked_members(&simulation) - initial_count, 2 + 3);
         for (index, error) in (0..).zip(errors) {
             for party in get_parties(index) {
                 assert_eq!(get_length(&mut simulation, party, index)?, u32::from(error.is_none()));

@@ -219,7 +219,7 @@ impl Transactions {
         are_acceptors_healthy && age < self.shared.settings.horizon_lag * 3 / 4 && leader.can_link(link.attempt)
     }
 
-    /// Returns the result of a linked member that needs more than it has prepared. Its next try is not linked.
+    /// Returns the result of a linked member that needs more than it has prepared.
     fn record_mismatch(&mut self, host: &Host, hot: TimelineId, score: &mut u32) -> MemberResult {
         *score += MISMATCH_COST;
         if *score >= MAX_MISMATCH_SCORE {
