@@ -70,11 +70,12 @@ fn leader_frees_the_entries_that_a_snapshot_has_passed() {
 /// Later steps overwrite the rows of a snapshot, so the load stops as soon as the last chunk has been stored.
 #[test]
 fn rows_that_change_during_a_snapshot_arrive_right() {
-    for seed in 0..200 {
+    for seed in 0..420 {
         let mut cluster = Cluster::new(seed, 4, |config| {
             use_small_limits(config);
-            config.checkpoint_interval = ms(20 << (seed % 4));
-            (config.snapshot_bytes_per_second, config.snapshot_chunk_bytes) = (10_000 << (seed % 5), 200);
+            config.checkpoint_interval = ms(10 << (seed % 4));
+            (config.snapshot_bytes_per_second, config.snapshot_chunk_bytes) = (10_000 << (seed % 5), 200 << (seed % 3));
+            config.snapshot_buffer_bytes = 3_000 + 1_000 * (seed as usize % 7);
         });
         cluster.create_timelines(1, &get_nodes(&[1, 2, 3]));
         (cluster.step_probability, cluster.is_checkpoint_visible_early) = (0.3, true);
