@@ -7,7 +7,7 @@
 #
 # Environment, with defaults: SERVER_CORES=16-27, GENERATOR_CORES=28-31, ROUNDS="1 2 3" (also the seeds),
 # SHARD_COUNTS="1 3", DURATION_SECONDS=8, START_RATE=25000, CATALOG=plain, BASE_PORT, and TMPDIR for the file system
-# under test.
+# under test. OTHER_BINARIES lists further builds of `vatline` that each round measures, such as an earlier commit's.
 set -euo pipefail
 
 if (($# < 1 || $# > 2)) || [[ ! -f $1/run_postgres.sh ]]; then
@@ -43,13 +43,14 @@ cargo build --locked --release --package vatline --manifest-path "$repository/Ca
 # PostgreSQL: its latency omits the wait for a free worker.
 measure_postgres() {
   local shard_count batch_connections logs=()
+  local closed_loop="--seconds $duration_seconds --rate 0" striped="--purchase-pool-size 128 --catalog-stripes 32"
   for shard_count in ${SHARD_COUNTS:-1 3}; do
     batch_connections=$((shard_count == 1 ? 4 : 1))
     logs+=("$output_directory/postgres-$shard_count-shards-round-$1.log")
     SHARD_COUNT=$shard_count CARGO_TARGET_DIR=$target_directory/peers "$work_directory/peers/run_postgres.sh" \
-      "--seconds $duration_seconds --rate 0 --workers 256 --batch-connections 1 --purchase-pool-size 16" \
-      "--seconds $duration_seconds --rate 0 --workers 1024,2048,4096 --batch-connections $batch_connections \
-        --purchase-pool-size 128 --catalog-stripes 32" | tee "${logs[-1]}" >&2
+      "$closed_loop $striped --workers 1024,2048,3072,4096 --batch-connections $batch_connections" \
+      "$closed_loop $striped --workers 2048,3072 --batch-connections $((2 * batch_connections))" \
+      "$closed_loop --workers 256 --batch-connections 1 --purchase-pool-size 16" | tee "${logs[-1]}" >&2
   done
   # Each run prints txn_per_s=RATE, single_ms=P50/P99 and purchase_ms=P50/P99.
   awk '$1 == "closed" {
@@ -58,25 +59,27 @@ measure_postgres() {
   } END { print best + 0 }' "${logs[@]}"
 }
 
-# measure_vatline ROUND: prints the highest sustained rate of a new cluster.
+# measure_vatline BINARY ROUND: prints the highest sustained rate of a new cluster.
 measure_vatline() {
-  local report=$output_directory/vatline-round-$1.json
+  local vatline=$1 report=$output_directory/${1##*/}-round-$2.json
   taskset -c "$SERVER_CORES" "$vatline" cluster start --nodes 9 ${BASE_PORT:+--base-port "$BASE_PORT"} >&2
   taskset -c "$GENERATOR_CORES" "$vatline" bench furlong --peer-mix --find-max --catalog "${CATALOG:-plain}" \
-    --rate "${START_RATE:-25000}" --duration "$duration_seconds" --seed "$1" --plot "${report%.json}.svg" --json >"$report"
+    --rate "${START_RATE:-25000}" --duration "$duration_seconds" --seed "$2" --plot "${report%.json}.svg" --json >"$report"
   stop_cluster
   jq '[0, (.trials[] | select(.is_sustained) | .committed_per_second)] | max | round' "$report"
 }
 
 shopt -s inherit_errexit
 summary=$output_directory/summary.txt
-printf '%-6s %14s %11s %6s\n' round postgresql/s vatline/s ratio >"$summary"
+printf '%-6s %-16s %14s %11s %6s\n' round binary postgresql/s vatline/s ratio >"$summary"
 for round in ${ROUNDS:-1 2 3}; do
   postgres_rate=$(measure_postgres "$round")
-  vatline_rate=$(measure_vatline "$round")
-  awk -v round="$round" -v postgres="$postgres_rate" -v vatline="$vatline_rate" \
-    'BEGIN { printf "%-6d %14d %11d %6s\n", round, postgres, vatline, postgres ? sprintf("%.2f", vatline / postgres) : "-" }' \
-    >>"$summary"
+  for binary in "$vatline" ${OTHER_BINARIES:-}; do
+    vatline_rate=$(measure_vatline "$binary" "$round")
+    awk -v round="$round" -v name="${binary##*/}" -v postgres="$postgres_rate" -v vatline="$vatline_rate" 'BEGIN {
+      printf "%-6d %-16s %14d %11d %6s\n", round, name, postgres, vatline, postgres ? sprintf("%.2f", vatline / postgres) : "-"
+    }' >>"$summary"
+  done
 done
 cat "$summary"
 echo "Reports and logs: $output_directory" >&2
