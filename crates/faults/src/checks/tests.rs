@@ -400,7 +400,7 @@ fn detects_hot_object_that_is_shed_after_one_commit_during_outage() {
 fn detects_account_that_is_still_shed_after_two_seconds_of_an_outage() {
     assert_detected("availability", |builder, is_corrupted| {
         builder.add_outage(|builder, second| match (second, is_corrupted) {
-            (0, false) | (3, true) => builder.abandon(transfer(&[(1, 1)], None), create_overload_refusal()),
+            (0, false) | (2, true) => builder.abandon(transfer(&[(1, 1)], None), create_overload_refusal()),
             (11, _) => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
             _ => {}
         });
