@@ -112,6 +112,45 @@ leader grew from 433 to 529 MiB in 10 minutes, and stays at 250 to 316 MiB with 
 - Running two or three clusters at once gave CPU figures that agreed within 4% for two equal binaries, but with three
   the differences in batching hid those between the binaries.
 
+## Changes, from a982ed8 to 78be3b1
+
+All on the shared machine (family 26, load average 17 to 47), whose one virtual disk serves requests in sequence. A private
+build logged each iteration and log sync above 6 ms, and each node's time by phase. That showed what the flat profile hid:
+**most failed trials had a cause other than CPU time.** Together, at 200,000/s, in alternating runs on new clusters:
+
+| | Hot p50, ms | Hot p99, ms | Protocol threads, µs | Largest node, MB |
+|---|---|---|---|---|
+| a982ed8 | 30, 29, 35 | 95, 147, 114 | 36.3, 37.7, 39.7 | 981, 1,019, 1,009 |
+| 78be3b1 | 18, 28, 28 | 31, 58, 55 | 32.0, 39.7, 38.6 | 1,186, 1,303, 1,185 |
+| 78be3b1, profile-guided | 21, 23, 25 | 43, 52, 101 | 33.7, 36.0, 32.4 | 1,230, 1,201, 1,202 |
+
+| Round | Evidence | Change | Its own gain |
+|---|---|---|---|
+| 8 | The first trial at 200,000/s failed 4 to 6 s in, with stalls of 10 to 128 ms on all nodes. A new huge page costs 10 ms here. Round 7's reserve was found with blocks of 2 MiB, which mimalloc puts into gaps of resident chunks, and only after the heap had grown | Whole unused chunks are faulted in, a fifth of the resident size, at every busy poll | Page faults of the protocol threads in that trial: 494 to 9. Its p99: 2,537 to 75 ms. One run each. It costs about 200 MB on a busy node |
+| 9 | Log threads spent 23% of their time in the run queue, although their three cores were a third idle | A time slice of 0.1 ms, which preempts a checkpoint | Switched every 2 s within one run, twice: hot p50 25.6 to 23.6 and 36.9 to 31.7 ms; 90th percentile of the slowest hot purchase per 100 ms, 57 to 46 and 93 to 74 ms |
+| 10 | The hot leader carried 180,000 writes/s and its peers 117,000, for 70 s. Its first shedding used averages that the bulk load had raised on all nodes, and the next was a minute away | Averages restart after a bulk creation; a saturated node pauses for 15 s | 128,000 against 119,000 to 131,000 at the same rate; that leader's thread had a backlog 7% of the time instead of 24% |
+| 11 | All nine nodes checkpointed within 0.6 s of each other, because equal log rates reach `checkpoint_bytes` together. Deleting a table of 64 MiB stalled all syncs for 12 ms in a probe | Each process lowers its threshold by up to a quarter, from 80 MiB instead of 64. Replaced tables are truncated in steps | Checkpoints now drift apart. **No gain shown alone:** a trial had 284 to 884 syncs above 6 ms before, 611 to 2,590 with this round, partly under heavy CPU steal, and 36 to 388 with round 9 too |
+| 12 | The leader of the most popular right stalled for 7 to 11 ms each second, to trim history | At most 1,024 changes at a time, prefetched | That stall no longer appears |
+| 13 | Prepared rows and results entered an ordered index that only a new leader's scan had needed: 0.7% of the profile. Seeds took 0.3%, and a node's own messages were not prefetched | The index is dropped when nothing scans; seeds come in blocks; own messages go in groups; `Reply` shrank from 240 bytes | The first two left the profile. The rest is below the noise |
+
+A busy node now also hands its batch to the log thread before it writes its sockets. That was not measured alone.
+
+### What failed, and wrong guesses
+
+- **Blocks of 15.75 MiB** to locate the reserve faulted in nothing, probably because mimalloc rounded them above its limit
+  and mapped them separately. Counting the page faults of each thread showed it; round 7 had lacked that check.
+- **Other settings of the scheduler,** in the same runs as round 9: `SCHED_IDLE` for checkpoints gave the shortest wait of
+  the log thread and a worse tail (82 against 57 ms). A core for the log threads alone gave 107 against 93 ms, and slices of 20 ms
+  for checkpoints 83 ms.
+- I suspected refused batches behind 1.01 attempts per commit. Of 34 refused batches in 40 s, the last 30 had one member each.
+- **Fewer messages per purchase** were not attempted. No step of the commit protocol takes more than 2% of the profile, and
+  handling `Finished` and `Forget` is a part of 4%.
+- **Profile-guided optimization by default** would need a committed profile, whose symbol names change with the compiler and
+  with `Cargo.lock`. It would lose its effect without any error.
+- **Idle memory.** Nine nodes with 20 vats each took 80 to 100 MiB after a minute at 3,000/s. Purging small pages too saved
+  3 MiB, and `history_bytes` of 16 MiB 4 more. Neither was adopted. A node that has worked long enough keeps its 32 MiB of
+  history for `timeline turns`, which a short run on 600 processes does not fill.
+
 ## What remains
 
 | Part of the protocol thread, at 230,000/s on the shared machine | Share |
@@ -122,10 +161,12 @@ leader grew from 433 to 529 MiB in 10 minutes, and stays at 250 to 316 MiB with 
 | Sockets, TLS and wake-ups | 23% |
 | Other encoding and decoding | 6% |
 
-- A purchase sends about 27 messages between transaction layers. Fewer of them is the largest remaining gain.
+- At 255,000/s the protocol threads spend 64 to 75% of their time before the flush, and 18 to 24% in it. A core that the
+  host slows for a few seconds then builds a queue, and fails the trial. The nodes write 500 to 600 MB/s, half of it log.
+- A purchase costs about 185 µs and sends about 27 messages. It is executed twice, and a hot one three times.
 - The cost of sockets shrinks with load. At an offered 400,000/s, one trial committed 329,000/s at 26 µs.
 - A lookup in the row cache has three dependent misses. A table with inline slots would save about 2%.
-- Trimming the row history of a hot timeline stalls its leader for 4 to 9 ms.
+- Installing a deploy of 10,000 functions runs on the protocol thread, mostly in QuickJS's parser and in module evaluation.
 - Above the limit, a refusal reached the generator 1.2 s after its scheduled time at p50. Most of that is probably the
   generator's own queue, whose slots are held by calls that wait to be repeated; the node's part was not measured.
 - The verification query still costs 70 to 130 µs per right. By its code it runs four times, once after each of three
