@@ -83,7 +83,7 @@ class Cluster:
 
     def read_peak_resident_mib(self):
         paths = [Path(f"/proc/{node['pid']}/status") for node in self.read_nodes().values()]
-        return max(int(re.search(r"VmHWM:\s+(\d+)", path.read_text())[1]) for path in paths) // 1024
+        return max(int(re.search(r"VmHWM:\s+(\d+)", path.read_text())[1]) for path in paths if path.exists()) // 1024
 
     def signal_nodes(self, nodes, signal_number):
         for node in nodes:

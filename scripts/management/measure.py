@@ -313,7 +313,8 @@ def measure_large_state(cluster):
     """One timeline of --state-mib under --memory-limit-mib and without the page cache. A move and a repair under load."""
     cluster.create_nodes(4)
     cluster.memory_limit_mib = cluster.options.memory_limit_mib
-    cluster.restart_with_settings("[storage]\nrow_cache_bytes = 33554432\n")
+    settings = "[storage]\nrow_cache_bytes = 33554432\n"
+    cluster.restart_with_settings(settings)
     shelf = Shelf(cluster, cluster.options.state_mib)
 
     def print_step(name, **figures):
@@ -327,10 +328,13 @@ def measure_large_state(cluster):
         print_step("large_move", **figures)
         wait_until(lambda: shelf.locate()["leader"] == nodes[0])
         print_step("large_verification", seconds=measure_seconds(shelf.verify_documents))
+        # A leader also keeps entries for a replica that is down.
+        cluster.memory_limit_mib += 512
+        cluster.restart_with_settings(settings)
         cluster.kill_nodes([nodes[1]])
         shutil.rmtree(cluster.path / f"nodes/{nodes[1]}/data")
         wait_until(lambda: not cluster.is_healthy())
-        print_result("large_repair", **shelf.run_under_load(lambda: wait_until(cluster.is_healthy, 900, 1)))
+        print_step("large_repair", **shelf.run_under_load(lambda: wait_until(cluster.is_healthy, 600, 1)))
 
 
 def measure_move_crashes(cluster):
