@@ -63,11 +63,27 @@ other work at a load average of 75 to 100, so the times are upper bounds. S3 was
 
 The median one-timeline latency was 33 ms during those backups and 22 ms outside them. On so loaded a machine that says
 little. On three nodes with a core each, backups in a row raised the p99 from 8 to 15 ms to 50, 76 and 229 ms, although the
-export thread has a lower priority. Each backup of 4,400 timelines caused 2 to 3 checkpoints per node. We did not separate
-the seal, those checkpoints and the reads. A throttle of the reads and a seal in portions are the next things to try.
+export thread has a lower priority. Each backup of 4,400 timelines caused 2 to 3 checkpoints per node.
 
 A test of a salvage from a copied disk found that `status` called such a timeline available: it counted the copy, which
 casts no vote. The salvage then learned of the loss only from its seal's timeout of 20 s.
+
+## A backup in the foreground's latency
+
+The p99 of each 200 ms, next to the times at which chunks appeared, separated three phases. It was 4 to 10 ms around the backups.
+
+| Phase | p99, ms | Cause | Change |
+|---|---|---|---|
+| The seal, 0.6 s | 29 to 49 | 1,450 leaders per node proposed at once. Each round forced a checkpoint, and built its reply as a tree of JSON values. | 128 leaders per round, one checkpoint after the last, and direct serialization |
+| The reads, 1.5 s | 16 to 28 | The export thread took half as much CPU as the protocol thread, in pieces of 1 MiB. | Pages of 256 KiB, and a pause of three times the work |
+| The end, in one of two backups | 78 to 102 | Probably the pin's drop on the protocol thread. It held the last reference to tables that a compaction had replaced, and so deleted their files. | The next checkpoint job drops it. |
+
+The causes come from a profile and from reading; the changes were made together. Over backups in a row the one-timeline p99 is now 17.1,
+11.2 and 8.2 ms, against 6.1, 6.4 and 6.2 without. The 50, 76 and 229 ms above are from a busier day, whose default runs had 8 to 15 ms.
+A backup takes 4 to 13 s instead of 2. What remains was not traced; the backup's own synced writes share the log's disk.
+
+With fewer checkpoints, a follower is more often past the cut without being sealed. If it must stand in for a failed node, it now copies
+its open run.
 
 ## The restore and the key
 

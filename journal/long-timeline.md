@@ -50,3 +50,14 @@ The 1.04 for memory was luck, since the sample came soon after a purge; the peak
 The third run is lower throughout, but its highest peak, 444 MiB, is 1.28 times its baseline. Its peaks per three minutes
 were 373, 395, 395, 389, 433, 439, 434, 430, 444, 378 and 402 MiB. We did not find what makes them differ; the baseline is
 the peak of only 8 s.
+
+## The peaks follow the rate
+
+A later run recorded the leader's resident size each second, next to its entries in memory and its rate of writes. Without the
+entries it was 250 MiB at 4 to 7 MB/s, 297 MiB at 8 to 9 MB/s, and 372 MiB in one interval at 12.7 MB/s, after which it fell back.
+The closed loop ran as fast as the shared cores allowed, a leader keeps 2 to 3 s of row history, and a busy heap is purged only
+every 10 minutes. So a peak over 40 minutes is that of the fastest seconds, and a baseline of 8 s has fewer of those.
+
+To test that, the benchmark got a `--rate`. At 80,000 turns/s the peaks of ten successive periods of 20 million turns were 348, 370,
+358, 364, 360, 360, 361, 367, 365 and 365 MiB. The peak at any age was 1.13 times the baseline. Nothing in the node was changed
+for it. The rate limit came after the miss, and a run without it can still exceed 1.2.

@@ -54,7 +54,7 @@ and every sixth one rewrote up to 256 MiB.
 | The recipient acknowledges chunks from a buffer of 32 MiB | Chosen. 22 MiB/s under 1 MB/s of writes. A crash loses the buffer together with the session. |
 
 Under 3 to 4 MB/s of writes on two overloaded cores it reached about 12 MB/s, and we stopped that run at 350 MiB of kept
-entries, with 1.7 of 2 GiB copied. Reading those entries from the log on disk would remove the limit.
+entries, with 1.7 of 2 GiB copied. `snapshots.md` has the change that removed this limit.
 
 ## Leaders by load
 

@@ -15,11 +15,28 @@ Three nodes on one shared disk, killed together. The machine was busy, and equal
 | A frame that crossed the end of the read buffer was read again | 403 MiB read for 151 MiB of log | The buffer keeps that part. About 495 MiB are now read for 245 MiB. |
 | A new leader caches every row without a checkpoint | 3.8 s with 161 MiB of rows of 100 bytes, after the three changes above | A checkpoint also starts at a number of rows, and a second such number is a backlog. 0.84 s at twice 300,000. |
 
-The gains of the second and third were not timed apart. The row limit became 400,000, to keep clear of Furlong's checkpoints.
+The first version of the second change multiplied entries from the checkpoint too, and could request terabytes and abort every start. A
+review found that, and the growth is now capped by the rest of the log. The gains of the second and third were not timed apart. The row limit became 400,000, to keep clear of Furlong's checkpoints.
 
 A plain lower limit has a flaw: after a restart the whole replayed log is one checkpoint, and the node would refuse its first
 call until that had finished. So each checkpoint leaves the next at least `checkpoint_bytes`, and replayed rows do not count. The
 price is that a second crash during that checkpoint replays up to 80 MiB more: 2.7 s in one such run.
+
+## The target is still missed
+
+At the limit of the backlog, with rows of 4 KiB:
+
+| Build | Seconds to the first commit |
+|---|---|
+| With all four changes, and `checkpoint_bytes` of 64 MiB | 3.3, 1.4, 1.1, 1.1, 1.2, 1.1, 1.5 |
+| 202fbaa, beside two other measurements | 3.7, 4.4, 3.5; with rows of 100 bytes 4.9, 2.8, 1.0 |
+| 202fbaa, by itself | 4.1, 3.5, 3.8, 3.9, 4.4, 1.4; with rows of 100 bytes 1.2, 4.4, 1.7 |
+| The same with `MIMALLOC_ALLOW_THP=0` | 1.0, 2.2, 1.1, 1.1, 1.5 |
+
+I first took the 3.3 s for contention on the disk. It is a second mode: recovery ends after 1.0 to 1.1 s in every traced run, and then the
+new leader answers no ping for over 2 s, which is when it builds its row cache. The last row points to huge pages, either their faults
+in this virtual machine or the heap thread's collapse of a heap that has just passed its threshold. The runs did not alternate. The next
+thing to try is to start huge pages only some seconds after the process.
 
 ## What it costs
 

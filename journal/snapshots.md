@@ -39,3 +39,23 @@ Both were found by reading, and have tests.
 - Balancing could pass on the leadership in the middle of a transfer, once a minute. It now waits.
 
 A crash or a graceful stop of either end still starts the snapshot again.
+
+## Tests
+
+Six rules were removed in turn. The tests missed three at first: the `Insert`, the release of passed entries, and a special case for
+patches of absent rows. The last was unnecessary and is gone. For the others, the harness now shows a checkpoint in the store before
+it reports it, as the real store does, and varies where the recipient's jobs end.
+
+## State larger than memory
+
+Each node had an `RLIMIT_DATA` of 1 GiB, which counts its private writable mappings, touched or not, and not the page cache.
+
+| Run | Result |
+|---|---|
+| 2 GiB, loaded at full speed | Passed, with a peak of 578 MiB resident. |
+| 4 GiB, loaded at full speed, on cores shared with two other clusters | **Two nodes ran out of memory,** after about 3 GiB. A backlog is held as entries, as cached rows and as a checkpoint's rows, and lagging followers add up to 384 MiB. That is the probable cause; it was not traced. |
+| 4 GiB, loaded at 24 MiB/s, then moved under 6.8 MB/s of writes | Passed, with 593 MiB. The move took 151 s, in which 1 GB was written. |
+| Then a follower was killed under that load | **The leader ran out of memory.** It keeps up to 256 MiB of entries for a replica that is down. |
+
+None of these limits depends on the size of the state, but they add up to more than 1 GiB, and no setting lowers them all. One budget
+for a node's memory would be the next step.
