@@ -133,6 +133,12 @@ build logged each iteration and log sync above 6 ms, and each node's time by pha
 | 12 | The leader of the most popular right stalled for 7 to 11 ms each second, to trim history | At most 1,024 changes at a time, prefetched | That stall no longer appears |
 | 13 | Prepared rows and results entered an ordered index that only a new leader's scan had needed: 0.7% of the profile. Seeds took 0.3%, and a node's own messages were not prefetched | The index is dropped when nothing scans; seeds come in blocks; own messages go in groups; `Reply` shrank from 240 bytes | The first two left the profile. The rest is below the noise |
 
+The search for the highest rate was far noisier than those fixed rates: 96,000 to 283,000/s in five rounds, against 48,000
+to 192,000/s in three for a982ed8, which won one of them. The nodes' logs of the three worst rounds were not kept. Round 10
+adds a second shedding about 25 s after the first, so it may have caused a failed trial. In the two rounds whose logs were
+read, the trials that contained one passed. PostgreSQL gained from settings that the comparison had lacked: 3,072 workers
+were its best in three of five rounds.
+
 A busy node now also hands its batch to the log thread before it writes its sockets. That was not measured alone.
 
 ### What failed, and wrong guesses
