@@ -241,6 +241,10 @@ history was judged again.
 | 14 against 16 | 7,037 | Two link acceptors were on the other side, which is a documented limit |
 | 3% packet loss for 10 s | 1,018 | Hot commits fell from 480 a second to between 2 and 270 |
 
+**The same plan at c21b605,** after the last change of behavior: 303,002 operations, 152,563 linked members, and no violation in any of
+the 17 checks. The hot object's gap was 78 ms after a kill, 1,146 ms after a pause, and 953 and 1,355 ms after the two cuts. One move
+paused it for 236 ms, against a target of 200.
+
 **The simulated clients of the peak scenario** were compared with `crates/client` and the server. Both changes are faithful. The real
 client never sends a second copy to a node that has one, and the server writes each connection once per flush. Up to 20 responses
 the model charges more frames than 20 clients would cause, and it charges one for each request, which real clients share. It is

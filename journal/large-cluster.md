@@ -94,7 +94,7 @@ The gain is headroom for the four times as many client requests that the hot lea
 With four nodes on each of those machines, the same load gave 82 / 315 ms. The hot leader shared its core with replicas
 of its own acceptors.
 
-## What sets the limit now
+## What set the limit after that
 
 At 50,000/s on 600 machines, over 10 minutes, hot purchases took 67 / 251 ms. Within a typical second their p99 was about
 135 ms; the rest comes from stalls of 300 to 670 ms, in most minutes, which we did not trace. The hot leader's
@@ -116,10 +116,29 @@ hot leader (6 s, then 1 s after the fixes in [simulator-bugs.md](simulator-bugs.
 15 s and 17 s more at its end). In the first partition the other turns of the hot timeline recovered within about 6 s, so the
 leader was available and its queue was not.
 
+## After the work on backlogs
+
+[backlogs.md](backlogs.md) traces the partition. The same machines then ran 4 minutes at c21b605, which also has other changes to
+checkpoints and threads, so no gain here belongs to one change. The host took 2% of the hot leader's core instead of 23%.
+
+| 50,000/s | 2d529ca | c21b605 |
+|---|---|---|
+| Hot purchase p50 / p99 ms | 67 / 251 | 58 / 131 |
+| Turns of the hot timeline | 20 / 75 | 12 / 43 |
+| One timeline | 5.6 / 34 | 6.2 / 39 |
+| The hot leader's idle time; bytes to peers | 6%; 4.4 MB/s | 31%; 1.3 MB/s |
+| Slow hot purchases after a partition | 15 to 35 s | 2.7 s |
+
+At 31,000/s a hot purchase took 37 / 62 ms, and queries were the slowest kind. At 250,000/s a transaction cost a third of the CPU time
+that it cost at 50,000/s, because frames and syncs began to be shared.
+
+**A spike that was not ours.** On 158 machines every latency tripled for 200 ms, every 2 s. We suspected the trimming of row history,
+which has that period, and then TCP keepalives. A machine without any Vatline process received the same 1,250 segments every 2 s: the
+tunnels' own probes, in step on all machines. That probably also explains the poor figure for 100 nodes.
+
 ## What to try next
 
-1. Add a partition that spreads link by link to the peak scenario, and a leader that returns. Suspects are retried members,
-   which are not linked, so one unreachable participant costs their batch 450 ms; and acceptors or aggregators among the 10.
-2. Send amendments as differences.
-3. Have clients keep a minimum distance between frames to a saturated node.
-4. Trace the stalls of the 10-minute run. The hot leader's checkpoints are the first suspect.
+1. Queries of a hot row. They wait for its prepared batch, and probably most then restart once.
+2. Route requests around a cut link between nodes that share no timeline. Such calls probably were the slowest of the partition.
+3. Have clients keep a minimum distance between frames to a saturated node, such as the leader of the most popular right.
+4. Survive packet loss, for example by sending a late member again through a second aggregator.

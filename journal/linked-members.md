@@ -82,6 +82,7 @@ moved,** although the simulator had promised a third less. The hot leader was sa
 
 ## What to try next
 
-- Send an amendment as a difference from the prepared work. The hot leader's 4.4 MB/s would fall to about a third.
+Amendments have since become patches, and timeouts follow the queue; see [backlogs.md](backlogs.md).
+
 - Let aggregators take turns by the hybrid clock, so that one holds a member for 2 ms instead of 5.
 - Let acceptors accept batches in order, so that the next need not wait for a decision. That saves about half a period.
