@@ -177,3 +177,19 @@ A busy node now also hands its batch to the log thread before it writes its sock
   generator's own queue, whose slots are held by calls that wait to be repeated; the node's part was not measured.
 - The verification query still costs 70 to 130 µs per right. By its code it runs four times, once after each of three
   fetch rounds, and possibly again in the background lane. It could read its root's rows without a round.
+
+## The comparison on a busy and on an idle machine
+
+Five rounds ran beside builds and simulations on the other 16 cores and the same disk. The last two were added after seeing the spread.
+
+| Round | Vatline (d9bd743) | PostgreSQL 18.6 | Ratio | Earlier Vatline (a982ed8) |
+|---|---|---|---|---|
+| 1 | 208,879 | 143,065 | 1.46 | 47,817 |
+| 2 | 95,792 | 156,044 | 0.61 | 191,609 |
+| 3 | 160,933 | 191,328 | 0.84 | 113,780 |
+| 4 | 282,873 | 143,771 | 1.97 | Not run |
+| 5 | 259,494 | 150,626 | 1.72 | Not run |
+| **Median** | **208,879** | **150,626** | **1.39** | **113,780** |
+
+We then ran three rounds of the same code on the idle machine, and `docs/performance.md` has those: 1.27, 1.69 and 1.65 times. So
+other jobs explain the two rounds below 1, but not all of the spread, which also moved PostgreSQL by 29%.

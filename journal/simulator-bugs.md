@@ -50,7 +50,8 @@ Seeds 200,000 to 299,999 ran on 345c6ce in 397 s. None gave a wrong answer, and 
   tombstone as a vote is safe from four voters to three, and unsafe from three to two. So a membership now carries the term of
   the leader that proposed it. Equal content then means the same entry, and a replica that holds it commits it.
 
-With both fixes, seeds 500,000 to 599,999 all passed on the code of 88fb184, in 383 s.
+With both fixes, seeds 500,000 to 599,999 all passed on the code of 88fb184, in 383 s. Seeds 800,000 to 899,999 all passed on the
+code of c21b605, in 467 s.
 
 ## Stalls of a hot cell after a lost majority
 
