@@ -7,9 +7,7 @@ use rustc_hash::FxHashMap;
 use vatline_commit::{CommitMessage, QUORUM_SIZE};
 use vatline_model::{Epoch, NodeId, TimelineId};
 
-use super::{
-    ANNOUNCEMENT_INTERVAL, ANNOUNCEMENT_LIFETIME, Aggregation, Announcement, MAX_FORWARDING_INTERVAL, Progress,
-};
+use super::{ANNOUNCEMENT_INTERVAL, Aggregation, Announcement, MAX_FORWARDING_INTERVAL, Progress};
 use crate::{
     Host,
     executor::choose_link_acceptors,
@@ -23,10 +21,10 @@ use crate::{
 const RATE_WINDOW: Duration = Duration::from_millis(50);
 /// In members per second. Above it, the prepares of an ordinary batch share frames, and linked members would not.
 const MAX_LINKED_RATE_PER_NODE: u32 = 50;
-/// After this time without many requests, a timeline makes a last announcement, without acceptors.
-const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
 /// How long that rate must last. The burst after a failover is when links are most needed.
 const MIN_DENSE_TIME: Duration = Duration::from_millis(500);
+/// After this time without many requests, a timeline makes a last announcement, without acceptors.
+const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
 const LINK_SUSPENSION_TIME: Duration = Duration::from_secs(10);
 /// The forwarding interval, in commits of the leader.
 const FORWARDING_COMMIT_COUNT: u32 = 3;
@@ -247,15 +245,12 @@ impl Shared {
     }
 
     fn get_announcer(&mut self, host: &Host, timeline: TimelineId) -> &mut Announcer {
-        let Aggregation { announcers, announcements, .. } = &mut self.aggregation;
-        announcers.entry(timeline).or_insert_with(|| {
+        // The aggregators of an earlier leader stay, so that the requests that they hold are not repeated.
+        let inherited = self.aggregation.get_announcement(host, timeline).map(|last| last.aggregators.clone());
+        self.aggregation.announcers.entry(timeline).or_insert_with(|| {
             self.timers.schedule(host.now.monotonic, self.settings.probe_delay / 10, Timer::CheckAggregators(timeline));
-            // The aggregators of an earlier leader stay, so that the requests that they hold are not repeated.
-            let last =
-                announcements.get(&timeline).filter(|(_, time)| host.now.monotonic < *time + ANNOUNCEMENT_LIFETIME);
-            let inherited = last.into_iter().flat_map(|(last, _)| &last.aggregators);
             Announcer {
-                aggregators: inherited.map(|&node| (node, Aggregator::default())).collect(),
+                aggregators: inherited.into_iter().flatten().map(|node| (node, Aggregator::default())).collect(),
                 busy_at: host.now.monotonic,
                 links_suspended_until: Duration::ZERO,
                 dense_since: None,
@@ -281,9 +276,10 @@ impl Shared {
         let is_dense = announcer.dense_since.is_some_and(|time| now >= time + MIN_DENSE_TIME);
         let (aggregators, progress) = (announcer.list_confirmed_aggregators(), announcer.progress);
         let forwarding_interval = (announcer.commit_time * FORWARDING_COMMIT_COUNT).min(MAX_FORWARDING_INTERVAL);
-        let is_linking = now <= announcer.busy_at + MAX_QUIET_TIME && now >= announcer.links_suspended_until;
+        let is_linking =
+            !is_dense && now <= announcer.busy_at + MAX_QUIET_TIME && now >= announcer.links_suspended_until;
 
-        let link_acceptors = if is_dense || !is_linking {
+        let link_acceptors = if !is_linking {
             None
         } else {
             let previous = last.and_then(|last| last.link_acceptors);

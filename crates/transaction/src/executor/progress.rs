@@ -17,7 +17,7 @@ pub(crate) fn get_link_timeout(settings: &Settings) -> Duration {
 }
 
 /// Returns the time without a commit after which a queue is stalled.
-pub(super) fn get_stall_timeout(settings: &Settings) -> Duration {
+fn get_stall_timeout(settings: &Settings) -> Duration {
     settings.recovery_timeout * 3 / 4
 }
 
