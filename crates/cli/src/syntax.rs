@@ -4,8 +4,7 @@ use anyhow::{Context, bail};
 use serde_json::{Value as Json, json};
 use vatline_client::{Value, parse_token};
 use vatline_model::Token;
-
-const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
+use vatline_value::check_number_literals;
 
 /// Parses a token, or the `{"$ref": ...}` of a result.
 pub fn parse_reference(text: &str) -> anyhow::Result<Token> {
@@ -27,15 +26,16 @@ pub fn parse_argument(text: &str) -> anyhow::Result<Value> {
             json!({"$bigint": digits})
         }
         _ if text.starts_with(['{', '[']) => {
-            json5::from_str(text).context("invalid JSON5; put a string that starts with a bracket in double quotes")?
+            let json = json5::from_str(text)
+                .context("invalid JSON5; put a string that starts with a bracket in double quotes")?;
+            check_number_literals(text.as_bytes())?;
+            json
         }
         _ => match serde_json::from_str(text) {
-            Ok(Json::Number(number))
-                if is_integer(text) && number.as_f64().unwrap_or(0.0).abs() > MAX_SAFE_INTEGER as f64 =>
-            {
+            Ok(Json::Number(_)) if check_number_literals(text.as_bytes()).is_err() => {
                 bail!("the integer is too large for a number; append n for a bigint, or put it in double quotes")
             }
-            Ok(json) => json,
+            Ok(json) => check_number_literals(text.as_bytes()).map(|()| json)?,
             Err(_) => text.into(),
         },
     };
@@ -93,7 +93,14 @@ mod tests {
     #[test]
     fn refuses_what_would_change_silently() {
         let token = build_token_text();
-        for text in ["9007199254740993", &format!("{{title: '{token}'"), &token[..token.len() - 2]] {
+        for text in [
+            "9007199254740993",
+            "{id: 9007199254740993}",
+            " [18446744073709551617]",
+            "[NaN]",
+            &format!("{{title: '{token}'"),
+            &token[..token.len() - 2],
+        ] {
             let message = format!("{:#}", parse_argument(text).unwrap_err());
             assert!(!message.contains(&token[..20]), "{message}");
         }

@@ -172,7 +172,10 @@ async fn inspect_object(
     Path((timeline, object)): Path<(TimelineId, String)>,
     Query(selection): Query<EntrySelection>,
 ) -> ApiResult {
-    let start = selection.start.map_or(Some(Value::Undefined), |start| Value::from_json(&start.parse().ok()?).ok());
+    let start = selection.start.map_or(Some(Value::Undefined), |start| {
+        let json = start.parse().ok()?;
+        vatline_value::check_number_literals(start.as_bytes()).and_then(|()| Value::from_json(&json)).ok()
+    });
     let start = start.and_then(|start| start.encode().ok()).ok_or_else(|| {
         ApiError(Failure::new(ErrorCode::InvalidRequest, "start must be a string or a number in JSON"))
     })?;

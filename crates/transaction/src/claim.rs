@@ -105,8 +105,19 @@ pub(crate) fn get_inbox_key(source: TimelineId) -> Key {
     Key::new(KeySpace::Inbox).with_suffix(&source.0.to_be_bytes())
 }
 
-pub(crate) fn digest_request(invocation: &Invocation) -> Digest {
-    let Invocation { target, method, arguments, .. } = invocation;
+/// Ignores the order of the members of objects, which many JSON libraries do not keep.
+fn digest_request(invocation: &Invocation) -> Digest {
+    // Arguments in the format of another engine, such as the simulator's, are compared as they are.
+    let key = vatline_value::build_comparison_key(&invocation.arguments);
+    digest_call(invocation, key.as_deref().unwrap_or(&invocation.arguments))
+}
+
+/// Returns true if `invocation` repeats the call with `digest`. Release 0.1.0 digested the arguments as they were sent.
+pub(crate) fn is_same_request(digest: Digest, invocation: &Invocation) -> bool {
+    digest == digest_request(invocation) || digest == digest_call(invocation, &invocation.arguments)
+}
+
+fn digest_call(Invocation { target, method, .. }: &Invocation, arguments: &[u8]) -> Digest {
     let facet = target.facet.map_or(0, |facet| facet.0.get()).to_le_bytes();
     Digest::compute([&target.object.0[..], &facet, method.as_bytes(), arguments].map(Some))
 }
@@ -135,4 +146,29 @@ pub(crate) fn execute_turn(
         return (Execution::DeployMissing(required_deploy), workspace);
     }
     (engine.execute(invocation, &mut turn), workspace)
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{ClassId, InvocationKind, ObjectId, Reference};
+
+    use super::*;
+
+    fn build_invocation(arguments: &'static [u8]) -> Invocation {
+        let target = Reference { timeline: TimelineId(1), object: ObjectId([2; 12]), class: ClassId(3), facet: None };
+        let (method, arguments) = ("buy".into(), arguments.into());
+        Invocation { kind: InvocationKind::Call, target, method, arguments, wall_time_ms: 0, seed: [0; 16] }
+    }
+
+    #[test]
+    fn repeat_matches_in_any_member_order_and_against_a_digest_of_the_first_release() {
+        // [{b: 1, a: 2}], [{a: 2, b: 1}] and [{a: 1, b: 2}].
+        let [original, reordered, changed] =
+            [b"\x21\x32\x41b\x81\x41a\x82", b"\x21\x32\x41a\x82\x41b\x81", b"\x21\x32\x41a\x81\x41b\x82"]
+                .map(|arguments| build_invocation(arguments));
+        let released_digest = Digest::compute([&[2; 12][..], &[0; 8], b"buy", &original.arguments].map(Some));
+        assert!(is_same_request(released_digest, &original) && !is_same_request(released_digest, &changed));
+        let digest = digest_request(&original);
+        assert!(is_same_request(digest, &reordered) && !is_same_request(digest, &changed));
+    }
 }

@@ -15,6 +15,11 @@ pub enum ValueError {
     TooLarge { byte_count: usize },
     #[error("bigint exceeds max_bigint_bytes={MAX_BIGINT_BYTES}")]
     BigIntTooLarge,
+    #[error(
+        "the number at offset={offset} cannot be kept exactly: write a large integer as a string or as \
+         {{\"$bigint\": \"digits\"}}, and NaN or an infinity with the tag $number"
+    )]
+    InexactNumber { offset: usize },
     #[error("arguments must be an array")]
     ArgumentsNotArray,
     #[error("invalid {tag} value: expected {expected}")]

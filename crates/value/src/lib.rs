@@ -23,8 +23,10 @@
 //! - Outside the cluster a value holds tokens and no references. Inside, it holds references and no tokens.
 //! - No error message contains a token or any other part of a value.
 
+mod comparison;
 mod error;
 mod json;
+mod literals;
 mod reader;
 mod tag;
 mod text;
@@ -33,7 +35,9 @@ mod transaction_id;
 mod value;
 mod writer;
 
+pub use comparison::build_comparison_key;
 pub use error::ValueError;
+pub use literals::check_number_literals;
 pub use num_bigint::{BigInt, Sign};
 pub use reader::{Item, Reader, validate_value, visit_references};
 pub use text::Text;

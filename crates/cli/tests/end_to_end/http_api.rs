@@ -153,3 +153,16 @@ fn a_lost_majority_is_never_answered_as_final() {
     wait_until(|| cluster.post(leader, "/v1/call", deposit.clone()).0 == 200);
     assert_eq!(cluster.run(&["query", &account, "getBalance"]), "5");
 }
+
+#[test]
+fn member_order_does_not_distinguish_repeats_and_no_integer_is_rounded() {
+    let cluster = TestCluster::start(1);
+    let root = cluster.deploy_bank();
+    let echo = |value| cluster.post(1, "/v1/call", json!({"ref": root, "method": "echo", "args": [value], "id": "a"}));
+    let first = echo(json!({"y": 1, "x": {"b": 2, "a": 3}}));
+    assert_eq!(echo(json!({"x": {"a": 3, "b": 2}, "y": 1})), (200, first.1));
+    assert_error(echo(json!({"x": {"a": 2, "b": 3}, "y": 1})), 400, "id_reused");
+
+    assert_error(cluster.call(1, &root, "echo", json!([{"id": 9007199254740993_u64}])), 400, "invalid_request");
+    cluster.assert_failure(&["call", "root", "echo", "{id: 9007199254740993}"], "cannot be kept exactly");
+}

@@ -9,7 +9,7 @@ use std::{cell::Cell, fmt};
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value as Json};
 use vatline_model::{ErrorCode, Failure};
-use vatline_value::MAX_DEPTH;
+use vatline_value::{MAX_DEPTH, check_number_literals};
 
 pub const MAX_VALUE_COUNT: usize = 1 << 21;
 
@@ -17,7 +17,7 @@ pub fn parse_json(bytes: &[u8]) -> Result<Json, Failure> {
     let value_count = Cell::new(0);
     let mut deserializer = serde_json::Deserializer::from_slice(bytes);
     let result = TreeBuilder { value_count: &value_count }.deserialize(&mut deserializer);
-    result.and_then(|json| deserializer.end().map(|()| json)).map_err(|error| {
+    let json = result.and_then(|json| deserializer.end().map(|()| json)).map_err(|error| {
         if value_count.get() > MAX_VALUE_COUNT {
             Failure::new(ErrorCode::LimitExceeded, format!("the body exceeds max_value_count={MAX_VALUE_COUNT}"))
         } else if error.to_string().starts_with("recursion limit") {
@@ -26,7 +26,9 @@ pub fn parse_json(bytes: &[u8]) -> Result<Json, Failure> {
         } else {
             Failure::new(ErrorCode::InvalidRequest, format!("the body is not valid JSON: {error}"))
         }
-    })
+    })?;
+    check_number_literals(bytes)?;
+    Ok(json)
 }
 
 #[derive(Clone, Copy)]
@@ -88,7 +90,7 @@ mod tests {
 
     #[test]
     fn parses_every_type_and_refuses_trailing_text() {
-        let document = json!({"b": [null, true, -1, u64::MAX, 0.1, "é\n"], "a": {}});
+        let document = json!({"b": [null, true, -1, 10_u64.pow(19), 0.1, "é\n"], "a": {}});
         assert_eq!(parse_json(document.to_string().as_bytes()), Ok(document));
         assert_eq!(parse_json(b"{} {}").unwrap_err().code, ErrorCode::InvalidRequest);
     }

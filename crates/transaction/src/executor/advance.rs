@@ -9,7 +9,7 @@ use super::{Phase, Transaction, acceptors::Preference, answers::Durability, atte
 use crate::{
     Host, Output, Transactions,
     cells::{Fetched, RowBase, RowWork, Work, Works, Workspace},
-    claim::{Claim, Retention, digest_request, execute_turn},
+    claim::{Claim, Retention, execute_turn, is_same_request},
     leader::Freshness,
     outcomes::{OutcomeId, Outcomes, Verdict},
     router::Health,
@@ -224,7 +224,7 @@ fn read_recorded_answer(
     }
     let stored = outcomes.find_result(&id);
     let first_request = stored.as_ref().and_then(|stored| stored.request).or(outcome.request);
-    if first_request.is_some_and(|digest| digest != digest_request(&transaction.invocation)) {
+    if first_request.is_some_and(|digest| !is_same_request(digest, &transaction.invocation)) {
         let message = "the id was first used with another reference, method or arguments";
         return Some(ResponseBody::Refused(Failure::new(ErrorCode::IdReused, message)));
     }
