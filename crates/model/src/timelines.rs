@@ -3,9 +3,11 @@
 //!
 //! Followers know nothing of transactions. Everything that must survive a leader is a row.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorCode, Key, NodeId, ObjectId, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp};
+use crate::{ErrorCode, Key, NodeId, Now, ObjectId, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp};
 
 /// Identifies one period of leadership. It is unique and increasing within a timeline: the log index of an entry that
 /// the leader committed before it began to serve.
@@ -118,6 +120,11 @@ pub trait Timelines {
 
     /// Returns true if the failure detector watches `node` and currently suspects it.
     fn is_suspected(&self, node: NodeId) -> bool;
+
+    /// Returns the time since the Unix epoch: `now.wall`, unless the clocks of the peers show that it is wrong.
+    fn get_wall_time(&self, now: Now) -> Duration {
+        now.wall
+    }
 
     /// Transfers the leadership of `timeline`, if another replica can take it now.
     fn request_handover(&mut self, _timeline: TimelineId) {}

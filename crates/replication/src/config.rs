@@ -16,6 +16,8 @@ pub struct Config {
     pub tick_interval: Duration,
     /// A peer is suspected at this many ticks without a message. Default 4, minimum 3.
     pub suspicion_tick_count: u32,
+    /// A wall clock that differs by more from those of a majority of the peers is ignored. Default 100 ms.
+    pub max_clock_error: Duration,
     /// The delay between the campaigns of successive voters, and the base of the retry backoff. Default 120 ms.
     pub election_delay: Duration,
     /// A node whose log has not synced for this long gives up its leaderships and is suspected. Default 1.25 s.
@@ -65,6 +67,7 @@ impl Config {
             is_disk_copied: false,
             tick_interval: Duration::from_millis(250),
             suspicion_tick_count: 4,
+            max_clock_error: Duration::from_millis(100),
             election_delay: Duration::from_millis(120),
             disk_stall_timeout: Duration::from_millis(1250),
             deferred_batch_delay: Duration::from_millis(400),

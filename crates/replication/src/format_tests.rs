@@ -84,6 +84,7 @@ fn build_messages() -> Vec<NodeMessage> {
         is_starting: false,
         is_stopping: false,
         is_watching: true,
+        clock: Default::default(),
     };
     let header =
         Some(SnapshotHeader { leader_term: 5, recipient: MEMBER, state: AppliedState::new(build_membership()) });

@@ -15,6 +15,7 @@
 //! a new leader builds that cache from its entries.
 
 mod checkpoint_job;
+mod cluster_clock;
 mod config;
 mod context;
 mod entry;

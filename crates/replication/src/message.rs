@@ -10,6 +10,7 @@ use vatline_model::{TimelineId, append_encoded};
 
 use crate::{
     Incarnation, Member, Membership,
+    cluster_clock::ClockSample,
     entry_log::AppliedState,
     identity::{Boot, Witness},
 };
@@ -288,6 +289,7 @@ pub(crate) struct Heartbeat {
     pub is_stopping: bool,
     /// The sender watches the recipient, and needs its heartbeats.
     pub is_watching: bool,
+    pub clock: ClockSample,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

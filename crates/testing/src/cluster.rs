@@ -98,13 +98,16 @@ impl Cluster {
                 failure_domain: String::new(),
             }
         };
+        let mut settings = Settings::default();
+        // All nodes share one wall clock, whose steps must take effect before the next heartbeat.
+        settings.replication.max_clock_error = Duration::MAX;
         let config = Config {
             node_id: id,
             initial_members: (1..=self.machines.len() as u32).map(describe_member).collect(),
             last_known_members: Vec::new(),
             cluster_key: self.key.clone(),
             seed: self.rng.random(),
-            settings: Settings::default(),
+            settings,
         };
         let (now, log_options) = (self.now, LogOptions::for_simulation(self.rng.random()));
         let [inline_engine, background_engine] = [Lane::Inline, Lane::Background].map(|lane| self.create_engine(lane));

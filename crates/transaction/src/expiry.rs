@@ -23,7 +23,10 @@ impl Transactions {
         let expiry =
             self.expiry.get_or_insert(Expiry { started: host.now, timeline: TimelineId(0), start: Key::default() });
         // A wall clock that steps forwards must not expire results early.
-        let wall = host.now.wall.min(expiry.started.wall + (host.now.monotonic - expiry.started.monotonic));
+        let wall = host
+            .timelines
+            .get_wall_time(host.now)
+            .min(expiry.started.wall + (host.now.monotonic - expiry.started.monotonic));
         let cutoff_ms = wall.saturating_sub(retention).as_millis() as u64;
         let start = std::mem::take(&mut expiry.start);
         let leader = self.leaders.get_mut(&expiry.timeline);

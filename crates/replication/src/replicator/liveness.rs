@@ -9,6 +9,7 @@ use vatline_model::{NodeId, Now, TimelineId};
 
 use super::Replicator;
 use crate::{
+    cluster_clock::ClusterClock,
     identity::BootHistory,
     message::{Heartbeat, NodeMessage},
     record::{FORMAT_VERSION, Record},
@@ -22,6 +23,7 @@ const INQUIRIES_PER_TICK: usize = 8;
 #[derive(Default)]
 pub(super) struct Liveness {
     pub next_tick_time: Duration,
+    pub clock: ClusterClock,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
     inquiry_backlog: Vec<TimelineId>,
@@ -61,6 +63,7 @@ impl Replicator {
             is_starting: !context.is_ready,
             is_stopping: context.is_stopping,
             is_watching: peer.is_watched,
+            clock: self.liveness.clock.create_sample(node),
         };
         context.outbox.send_message_after(self.boot_sequence, node, NodeMessage::Heartbeat(Box::new(heartbeat)));
     }
@@ -86,6 +89,10 @@ impl Replicator {
         let was_heard = context.peers.get(sender).is_none_or(|peer| context.peers.is_heard(peer));
         let peer = context.peers.get_or_insert(sender, &mut context.rng);
         let is_new_boot = peer.boot != Some(heartbeat.boot);
+        self.liveness.clock.record_sample(sender, heartbeat.clock);
+        if is_new_boot {
+            self.liveness.clock.count_votes(context.config.max_clock_error);
+        }
         if is_new_boot && heartbeat.echo != peer.challenge {
             return self.send_heartbeat(sender, Some(heartbeat.challenge));
         }
@@ -181,6 +188,8 @@ impl Replicator {
             self.unwatch_unrelated_peers();
         }
         self.context.outbox.handle_tick();
+        self.liveness.clock.expire_samples(self.context.config.suspicion_tick_count);
+        self.liveness.clock.count_votes(self.context.config.max_clock_error);
         self.update_own_health();
         for node in self.get_heartbeat_peers() {
             let peer = self.context.peers.get_mut(node).expect("a heartbeat peer exists");

@@ -59,6 +59,7 @@ pub struct Replicator {
 
 impl Replicator {
     fn begin_input(&mut self, now: Now) {
+        self.liveness.clock.now = now;
         let context = &mut self.context;
         context.now = now.monotonic;
         if !context.deposed_leaders.is_empty() && context.events.is_empty() {

@@ -1,8 +1,10 @@
 //! The [`Timelines`] interface of a leader.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use vatline_model::{
-    BatchNumber, Key, LeaderStatus, NodeId, Row, RowAddress, Scan, ScanPage, TimelineId, Timelines, Timestamp,
+    BatchNumber, Key, LeaderStatus, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timelines, Timestamp,
     TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
@@ -125,6 +127,10 @@ impl Timelines for Replicator {
     }
 
     /// A node suspects itself while its disk is stalled.
+    fn get_wall_time(&self, now: Now) -> Duration {
+        self.liveness.clock.get_wall_time(now, self.context.config.max_clock_error)
+    }
+
     fn is_suspected(&self, node: NodeId) -> bool {
         self.context.peers.is_suspected(node) || (self.context.is_disk_stalled && node == self.context.config.node)
     }

@@ -156,3 +156,25 @@ fn distant_timer_fires_soon_after_a_clock_step_makes_it_due() -> TestResult {
     assert_eq!(get_length(&mut simulation, B, 1)?, 1);
     simulation.verify()
 }
+
+#[test]
+fn wrong_clock_of_the_leader_makes_a_timer_neither_early_nor_late() -> TestResult {
+    let error = Duration::from_secs(2 * 86_400);
+    for wrong_origin in [WALL_CLOCK_ORIGIN - error, WALL_CLOCK_ORIGIN + error] {
+        for [origin_at_send, later_origin] in [[wrong_origin, WALL_CLOCK_ORIGIN], [WALL_CLOCK_ORIGIN, wrong_origin]] {
+            let mut simulation = start_cluster()?;
+            let leader = simulation.find_leader(A)?;
+            simulation.set_wall_clock_origin(leader, origin_at_send);
+            let send = create_send(&mut simulation, B, 30_000, &[]);
+            let (_, task) = simulation.submit_call(A, vec![send]);
+            expect_commit(&mut simulation, task)?;
+            simulation.set_wall_clock_origin(leader, later_origin);
+            for (duration_s, expected) in [(29, 0), (2, 1)] {
+                simulation.run_for(Duration::from_secs(duration_s))?;
+                assert_eq!(get_length(&mut simulation, B, 1)?, expected);
+            }
+            simulation.verify()?;
+        }
+    }
+    Ok(())
+}

@@ -182,7 +182,7 @@ impl Transactions {
         self.executor.argument_bytes += arguments.len();
         let mut seed = [0; 16];
         self.executor.seeds.read_exact(&mut seed).expect("the output of BLAKE3 is endless");
-        let wall_time_ms = host.now.wall.as_millis() as u64;
+        let wall_time_ms = host.timelines.get_wall_time(host.now).as_millis() as u64;
         let transaction = Transaction {
             id: self.executor.create_task_id(),
             priority: self.shared.create_attempt_id(host.now),

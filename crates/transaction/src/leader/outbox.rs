@@ -211,7 +211,8 @@ impl Leader {
         if self.next_timer_ms.is_none_or(|next_ms| due_ms < next_ms) {
             self.next_timer_ms = Some(due_ms);
             // Deadlines are rounded up in proportion to their distance, so this approaches the due time in steps.
-            let delay = (Duration::from_millis(due_ms).saturating_sub(host.now.wall) * 3 / 4).min(MAX_TIMER_SLEEP);
+            let delay = (Duration::from_millis(due_ms).saturating_sub(host.timelines.get_wall_time(host.now)) * 3 / 4)
+                .min(MAX_TIMER_SLEEP);
             self.schedule(shared, host, delay, LeaderTimer::FireTimers(due_ms));
         }
     }
@@ -224,7 +225,8 @@ impl Leader {
             return self.schedule(shared, host, shared.settings.probe_delay, LeaderTimer::FireTimers(scheduled_ms));
         }
         self.next_timer_ms = None;
-        let end = Key::new(KeySpace::Timer).with_suffix(&(host.now.wall.as_millis() as u64 + 1).to_be_bytes());
+        let end = Key::new(KeySpace::Timer)
+            .with_suffix(&(host.timelines.get_wall_time(host.now).as_millis() as u64 + 1).to_be_bytes());
         let scan = Scan::forward(KeyRange { start: Key::new(KeySpace::Timer), end }, MAX_FIRED_TIMERS);
         // The messages become one log entry, which must fit in a frame.
         let rows = host.timelines.scan_page(self.timeline, &scan, MAX_DELIVERY_BYTES).rows;

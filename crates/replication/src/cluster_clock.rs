@@ -1,0 +1,173 @@
+//! The wall time on which timers and the retention of results rely: this node's own, unless a majority of the clocks
+//! that it compares with shows that it is wrong.
+//!
+//! Heartbeats bound each peer's clock from both sides, as in Cristian's algorithm. A delay or a pause only widens the
+//! bounds, so it never makes a right clock look wrong. They are kept relative to the monotonic clock, so a step of this
+//! node's wall clock is outvoted at once.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use vatline_model::{NodeId, Now};
+
+/// The sender's clocks when it created a heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ClockSample {
+    wall_us: i64,
+    monotonic_us: i64,
+    /// A lower bound of the recipient's monotonic clock.
+    recipient_monotonic_us: i64,
+}
+
+/// Bounds of a wall clock minus this node's monotonic clock.
+#[derive(Clone, Copy)]
+struct OffsetBounds {
+    min_us: i64,
+    max_us: i64,
+}
+
+struct PeerClock {
+    wall: OffsetBounds,
+    /// A lower bound of the peer's monotonic clock minus this node's.
+    monotonic_offset_us: i64,
+    silent_tick_count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct ClusterClock {
+    /// The time of the current input.
+    pub now: Now,
+    peers: FxHashMap<NodeId, PeerClock>,
+    /// A majority of the clocks is at least at the minimum, and a majority at most at the maximum.
+    agreed: Option<OffsetBounds>,
+    is_outvoted: bool,
+}
+
+fn convert_to_us(duration: Duration) -> i64 {
+    duration.as_micros() as i64
+}
+
+impl ClusterClock {
+    /// Returns `now.wall`, or the majority's time if the two differ by more than `max_error`.
+    pub fn get_wall_time(&self, now: Now, max_error: Duration) -> Duration {
+        let Some(OffsetBounds { min_us, max_us }) = self.agreed else { return now.wall };
+        let get_time = |offset_us| Duration::from_micros(i64::max(convert_to_us(now.monotonic) + offset_us, 0) as u64);
+        let agreed_time = now.wall.clamp(get_time(min_us), get_time(max_us));
+        if agreed_time.abs_diff(now.wall) > max_error { agreed_time } else { now.wall }
+    }
+
+    pub fn create_sample(&self, recipient: NodeId) -> ClockSample {
+        let monotonic_us = convert_to_us(self.now.monotonic);
+        let recipient_monotonic_us =
+            self.peers.get(&recipient).map_or(0, |peer| monotonic_us + peer.monotonic_offset_us);
+        ClockSample { wall_us: convert_to_us(self.now.wall), monotonic_us, recipient_monotonic_us }
+    }
+
+    /// It takes effect at the next [`Self::count_votes`].
+    pub fn record_sample(&mut self, sender: NodeId, sample: ClockSample) {
+        let now_us = convert_to_us(self.now.monotonic);
+        // The sender's bound can stem from an earlier process of this node.
+        let earliest_sent_us = sample.recipient_monotonic_us.min(now_us);
+        let wall = OffsetBounds { min_us: sample.wall_us - now_us, max_us: sample.wall_us - earliest_sent_us };
+        let peer = PeerClock { wall, monotonic_offset_us: sample.monotonic_us - now_us, silent_tick_count: 0 };
+        self.peers.insert(sender, peer);
+    }
+
+    pub fn expire_samples(&mut self, max_silent_tick_count: u32) {
+        self.peers.retain(|_, peer| {
+            peer.silent_tick_count += 1;
+            peer.silent_tick_count <= max_silent_tick_count
+        });
+    }
+
+    /// The time agreed so far breaks a tie, so of two clocks the one that stepped loses.
+    pub fn count_votes(&mut self, max_error: Duration) {
+        let get_bounds = |wall| {
+            let offset_us = convert_to_us(wall) - convert_to_us(self.now.monotonic);
+            OffsetBounds { min_us: offset_us, max_us: offset_us }
+        };
+        let mut votes: Vec<_> = self.peers.values().map(|peer| peer.wall).chain([get_bounds(self.now.wall)]).collect();
+        if votes.len().is_multiple_of(2) {
+            votes.push(get_bounds(self.get_wall_time(self.now, max_error)));
+        }
+        let median_index = votes.len() / 2;
+        let min_us = votes.select_nth_unstable_by_key(median_index, |vote| vote.min_us).1.min_us;
+        let max_us = votes.select_nth_unstable_by_key(median_index, |vote| vote.max_us).1.max_us;
+        self.agreed = (!self.peers.is_empty()).then_some(OffsetBounds { min_us, max_us });
+
+        let error_us = convert_to_us(self.now.wall) - convert_to_us(self.get_wall_time(self.now, max_error));
+        let was_outvoted = std::mem::replace(&mut self.is_outvoted, error_us != 0);
+        if self.is_outvoted && !was_outvoted {
+            tracing::warn!(
+                error_ms = error_us / 1000,
+                "the wall clock differs from the peers' clocks; using their time"
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: Duration = Duration::from_secs(86_400);
+    const ORIGIN: Duration = Duration::from_secs(1_800_000_000);
+    const MAX_ERROR: Duration = Duration::from_millis(100);
+    const DELAY: Duration = Duration::from_millis(1);
+
+    struct Cluster {
+        time: Duration,
+        clocks: Vec<ClusterClock>,
+    }
+
+    impl Cluster {
+        fn new(node_count: usize) -> Self {
+            Self { time: Duration::ZERO, clocks: (0..node_count).map(|_| ClusterClock::default()).collect() }
+        }
+
+        /// Runs 10 rounds of heartbeats that take `delay`. Returns the largest error of any node after a round.
+        fn exchange_samples(&mut self, origins: &[Duration], delay: Duration) -> Duration {
+            let mut max_error = Duration::ZERO;
+            for _ in 0..10 {
+                let mut samples = Vec::new();
+                for (sender, clock) in self.clocks.iter_mut().enumerate() {
+                    clock.now = Now { monotonic: self.time, wall: origins[sender] + self.time };
+                    let recipients = (0..origins.len()).filter(|&recipient| recipient != sender);
+                    samples.extend(recipients.map(|to| (sender, to, clock.create_sample(NodeId(to as u32)))));
+                }
+                self.time += delay;
+                for (index, clock) in self.clocks.iter_mut().enumerate() {
+                    clock.now = Now { monotonic: self.time, wall: origins[index] + self.time };
+                    for &(sender, _, sample) in samples.iter().filter(|(_, recipient, _)| *recipient == index) {
+                        clock.record_sample(NodeId(sender as u32), sample);
+                    }
+                    clock.count_votes(MAX_ERROR);
+                    max_error = max_error.max(clock.get_wall_time(clock.now, MAX_ERROR).abs_diff(ORIGIN + self.time));
+                }
+            }
+            max_error
+        }
+    }
+
+    #[test]
+    fn clock_that_is_wrong_from_the_start_is_outvoted() {
+        for wrong_origin in [ORIGIN + DAY, ORIGIN - DAY] {
+            assert!(Cluster::new(3).exchange_samples(&[wrong_origin, ORIGIN, ORIGIN], DELAY) <= 2 * DELAY);
+        }
+    }
+
+    #[test]
+    fn of_two_clocks_the_one_that_steps_loses() {
+        for wrong_origin in [ORIGIN + DAY, ORIGIN - DAY] {
+            let mut cluster = Cluster::new(2);
+            cluster.exchange_samples(&[ORIGIN; 2], DELAY);
+            assert!(cluster.exchange_samples(&[wrong_origin, ORIGIN], DELAY) <= 2 * DELAY);
+        }
+    }
+
+    #[test]
+    fn delayed_heartbeats_do_not_change_a_right_clock() {
+        assert_eq!(Cluster::new(3).exchange_samples(&[ORIGIN; 3], Duration::from_secs(60)), Duration::ZERO);
+    }
+}
