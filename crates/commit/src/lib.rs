@@ -23,10 +23,12 @@
 //! - An acceptor that has a record of a member, or has forgotten it, accepts no ballot 0 of its batch.
 
 mod acceptor;
+mod closed;
 mod learner;
 mod messages;
 mod recovery;
 mod site;
+pub mod stream;
 
 pub use acceptor::AcceptorRecord;
 pub use learner::{Conclusion, Learner};

@@ -1,0 +1,164 @@
+//! The branches of streamed attempts that one timeline has prepared.
+//!
+//! Branches of one stream may share cells, so their commits apply in stream order. Each names its predecessor here. That
+//! one was prepared before it was sequenced, so it has been applied exactly when it is no longer prepared.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vatline_model::{TimelineId, Timestamp};
+
+use super::{Envelope, Inquiry, ParticipantMessage, SequencerMessage, Slot, Stream, StreamId};
+use crate::{AttemptId, Gate, closed::ClosedIds};
+
+/// The durable part of a branch's vote.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BranchVote {
+    pub attempt: AttemptId,
+    pub stream: Arc<Stream>,
+    /// Unique in the timeline, and above every commit timestamp that it has applied.
+    pub timestamp: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum ParticipantEffect {
+    Send(Envelope, Gate),
+    /// Delete the branch's record, apply its amended writes, and release its locks.
+    Commit {
+        attempt: AttemptId,
+        slot: Slot,
+        amendment: Option<Bytes>,
+    },
+    /// Delete the branch's record, and release its locks.
+    Abort {
+        attempt: AttemptId,
+    },
+    /// A commit waits for that of `predecessor`, which is chosen and has not arrived.
+    AwaitPredecessor {
+        predecessor: AttemptId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct PreparedBranch {
+    vote: BranchVote,
+    /// The next commit in this timeline, if it has arrived first.
+    successor: Option<(AttemptId, Slot, Option<Bytes>)>,
+}
+
+/// It exists while a branch of the stream is prepared.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct StreamState {
+    vote_timestamps: BTreeSet<Timestamp>,
+    /// The last commit that was applied since this state exists. `None` if an earlier leader may have applied one.
+    applied: Option<Slot>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Participant {
+    timeline: TimelineId,
+    prepared: BTreeMap<AttemptId, PreparedBranch>,
+    streams: BTreeMap<StreamId, StreamState>,
+    closed: ClosedIds,
+}
+
+impl Participant {
+    /// Starts an epoch from the committed log, whose highest clock is `clock`.
+    pub fn new(timeline: TimelineId, clock: Timestamp, votes: impl IntoIterator<Item = BranchVote>) -> Self {
+        let mut participant =
+            Self { timeline, prepared: BTreeMap::new(), streams: BTreeMap::new(), closed: ClosedIds::new(clock) };
+        votes.into_iter().for_each(|vote| participant.insert_branch(vote, None));
+        participant
+    }
+
+    pub fn get_vote(&self, attempt: AttemptId) -> Option<&BranchVote> {
+        self.prepared.get(&attempt).map(|branch| &branch.vote)
+    }
+
+    /// Closes every attempt that started at or before `horizon`. Any value is safe at any time.
+    pub fn raise_horizon(&mut self, horizon: Timestamp) {
+        self.closed.raise_horizon(horizon);
+    }
+
+    /// Returns false if the attempt may have been seen, or if it is unknown how much of `stream` has been applied.
+    pub fn can_prepare(&self, attempt: AttemptId, stream: StreamId) -> bool {
+        !self.prepared.contains_key(&attempt)
+            && !self.closed.contains(attempt)
+            && self.streams.get(&stream).is_none_or(|state| state.applied.is_some())
+    }
+
+    /// The caller stores `vote`, takes the branch's locks, and tells the executor once that is committed. The result is
+    /// the **watermark**: the timeline's rows now include exactly those of the stream's commits that are not above it.
+    pub fn vote_prepared(&mut self, vote: BranchVote) -> Slot {
+        let (attempt, stream) = (vote.attempt, vote.stream.id);
+        assert!(self.can_prepare(attempt, stream), "second vote of timeline={} for attempt={attempt:?}", self.timeline);
+        self.insert_branch(vote, Some(Slot::default()));
+        let StreamState { vote_timestamps, applied } = &self.streams[&stream];
+        let oldest_vote = vote_timestamps.first().map(|&timestamp| Slot { timestamp, index: 0 });
+        oldest_vote.max(*applied).expect("a branch was just inserted")
+    }
+
+    pub fn create_inquiry(&self, attempt: AttemptId) -> Option<Inquiry> {
+        Some(Inquiry { stream: self.get_vote(attempt)?.stream.clone(), attempt, participant: Some(self.timeline) })
+    }
+
+    pub fn handle_message(&mut self, message: ParticipantMessage, effects: &mut Vec<ParticipantEffect>) {
+        match message {
+            ParticipantMessage::Commit { attempt, slot, branch } => {
+                let mut next = Some((attempt, slot, branch.amendment));
+                if let Some(predecessor) = branch.predecessor.and_then(|id| self.prepared.get_mut(&id)) {
+                    predecessor.successor = next;
+                    return effects.push(ParticipantEffect::AwaitPredecessor { predecessor: predecessor.vote.attempt });
+                }
+                while let Some((attempt, slot, amendment)) = next
+                    && let Some(branch) = self.prepared.remove(&attempt)
+                {
+                    effects.push(ParticipantEffect::Commit { attempt, slot, amendment });
+                    self.finish_branch(&branch.vote, Some(slot), effects);
+                    next = branch.successor;
+                }
+            }
+            ParticipantMessage::Abort { attempt } => {
+                self.closed.insert(attempt);
+                if let Some(branch) = self.prepared.remove(&attempt) {
+                    effects.push(ParticipantEffect::Abort { attempt });
+                    self.finish_branch(&branch.vote, None, effects);
+                }
+            }
+            ParticipantMessage::Confirm { stream, attempt, slot } => {
+                if !self.prepared.contains_key(&attempt) {
+                    effects.push(self.report_applied(&stream, slot));
+                }
+            }
+        }
+    }
+
+    fn insert_branch(&mut self, vote: BranchVote, applied: Option<Slot>) {
+        let state =
+            self.streams.entry(vote.stream.id).or_insert(StreamState { vote_timestamps: BTreeSet::new(), applied });
+        state.vote_timestamps.insert(vote.timestamp);
+        self.prepared.insert(vote.attempt, PreparedBranch { vote, successor: None });
+    }
+
+    /// While further branches are prepared, the watermarks of their successors tell the sequencer what is applied.
+    fn finish_branch(&mut self, vote: &BranchVote, slot: Option<Slot>, effects: &mut Vec<ParticipantEffect>) {
+        self.closed.insert(vote.attempt);
+        let state = self.streams.get_mut(&vote.stream.id).expect("a prepared branch has a stream state");
+        state.vote_timestamps.remove(&vote.timestamp);
+        state.applied = slot.or(state.applied);
+        if state.vote_timestamps.is_empty() {
+            let applied = state.applied.filter(|&slot| slot != Slot::default());
+            self.streams.remove(&vote.stream.id);
+            effects.extend(applied.map(|slot| self.report_applied(&vote.stream, slot)));
+        }
+    }
+
+    fn report_applied(&self, stream: &Stream, slot: Slot) -> ParticipantEffect {
+        let message = SequencerMessage::Applied { stream: stream.id, participant: self.timeline, slot };
+        ParticipantEffect::Send(Envelope::Sequencer(stream.sequencer, message), Gate::DeferredCommit)
+    }
+}
