@@ -165,7 +165,7 @@ impl StoreWriter {
 
     fn write_rows(&mut self, nodes: &[NodeId], timeline: TimelineId, rows: &[(Key, Row)]) -> Result<()> {
         let get_row_bytes =
-            |(key, row): &(Key, Row)| size_of::<(TimelineId, Key, Row)>() + key.len() + row.as_bytes().len();
+            |(key, row): &(Key, Row)| size_of::<(TimelineId, Key, Row)>() + key.len() + row.get_byte_count();
         let byte_count: usize = rows.iter().map(get_row_bytes).sum();
         for node in nodes {
             let store = self.stores.get_mut(node).expect("the map has only these nodes");

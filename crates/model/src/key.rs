@@ -154,7 +154,7 @@ impl ScanPage {
         let mut page = Self::default();
         while page.rows.len() < limit as usize && page.byte_count <= max_bytes {
             let Some((key, row)) = rows.next() else { return page };
-            page.byte_count += key.len() + row.as_bytes().len();
+            page.byte_count += key.len() + row.get_byte_count();
             page.rows.push((key, row));
         }
         Self { is_full: true, ..page }

@@ -2,8 +2,14 @@
 //!
 //! The encoding is a sequence of `name_length name value_length value`, sorted by name, with LEB128 lengths. A row
 //! without columns is the same as an absent row.
+//!
+//! In memory, a large row is a list of segments, which its versions share. Changing a column copies only its segment.
+//!
+//! # Invariants
+//! - A segment is the encoding of consecutive columns. One above [`MAX_SEGMENT_BYTES`] has a single column.
+//! - A segmented row has at least two segments, and none is empty.
 
-use std::{cmp::Ordering, fmt};
+use std::{borrow::Cow, cmp::Ordering, fmt, slice, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -11,12 +17,19 @@ use crate::{SmallBytes, prefetch::prefetch_bytes};
 
 /// The maximum encoded size of a row, in bytes.
 pub const MAX_ROW_BYTES: usize = 16 << 20;
+const MAX_SEGMENT_BYTES: usize = 4096;
 const MAX_LENGTH_BYTES: usize = 5;
 const MAX_PREFETCHED_BYTES: usize = 512;
 
 /// An immutable set of columns. Cloning takes constant time. The default is the empty, or absent, row.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub struct Row(SmallBytes);
+#[derive(Clone)]
+pub struct Row(Representation);
+
+#[derive(Clone)]
+enum Representation {
+    Contiguous(SmallBytes),
+    Segmented(Arc<[SmallBytes]>),
+}
 
 /// The content of one cell.
 pub type CellValue = SmallBytes;
@@ -38,7 +51,23 @@ impl Row {
                 _ => return Err(MalformedRow { byte_count: encoded.len() }),
             }
         }
-        Ok(Self(encoded.into()))
+        Ok(Self::from_encoding(encoded))
+    }
+
+    #[inline]
+    fn from_encoding(encoded: &[u8]) -> Self {
+        if encoded.len() <= MAX_SEGMENT_BYTES {
+            Self(Representation::Contiguous(encoded.into()))
+        } else {
+            Self::from_segments(split_segments(encoded).collect())
+        }
+    }
+
+    fn from_segments(mut segments: Vec<SmallBytes>) -> Self {
+        Self(match segments.len() {
+            0 | 1 => Representation::Contiguous(segments.pop().unwrap_or_default()),
+            _ => Representation::Segmented(segments.into()),
+        })
     }
 
     /// Returns a row whose only column has the empty name.
@@ -46,7 +75,7 @@ impl Row {
         let mut prefix = [0; 1 + MAX_LENGTH_BYTES];
         let prefix_length = 1 + encode_length(value.len(), &mut prefix[1..]);
         let prefix = &prefix[..prefix_length];
-        Self(SmallBytes::copy_from_slice(prefix).with_suffix(value))
+        Self(Representation::Contiguous(SmallBytes::copy_from_slice(prefix).with_suffix(value)))
     }
 
     /// Returns the column with the empty name.
@@ -54,14 +83,44 @@ impl Row {
         self.get_column(&[])
     }
 
+    /// Returns the encoding. It copies a segmented row.
     #[inline]
+    pub fn to_bytes(&self) -> Cow<'_, [u8]> {
+        match &self.0 {
+            Representation::Contiguous(encoded) => Cow::Borrowed(encoded),
+            Representation::Segmented(segments) => {
+                Cow::Owned(segments.iter().map(|segment| &**segment).collect::<Vec<_>>().concat())
+            }
+        }
+    }
+
+    /// Returns the encoding of a row with one column.
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+        let [encoded] = self.segments() else { panic!("the row has several segments") };
+        encoded
+    }
+
+    /// Returns the length of the encoding.
+    #[inline]
+    pub fn get_byte_count(&self) -> usize {
+        match &self.0 {
+            Representation::Contiguous(encoded) => encoded.len(),
+            Representation::Segmented(segments) => segments.iter().map(|segment| segment.len()).sum(),
+        }
     }
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        matches!(&self.0, Representation::Contiguous(encoded) if encoded.is_empty())
+    }
+
+    /// Returns at least one segment.
+    #[inline]
+    fn segments(&self) -> &[SmallBytes] {
+        match &self.0 {
+            Representation::Contiguous(encoded) => slice::from_ref(encoded),
+            Representation::Segmented(segments) => segments,
+        }
     }
 
     /// Starts to load the first columns and the reference count, which precedes them.
@@ -78,22 +137,34 @@ impl Row {
 
     #[inline]
     fn prefetch_prefix(&self, max_bytes: usize) {
-        let bytes = self.as_bytes();
-        if bytes.len() > SmallBytes::INLINE_CAPACITY {
+        if let Representation::Contiguous(bytes) = &self.0
+            && bytes.len() > SmallBytes::INLINE_CAPACITY
+        {
             let count_bytes = 2 * size_of::<usize>();
             prefetch_bytes(bytes.as_ptr().wrapping_sub(count_bytes), count_bytes + bytes.len().min(max_bytes));
         }
     }
 
     /// Iterates over `(name, value)` in ascending order of name.
+    #[inline]
     pub fn columns(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let mut remaining = self.as_bytes();
-        std::iter::from_fn(move || split_column(&mut remaining))
+        let mut segments = self.segments().iter();
+        let mut remaining: &[u8] = &[];
+        std::iter::from_fn(move || {
+            if remaining.is_empty() {
+                remaining = segments.next()?;
+            }
+            split_column(&mut remaining)
+        })
     }
 
     pub fn get_column(&self, name: &[u8]) -> Option<&[u8]> {
+        let mut remaining: &[u8] = match &self.0 {
+            Representation::Contiguous(encoded) => encoded,
+            Representation::Segmented(segments) => &segments[find_segment(segments, name)],
+        };
         let is_named = |other: &[u8]| other.len() == name.len() && compare_names(other, name).is_eq();
-        self.columns().find(|column| is_named(column.0)).map(|column| column.1)
+        std::iter::from_fn(|| split_column(&mut remaining)).find(|column| is_named(column.0)).map(|column| column.1)
     }
 
     /// Like [`Self::get_column`], with an owned result.
@@ -104,40 +175,121 @@ impl Row {
     /// Returns this row with columns set (`Some`) or removed (`None`). `changes` must ascend strictly by name.
     #[must_use]
     pub fn with_changes<'a>(&self, changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Self {
-        let mut encoded = Vec::with_capacity(self.0.len() + 64);
-        let mut remaining = self.as_bytes();
-        let mut previous_name = None;
-        for (name, value) in changes {
-            assert!(
-                follows_name(name, previous_name),
-                "column name={name:?} does not follow previous_name={previous_name:?}"
-            );
-            previous_name = Some(name);
-            // The columns before `name` are copied as one run, and the column `name` is skipped.
-            let (run, mut run_length, mut cursor) = (remaining, 0, remaining);
-            while let Some(column) = split_column(&mut cursor) {
-                let order = compare_names(column.0, name);
-                if order.is_le() {
-                    remaining = cursor;
-                }
-                if order.is_ge() {
-                    break;
-                }
-                run_length = run.len() - cursor.len();
+        let mut remaining: &[SmallBytes] = match &self.0 {
+            Representation::Contiguous(encoded) => return Self::from_encoding(&change_columns(encoded, changes)),
+            Representation::Segmented(segments) => segments,
+        };
+        let (mut segments, mut changes) = (Vec::with_capacity(remaining.len()), changes.into_iter().peekable());
+        while let Some(&(name, _)) = changes.peek() {
+            segments.extend_from_slice(remaining.split_off(..find_segment(remaining, name)).expect("the index exists"));
+            // A large column is shared unless it is the one that changes.
+            let is_large = |segment: &SmallBytes| segment.len() > MAX_SEGMENT_BYTES;
+            if is_large(&remaining[0]) && get_first_name(&remaining[0]) < name {
+                segments.extend(remaining.split_off_first().cloned());
             }
-            encoded.extend_from_slice(&run[..run_length]);
-            for part in value.into_iter().flat_map(|value| [name, value]) {
-                let mut length = [0; MAX_LENGTH_BYTES];
-                match encode_length(part.len(), &mut length) {
-                    1 => encoded.push(length[0]),
-                    byte_count => encoded.extend_from_slice(&length[..byte_count]),
+            let changed: &[u8] = match remaining.split_first() {
+                Some((segment, tail)) if !is_large(segment) || get_first_name(segment) == name => {
+                    remaining = tail;
+                    segment
                 }
-                encoded.extend_from_slice(part);
-            }
+                _ => &[],
+            };
+            let end_name = remaining.first().map(get_first_name);
+            let own_changes =
+                std::iter::from_fn(|| changes.next_if(|(name, _)| end_name.is_none_or(|end| *name < end)));
+            segments.extend(split_segments(&change_columns(changed, own_changes)));
         }
-        encoded.extend_from_slice(remaining);
-        Self(encoded[..].into())
+        segments.extend_from_slice(remaining);
+        Self::from_segments(segments)
     }
+}
+
+impl Default for Row {
+    #[inline]
+    fn default() -> Self {
+        Self(Representation::Contiguous(SmallBytes::new()))
+    }
+}
+
+/// Equal rows can be segmented differently.
+impl PartialEq for Row {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        if let (Representation::Contiguous(left), Representation::Contiguous(right)) = (&self.0, &other.0) {
+            return left == right;
+        }
+        let is_equal = |left: &[u8], right: &[u8]| std::ptr::eq(left, right) || left == right;
+        self.get_byte_count() == other.get_byte_count()
+            && self.columns().zip(other.columns()).all(|(left, right)| left.0 == right.0 && is_equal(left.1, right.1))
+    }
+}
+
+impl Eq for Row {}
+
+impl std::hash::Hash for Row {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        self.to_bytes().hash(hasher);
+    }
+}
+
+fn get_first_name(segment: &SmallBytes) -> &[u8] {
+    split_part(&mut &**segment).expect("a segment has a column")
+}
+
+/// Returns the index of the segment to which the column `name` belongs.
+fn find_segment(segments: &[SmallBytes], name: &[u8]) -> usize {
+    segments[1..].partition_point(|segment| get_first_name(segment) <= name)
+}
+
+fn split_segments(mut remaining: &[u8]) -> impl Iterator<Item = SmallBytes> {
+    std::iter::from_fn(move || {
+        let start = remaining;
+        split_column(&mut remaining)?;
+        let mut cursor = remaining;
+        while split_column(&mut cursor).is_some() && start.len() - cursor.len() <= MAX_SEGMENT_BYTES {
+            remaining = cursor;
+        }
+        Some(start[..start.len() - remaining.len()].into())
+    })
+}
+
+/// Returns the encoded columns `remaining` with `changes` applied.
+fn change_columns<'a>(
+    mut remaining: &[u8],
+    changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+) -> Vec<u8> {
+    let mut encoded = Vec::with_capacity(remaining.len() + 64);
+    let mut previous_name = None;
+    for (name, value) in changes {
+        assert!(
+            follows_name(name, previous_name),
+            "column name={name:?} does not follow previous_name={previous_name:?}"
+        );
+        previous_name = Some(name);
+        // The columns before `name` are copied as one run, and the column `name` is skipped.
+        let (run, mut run_length, mut cursor) = (remaining, 0, remaining);
+        while let Some(column) = split_column(&mut cursor) {
+            let order = compare_names(column.0, name);
+            if order.is_le() {
+                remaining = cursor;
+            }
+            if order.is_ge() {
+                break;
+            }
+            run_length = run.len() - cursor.len();
+        }
+        encoded.extend_from_slice(&run[..run_length]);
+        for part in value.into_iter().flat_map(|value| [name, value]) {
+            let mut length = [0; MAX_LENGTH_BYTES];
+            match encode_length(part.len(), &mut length) {
+                1 => encoded.push(length[0]),
+                byte_count => encoded.extend_from_slice(&length[..byte_count]),
+            }
+            encoded.extend_from_slice(part);
+        }
+    }
+    encoded.extend_from_slice(remaining);
+    encoded
 }
 
 /// Equals `left.cmp(right)`, and calls `memcmp` only if the first bytes are equal. With AVX-512, glibc's version also
@@ -214,7 +366,7 @@ impl fmt::Debug for Row {
 
 impl Serialize for Row {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        serializer.serialize_bytes(&self.to_bytes())
     }
 }
 
@@ -236,23 +388,50 @@ mod tests {
 
     use super::*;
 
+    fn generate_value() -> impl Strategy<Value = Vec<u8>> {
+        (any::<u8>(), prop_oneof![0..200usize, 0..2 * MAX_SEGMENT_BYTES]).prop_map(|(byte, length)| vec![byte; length])
+    }
+
+    #[test]
+    fn a_change_shares_the_large_unchanged_columns() {
+        let large_value = vec![7; 1 << 20];
+        let columns: [(&[u8], &[u8]); 4] = [(b"a", b"1"), (b"b", &large_value), (b"c", b"1"), (b"d", &large_value)];
+        let row = Row::default().with_changes(columns.map(|(name, value)| (name, Some(value))));
+        for name in [&b""[..], b"a", b"bb", b"c", b"e"] {
+            let changed = row.with_changes([(name, Some(&b"2"[..]))]);
+            assert_eq!(changed.get_column(name), Some(&b"2"[..]));
+            for large_name in [b"b", b"d"] {
+                let [old_value, new_value] = [&row, &changed].map(|row| row.get_column(large_name).unwrap());
+                assert!(std::ptr::eq(old_value, new_value), "name={name:?} copies large_name={large_name:?}");
+            }
+        }
+        assert_eq!(size_of::<Option<Row>>(), 32);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
 
         #[test]
         fn changes_match_an_ordered_map(
-            batches in vec(btree_map(vec(0..3u8, 0..3), proptest::option::of(vec(any::<u8>(), 0..200)), 0..6), 1..6)
+            batches in vec(btree_map(vec(0..3u8, 0..3), proptest::option::of(generate_value()), 0..6), 1..6)
         ) {
             let (mut row, mut expected) = (Row::default(), BTreeMap::new());
             for batch in batches {
+                let old_row = row.clone();
                 row = row.with_changes(batch.iter().map(|(name, value)| (&name[..], value.as_deref())));
                 expected.extend(batch);
                 let columns = expected.iter().filter_map(|(name, value)| Some((&name[..], value.as_deref()?)));
                 prop_assert!(row.columns().eq(columns));
+                for (name, value) in &expected {
+                    prop_assert_eq!(row.get_column(name), value.as_deref());
+                }
+                prop_assert_eq!(row.get_byte_count(), row.to_bytes().len());
+                prop_assert_eq!(row.is_empty(), row.get_byte_count() == 0);
+                prop_assert_eq!(row == old_row, row.to_bytes() == old_row.to_bytes());
                 for value in expected.values().flatten() {
                     prop_assert_eq!(Row::from_value(value), Row::default().with_changes([(&[][..], Some(&value[..]))]));
                 }
-                prop_assert_eq!(&Row::decode(row.as_bytes()).unwrap(), &row);
+                prop_assert_eq!(&Row::decode(&row.to_bytes()).unwrap(), &row);
             }
         }
     }

@@ -115,7 +115,8 @@ pub trait Timelines {
 
     fn get_leader_status(&self, timeline: TimelineId) -> LeaderStatus;
 
-    /// Returns true if so many bytes wait for the disk or for followers that new work on `timeline` must be refused.
+    /// Returns true if no execution may start on `timeline`, because too many bytes wait for the disk or for followers,
+    /// or because the node's [`crate::MemoryBudget`] is exhausted.
     fn is_backlogged(&self, timeline: TimelineId) -> bool;
 
     /// Returns true if the failure detector watches `node` and currently suspects it.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_model::NodeId;
+use vatline_model::{MemoryBudget, NodeId};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -12,6 +12,7 @@ pub struct Config {
     /// Whether the data directory is a copy of the one that the previous process used. Each replica then waits until
     /// all of its timeline's other nodes have confirmed that the copy is not old.
     pub is_disk_copied: bool,
+    pub memory: MemoryBudget,
     /// The period of heartbeats and retransmissions. Default 250 ms.
     pub tick_interval: Duration,
     /// A peer is suspected at this many ticks without a message. Default 4, minimum 3.
@@ -65,6 +66,7 @@ impl Config {
             node,
             seed,
             is_disk_copied: false,
+            memory: MemoryBudget::default(),
             tick_interval: Duration::from_millis(250),
             suspicion_tick_count: 4,
             max_clock_error: Duration::from_millis(100),

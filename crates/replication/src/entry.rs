@@ -103,7 +103,8 @@ fn encode_patch(old_row: &Row, new_row: &Row) -> Vec<u8> {
         while let Some((removed_name, _)) = old_columns.next_if(|column| column.0 < name) {
             changes.push((removed_name, None));
         }
-        if old_columns.next_if(|column| column.0 == name) != Some((name, value)) {
+        let is_unchanged = |(_, old_value): (_, &[u8])| std::ptr::eq(old_value, value) || old_value == value;
+        if !old_columns.next_if(|column| column.0 == name).is_some_and(is_unchanged) {
             changes.push((name, Some(value)));
         }
     }
@@ -168,15 +169,15 @@ impl Batch {
     /// Adds the first write of `key`, and returns its position. `old_row` is `None` if it is unknown.
     pub fn push_write(&mut self, key: Key, row: Row, old_row: Option<Row>) -> usize {
         let was_absent = old_row.as_ref().is_some_and(Row::is_empty);
-        let large_old_row = old_row.filter(|old_row| old_row.as_bytes().len() >= MIN_PATCHED_ROW_BYTES);
-        self.write_bytes += key.len() + row.as_bytes().len();
+        let large_old_row = old_row.filter(|old_row| old_row.get_byte_count() >= MIN_PATCHED_ROW_BYTES);
+        self.write_bytes += key.len() + row.get_byte_count();
         self.writes.push(PendingWrite { key, row, was_absent, large_old_row });
         self.writes.len() - 1
     }
 
     pub fn replace_write(&mut self, position: usize, row: Row) {
-        self.write_bytes += row.as_bytes().len();
-        self.write_bytes -= std::mem::replace(&mut self.writes[position].row, row).as_bytes().len();
+        self.write_bytes += row.get_byte_count();
+        self.write_bytes -= std::mem::replace(&mut self.writes[position].row, row).get_byte_count();
     }
 
     pub fn push_turn(&mut self, record: &TurnRecord) {
@@ -215,12 +216,11 @@ impl Batch {
                 continue;
             }
             let patch = large_old_row.map(|old_row| encode_patch(&old_row, &row));
-            let (kind, value) = match &patch {
-                Some(patch) if patch.len() < row.as_bytes().len() / 2 => (WriteKind::Patch, &patch[..]),
-                _ if was_absent => (WriteKind::Insert, row.as_bytes()),
-                _ => (WriteKind::Put, row.as_bytes()),
-            };
-            encode_write(output, kind, &key, value);
+            match patch.filter(|patch| patch.len() + MIN_PATCHED_ROW_BYTES / 2 < row.get_byte_count()) {
+                Some(patch) => encode_write(output, WriteKind::Patch, &key, &patch),
+                None if was_absent => encode_write(output, WriteKind::Insert, &key, &row.to_bytes()),
+                None => encode_write(output, WriteKind::Put, &key, &row.to_bytes()),
+            }
         }
     }
 }

@@ -54,7 +54,7 @@ impl ExportJob {
         let written = overlay.rows.range(self.start.clone()..).map(|(key, row)| (key.clone(), row.clone()));
         let (mut rows, mut byte_count) = (Vec::new(), 0);
         let is_last = merge_rows(written, self.scan_view(), false).all(|(key, row)| {
-            byte_count += key.len() + row.as_bytes().len();
+            byte_count += key.len() + row.get_byte_count();
             rows.push((key, row));
             byte_count < PAGE_BYTES
         });

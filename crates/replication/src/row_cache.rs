@@ -311,5 +311,5 @@ fn get_space(key: &Key) -> u8 {
 }
 
 fn get_slot_bytes(key: &Key, row: &Row) -> usize {
-    SLOT_OVERHEAD_BYTES + key.len() + row.as_bytes().len()
+    SLOT_OVERHEAD_BYTES + key.len() + row.get_byte_count()
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vatline_model::{
-    ConnectionId, Engine, NodeId, Now, Placement, Reference, SessionId, TimelineId, Timelines, TransactionId,
+    ConnectionId, Engine, MemoryBudget, NodeId, Now, Placement, Reference, SessionId, TimelineId, Timelines,
+    TransactionId,
     admin::transaction::TransactionRequest,
     client::{CallKind, ResponseBody},
 };
@@ -75,6 +76,7 @@ pub enum Output {
 /// Timeouts and limits. None affects safety, so the simulator sets them to extremes.
 #[derive(Clone, Debug)]
 pub struct Settings {
+    pub memory: MemoryBudget,
     /// How long a request may go unanswered before the leader of its timeline is probed.
     pub probe_delay: Duration,
     /// How long probes may fail before attempts stop waiting for a timeline.
@@ -124,6 +126,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            memory: MemoryBudget::default(),
             probe_delay: Duration::from_millis(100),
             suspicion_timeout: Duration::from_millis(200),
             unavailability_timeout: Duration::from_millis(1600),

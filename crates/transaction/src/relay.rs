@@ -43,7 +43,7 @@ fn is_urgent(message: &Relayed) -> bool {
 fn is_large(reply: &Reply) -> bool {
     let Reply::Fetched { result: FetchResult::Rows { rows, scans, .. }, .. } = reply else { return false };
     let scanned = scans.iter().flatten().map(|(_, row)| row);
-    rows.iter().chain(scanned).map(|row| row.as_bytes().len()).sum::<usize>() > MAX_RELAYED_ROW_BYTES
+    rows.iter().chain(scanned).map(|row| row.get_byte_count()).sum::<usize>() > MAX_RELAYED_ROW_BYTES
 }
 
 impl Shared {

@@ -116,6 +116,7 @@ impl Timelines for Replicator {
     fn is_backlogged(&self, timeline: TimelineId) -> bool {
         let max_bytes = self.context.config.max_uncommitted_bytes;
         self.context.is_disk_backlogged()
+            || self.context.config.memory.is_exhausted()
             || self.replicas.get(&timeline).is_some_and(|replica| replica.get_uncommitted_bytes() > max_bytes)
     }
 

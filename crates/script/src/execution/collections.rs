@@ -243,7 +243,7 @@ impl Runner<'_> {
             let last_key_bytes = rows.last().map_or(0, |(key, _)| key.len());
             self.charge_read_key(scan.range.start.len() + scan.range.end.len() + last_key_bytes)?;
             for (key, row) in &rows {
-                self.charge_heap(row.as_bytes().len())?;
+                self.charge_heap(row.get_byte_count())?;
                 let value = self.decode_value(row.get_value().unwrap_or_default())?;
                 progress.results.push(match collection.descriptor {
                     Descriptor::Map(_) => {

@@ -217,11 +217,11 @@ impl Runner<'_> {
     fn check_object_size(&self, instance: &Instance) -> JsResult<()> {
         let get_size = |field: &Field| field.stored.as_ref().map_or(0, |cell| field.name.column.len() + cell.len() + 8);
         let touched_bytes: usize = instance.fields.borrow().iter().map(get_size).sum();
-        let known_bytes = self.turn().peek_row(&instance.row).map_or(0, |row| row.as_bytes().len());
+        let known_bytes = self.turn().peek_row(&instance.row).map_or(0, |row| row.get_byte_count());
         if touched_bytes + known_bytes <= MAX_OBJECT_BYTES {
             return Ok(());
         }
-        let byte_count = self.read_object_row(instance).as_bytes().len();
+        let byte_count = self.read_object_row(instance).get_byte_count();
         if byte_count > MAX_OBJECT_BYTES {
             let class = &self.get_class(instance).name;
             let message = format!(

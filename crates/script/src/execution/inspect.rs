@@ -73,7 +73,7 @@ impl Runner<'_> {
         let mut byte_count = 0;
         let page = rows.iter().take(MAX_PAGE_ENTRY_COUNT).take_while(|(_, row)| {
             let has_capacity = byte_count < MAX_PAGE_BYTES;
-            byte_count += row.as_bytes().len();
+            byte_count += row.get_byte_count();
             has_capacity
         });
         let (page, rest) = rows.split_at(page.count());

@@ -38,7 +38,7 @@ impl Fetched {
 
     pub(crate) fn get_byte_count(&self) -> usize {
         let scanned = self.scans.values().flatten().map(|(_, row)| row);
-        self.rows.values().chain(scanned).map(|row| size_of::<RowAddress>() + row.as_bytes().len()).sum()
+        self.rows.values().chain(scanned).map(|row| size_of::<RowAddress>() + row.get_byte_count()).sum()
     }
 }
 

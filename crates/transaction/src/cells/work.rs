@@ -3,7 +3,7 @@
 //! Reads are validated by content. If the cells that a transaction read hold the same values while it has their locks,
 //! then executing it at that moment would give the same result, whatever happened to them in between.
 
-use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
+use std::{borrow::Cow, cmp::Ordering, collections::BTreeMap, ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -23,9 +23,10 @@ const INITIAL_CELL_CAPACITY: usize = 4;
 pub(crate) struct Digest(pub [u8; 16]);
 
 impl Digest {
-    pub fn compute<'a>(parts: impl IntoIterator<Item = Option<&'a [u8]>>) -> Self {
+    pub fn compute(parts: impl IntoIterator<Item = Option<impl Deref<Target = [u8]>>>) -> Self {
         let mut input = Vec::with_capacity(256);
         for part in parts {
+            let part = part.as_deref();
             input.extend_from_slice(&part.map_or(u32::MAX, |bytes| bytes.len() as u32).to_le_bytes());
             input.extend_from_slice(part.unwrap_or_default());
         }
@@ -33,7 +34,7 @@ impl Digest {
     }
 
     pub fn from_rows<'a>(rows: impl IntoIterator<Item = &'a (Key, Row)>) -> Self {
-        Self::compute(rows.into_iter().flat_map(|(key, row)| [Some(&**key), Some(row.as_bytes())]))
+        Self::compute(rows.into_iter().flat_map(|(key, row)| [Some(Cow::Borrowed(&**key)), Some(row.to_bytes())]))
     }
 }
 
@@ -200,7 +201,7 @@ impl RowWork {
 
     pub fn compute_version(&self, row: &Row) -> Option<Digest> {
         if self.is_read_whole {
-            return Some(Digest::compute([Some(row.as_bytes())]));
+            return Some(Digest::compute([Some(row.to_bytes())]));
         }
         let mut read_cells = self.cells.iter().filter(|cell| cell.is_read).peekable();
         read_cells.peek()?;

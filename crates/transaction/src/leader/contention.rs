@@ -126,7 +126,7 @@ impl Contention {
         self.get_hot_state(now, key).map(|state| HotRow {
             key: key.clone(),
             columns: state.columns.clone(),
-            row: (row.as_bytes().len() <= MAX_COPIED_ROW_BYTES).then(|| row.clone()),
+            row: (row.get_byte_count() <= MAX_COPIED_ROW_BYTES).then(|| row.clone()),
             advice: state.get_advice(now),
         })
     }

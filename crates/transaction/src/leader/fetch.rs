@@ -265,7 +265,7 @@ impl Leader {
             let base_scan = Scan { limit: scan.limit.saturating_add(changed_keys.len() as u32), ..scan.clone() };
             let base = host.timelines.scan_page(self.timeline, &base_scan, MAX_SCAN_BYTES);
             let scanned = overlay_scan(scan, &base.rows, changed_keys, view);
-            let scan_bytes: usize = scanned.iter().map(|(key, row)| key.len() + row.as_bytes().len()).sum();
+            let scan_bytes: usize = scanned.iter().map(|(key, row)| key.len() + row.get_byte_count()).sum();
             if scan_bytes.max(base.byte_count) > MAX_SCAN_BYTES {
                 return FetchResult::TooLarge { byte_count: scan_bytes.max(base.byte_count) as u64 };
             }
@@ -280,7 +280,7 @@ impl Leader {
                 break;
             }
             let row = view(key, host.timelines.read_row(self.timeline, key));
-            byte_count += row.as_bytes().len();
+            byte_count += row.get_byte_count();
             hot_rows.extend(self.contention.describe_hot_row(host.now, key, &row));
             rows.push(row);
         }

@@ -56,7 +56,7 @@ impl Change {
     }
 
     fn get_byte_count(&self) -> usize {
-        size_of::<Entry>() + self.before.as_bytes().len()
+        size_of::<Entry>() + self.before.get_byte_count()
     }
 }
 

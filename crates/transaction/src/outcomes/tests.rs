@@ -69,7 +69,7 @@ fn consecutive_commits_take_one_short_row() {
     let mut timeline = MemoryTimeline::default();
     (0..100_000).for_each(|number| timeline.write_outcome(number, true));
     assert_eq!(timeline.rows.len(), 1);
-    assert!(timeline.rows.values().all(|row| row.as_bytes().len() < 16));
+    assert!(timeline.rows.values().all(|row| row.get_byte_count() < 16));
     assert_eq!([0, 99_999, 100_000].map(|number| timeline.find_outcome(number)), [Some(true), Some(true), None]);
 }
 

@@ -54,7 +54,7 @@ impl SnapshotSource {
         output: &mut Vec<u8>,
     ) -> usize {
         let page = expect_readable(store.scan_page(timeline, &self.scan, max_bytes));
-        page.rows.iter().for_each(|(key, row)| encode_write(output, WriteKind::Put, key, row.as_bytes()));
+        page.rows.iter().for_each(|(key, row)| encode_write(output, WriteKind::Put, key, &row.to_bytes()));
         self.scan.range.start = match page.get_continuation() {
             Some(last_key) => last_key.get_successor(),
             None => {

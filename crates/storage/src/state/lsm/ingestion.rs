@@ -46,7 +46,7 @@ pub(super) fn ingest_checkpoint(
                 write_entry(wiped_key, None)?;
             }
         }
-        write_entry(key, (!row.is_empty()).then(|| row.as_bytes()))?;
+        write_entry(key, (!row.is_empty()).then(|| row.to_bytes()).as_deref())?;
     }
     wiped_keys.try_for_each(|wiped_key| write_entry(wiped_key?, None))?;
     ingestion.finish()
