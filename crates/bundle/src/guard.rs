@@ -8,7 +8,7 @@ use vatline_model::ClassId;
 
 use crate::Bundle;
 
-/// The nesting depth below which [`Bundle::describe_guard`] prints `...`.
+/// The nesting depth below which [`describe_guard`] prints `...`.
 const MAX_DESCRIPTION_DEPTH: usize = 3;
 
 /// An index into [`Bundle::guards`].
@@ -80,46 +80,50 @@ impl Guard {
     }
 }
 
-impl Bundle {
-    /// Returns the guard in TypeScript syntax, for an error message.
-    pub fn describe_guard(&self, id: GuardId) -> String {
-        self.describe_nested_guard(id, 0)
-    }
+/// Returns `guards[id]` in TypeScript syntax, for an error message.
+pub fn describe_guard(guards: &[Guard], id: GuardId) -> String {
+    describe_nested_guard(guards, id, 0)
+}
 
-    fn describe_nested_guard(&self, id: GuardId, depth: usize) -> String {
-        if depth > MAX_DESCRIPTION_DEPTH {
-            return "...".into();
+impl Bundle {
+    pub fn describe_guard(&self, id: GuardId) -> String {
+        describe_guard(&self.guards, id)
+    }
+}
+
+fn describe_nested_guard(guards: &[Guard], id: GuardId, depth: usize) -> String {
+    if depth > MAX_DESCRIPTION_DEPTH {
+        return "...".into();
+    }
+    let describe = |id: &GuardId| describe_nested_guard(guards, *id, depth + 1);
+    match &guards[id.0 as usize] {
+        Guard::Any => "unknown".into(),
+        Guard::Undefined => "undefined".into(),
+        Guard::Null => "null".into(),
+        Guard::Boolean => "boolean".into(),
+        Guard::Number => "number".into(),
+        Guard::BigInt => "bigint".into(),
+        Guard::String => "string".into(),
+        Guard::Bytes => "Uint8Array".into(),
+        Guard::Date => "Date".into(),
+        Guard::BooleanLiteral(value) => value.to_string(),
+        Guard::NumberLiteral(value) => value.to_string(),
+        Guard::StringLiteral(value) => format!("{value:?}"),
+        Guard::Union(members) if members.is_empty() => "never".into(),
+        Guard::Union(members) => members.iter().map(describe).collect::<Vec<_>>().join(" | "),
+        Guard::Array(element) => format!("Array<{}>", describe(element)),
+        Guard::Tuple { elements, rest } => {
+            let rest = rest.iter().map(|rest| format!("...Array<{}>", describe(rest)));
+            format!("[{}]", elements.iter().map(describe).chain(rest).collect::<Vec<_>>().join(", "))
         }
-        let describe = |id: &GuardId| self.describe_nested_guard(*id, depth + 1);
-        match self.get_guard(id) {
-            Guard::Any => "unknown".into(),
-            Guard::Undefined => "undefined".into(),
-            Guard::Null => "null".into(),
-            Guard::Boolean => "boolean".into(),
-            Guard::Number => "number".into(),
-            Guard::BigInt => "bigint".into(),
-            Guard::String => "string".into(),
-            Guard::Bytes => "Uint8Array".into(),
-            Guard::Date => "Date".into(),
-            Guard::BooleanLiteral(value) => value.to_string(),
-            Guard::NumberLiteral(value) => value.to_string(),
-            Guard::StringLiteral(value) => format!("{value:?}"),
-            Guard::Union(members) if members.is_empty() => "never".into(),
-            Guard::Union(members) => members.iter().map(describe).collect::<Vec<_>>().join(" | "),
-            Guard::Array(element) => format!("Array<{}>", describe(element)),
-            Guard::Tuple { elements, rest } => {
-                let rest = rest.iter().map(|rest| format!("...Array<{}>", describe(rest)));
-                format!("[{}]", elements.iter().map(describe).chain(rest).collect::<Vec<_>>().join(", "))
-            }
-            Guard::Object { properties, rest } => {
-                let properties = properties.iter().map(|(name, guard)| format!("{name}: {}", describe(guard)));
-                let rest = rest.iter().map(|rest| format!("[key: string]: {}", describe(rest)));
-                format!("{{ {} }}", properties.chain(rest).collect::<Vec<_>>().join("; "))
-            }
-            Guard::Map { key, value } => format!("Map<{}, {}>", describe(key), describe(value)),
-            Guard::Set(element) => format!("Set<{}>", describe(element)),
-            Guard::AnyReference => "Ref".into(),
-            Guard::Reference { class_name, .. } => format!("Ref<{class_name}>"),
+        Guard::Object { properties, rest } => {
+            let properties = properties.iter().map(|(name, guard)| format!("{name}: {}", describe(guard)));
+            let rest = rest.iter().map(|rest| format!("[key: string]: {}", describe(rest)));
+            format!("{{ {} }}", properties.chain(rest).collect::<Vec<_>>().join("; "))
         }
+        Guard::Map { key, value } => format!("Map<{}, {}>", describe(key), describe(value)),
+        Guard::Set(element) => format!("Set<{}>", describe(element)),
+        Guard::AnyReference => "Ref".into(),
+        Guard::Reference { class_name, .. } => format!("Ref<{class_name}>"),
     }
 }

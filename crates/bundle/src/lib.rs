@@ -1,7 +1,7 @@
 //! A compiled application: what the compiler produces, the directory stores and the engine loads.
 //!
-//! The encoding is `VATB`, a 32-bit little-endian format version, and the [`Bundle`] in postcard. The order of enum
-//! variants and of fields is part of the format.
+//! The encoding is `VATB`, a 32-bit little-endian format version, the [`Bundle`] in postcard, and from format 2 on its
+//! [`Schema`]. The order of enum variants and of fields is part of the format.
 //!
 //! # Invariants
 //! - Every import specifier in [`Module::code`] is [`RUNTIME_MODULE`] or the exact [`Module::name`] of another module.
@@ -10,6 +10,7 @@
 //! - Every index in a bundle is in range. [`Bundle::decode`] checks this.
 
 mod guard;
+mod schema;
 mod source_map;
 
 use bytes::Bytes;
@@ -17,10 +18,11 @@ use serde::{Deserialize, Serialize};
 use vatline_model::{ClassId, admin::directory};
 
 pub use guard::*;
+pub use schema::*;
 pub use source_map::*;
 
 const MAGIC: &[u8; 4] = b"VATB";
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 /// The specifier of the application API, which the engine provides.
 pub const RUNTIME_MODULE: &str = "vatline";
 /// The values that [`RUNTIME_MODULE`] exports.
@@ -48,6 +50,8 @@ pub struct Bundle {
     pub root_class: ClassId,
     /// The guards of all classes. A [`GuardId`] is an index into this table.
     pub guards: Vec<Guard>,
+    #[serde(skip)]
+    pub schema: Schema,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,7 +106,7 @@ pub struct Field {
 pub enum DecodeError {
     #[error("data of {byte_count} bytes is not a Vatline bundle")]
     NotBundle { byte_count: usize },
-    #[error("bundle has format_version={format_version}, expected {FORMAT_VERSION}; deploy with the cluster's release")]
+    #[error("bundle has format_version={format_version}, above {FORMAT_VERSION}; deploy with the cluster's release")]
     UnsupportedVersion { format_version: u32 },
     #[error("bundle is malformed: {0}")]
     Malformed(#[from] postcard::Error),
@@ -116,23 +120,36 @@ pub fn compute_class_id(class_name: &str) -> ClassId {
     ClassId(u32::from_le_bytes([first, second, third, fourth]))
 }
 
+/// Returns the format version and the body.
+fn split_header(encoded: &[u8]) -> Result<(u32, &[u8]), DecodeError> {
+    let (version, body) = encoded
+        .strip_prefix(MAGIC)
+        .and_then(|remaining| remaining.split_first_chunk())
+        .ok_or(DecodeError::NotBundle { byte_count: encoded.len() })?;
+    Ok((u32::from_le_bytes(*version), body))
+}
+
 impl Bundle {
     pub fn encode(&self) -> Bytes {
         let header = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
-        postcard::to_extend(self, header).expect("writing to a vector cannot fail").into()
+        postcard::to_extend(&(self, &self.schema), header).expect("writing to a vector cannot fail").into()
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
-        let (version, body) = encoded
-            .strip_prefix(MAGIC)
-            .and_then(|remaining| remaining.split_first_chunk())
-            .ok_or(DecodeError::NotBundle { byte_count: encoded.len() })?;
-        let format_version = u32::from_le_bytes(*version);
-        if format_version != FORMAT_VERSION {
+        let (format_version, body) = split_header(encoded)?;
+        if !(1..=FORMAT_VERSION).contains(&format_version) {
             return Err(DecodeError::UnsupportedVersion { format_version });
         }
-        let bundle: Self = postcard::from_bytes(body)?;
+        let (mut bundle, schema): (Self, _) = postcard::take_from_bytes(body)?;
         bundle.check_indexes()?;
+        match format_version {
+            1 => bundle.schema.declarations = schema::format_1::derive_declarations(&bundle),
+            _ => bundle.schema = postcard::from_bytes(schema)?,
+        }
+        let declarations = &bundle.schema.declarations;
+        if declarations.len() != bundle.classes.len() || !declarations.iter().all(Declaration::has_valid_indexes) {
+            return Err(DecodeError::DanglingIndex { kind: "declaration" });
+        }
         Ok(bundle)
     }
 

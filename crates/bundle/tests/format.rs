@@ -1,9 +1,10 @@
-//! Deployed bundles are stored, so every release must read the bytes of format 1.
+//! Deployed bundles are stored, so every release must read the bytes of every format.
 
 use vatline_bundle::*;
 use vatline_model::ClassId;
 
 const FORMAT_1: &[u8] = include_bytes!("format-1.bin");
+const FORMAT_2: &[u8] = include_bytes!("format-2.bin");
 
 /// Returns a bundle with every variant of [`Guard`].
 fn create_bundle() -> Bundle {
@@ -44,23 +45,66 @@ fn create_bundle() -> Bundle {
             Guard::AnyReference,
             Guard::Reference { class_name: "Root".into(), classes: vec![id] },
         ],
+        schema: create_schema(),
+    }
+}
+
+/// Returns a schema with every variant of its enums.
+fn create_schema() -> Schema {
+    let any = ValueType::new_unknown;
+    let fields = [
+        (FieldOrigin::Initializer, Content::Value(any())),
+        (FieldOrigin::Constructor, Content::Counter { min: Bound::Absent, max: Bound::Constant(9.0) }),
+        (FieldOrigin::None, Content::Counter { min: Bound::Computed, max: Bound::Unknown }),
+        (FieldOrigin::None, Content::Map { key: ValueType(vec![Guard::String]), value: any() }),
+        (FieldOrigin::None, Content::List(any())),
+    ];
+    let fields = Vec::from(fields.map(|(origin, content)| FieldShape { name: "#Root.total".into(), origin, content }));
+    let migration = Migration::new("() {}", [("used".into(), 1)].into(), ["assigned".into()].into());
+    let generation = Generation {
+        shapes: vec![Shape { fields: fields[..1].into(), migrations: vec![("Root".into(), migration.clone())] }],
+        undeclared_fields: fields[1..2].into(),
+        format_1_version: Some(2),
+        state: GenerationState::Empty { is_readable: true },
+        converted_fields: ["converted".into()].into(),
+        ..Generation::new(GenerationId(0), vec![("Root".into(), 2)])
+    };
+    let generations = vec![generation, Generation::new(GenerationId(7), vec![("Root".into(), 3)])];
+    Schema {
+        declarations: vec![Declaration { fields, declares_version: true, migration: Some(migration) }],
+        histories: vec![ClassHistory {
+            class_name: "Root".into(),
+            declared_version: 4,
+            current: Some(GenerationId(7)),
+            generations,
+        }],
     }
 }
 
 #[test]
-fn format_1_is_stable() {
-    assert_eq!(create_bundle().encode(), FORMAT_1);
-    assert_eq!(Bundle::decode(FORMAT_1).unwrap(), create_bundle());
+fn format_1_decodes_with_derived_declarations() {
+    let fields = create_schema().declarations[0].fields[..1].into();
+    let schema = Schema { declarations: vec![Declaration { fields, ..Declaration::default() }], histories: Vec::new() };
+    assert_eq!(Bundle::decode(FORMAT_1).unwrap(), Bundle { schema, ..create_bundle() });
+}
+
+#[test]
+fn format_2_is_stable() {
+    assert_eq!(create_bundle().encode(), FORMAT_2);
+    assert_eq!(Bundle::decode(FORMAT_2).unwrap(), create_bundle());
 }
 
 #[test]
 fn malformed_bundles_are_refused() {
-    assert!((0..FORMAT_1.len()).all(|length| Bundle::decode(&FORMAT_1[..length]).is_err()));
-    let newer = [b"VATB\x02\0\0\0", &FORMAT_1[8..]].concat();
-    assert!(matches!(Bundle::decode(&newer), Err(DecodeError::UnsupportedVersion { format_version: 2 })));
+    for encoded in [FORMAT_1, FORMAT_2] {
+        assert!((0..encoded.len()).all(|length| Bundle::decode(&encoded[..length]).is_err()));
+    }
+    let newer = [b"VATB\x03\0\0\0", &FORMAT_1[8..]].concat();
+    assert!(matches!(Bundle::decode(&newer), Err(DecodeError::UnsupportedVersion { format_version: 3 })));
     for (kind, bundle) in [
         ("guard", Bundle { guards: vec![Guard::Any], ..create_bundle() }),
         ("module", Bundle { modules: Vec::new(), ..create_bundle() }),
+        ("declaration", Bundle { schema: Schema::default(), ..create_bundle() }),
         ("class", Bundle { root_class: ClassId(0), ..create_bundle() }),
     ] {
         assert!(

@@ -19,7 +19,7 @@ pub(crate) struct PersistentClass<'a> {
     pub module_index: usize,
     pub declaration: &'a Class<'a>,
     /// The class and its ancestors with the indexes of their modules, the class first.
-    lineage: Vec<(usize, &'a Class<'a>)>,
+    pub lineage: Vec<(usize, &'a Class<'a>)>,
 }
 
 impl<'a> PersistentClass<'a> {
@@ -184,6 +184,14 @@ pub(crate) fn get_member_name(class_name: &str, key: &PropertyKey) -> Option<Str
     match key {
         PropertyKey::PrivateIdentifier(identifier) => Some(format_private_name(class_name, &identifier.name)),
         _ => key.static_name().map(Into::into),
+    }
+}
+
+/// Returns the name of the property that `member` accesses within the class `class_name`, or `None` if it is computed.
+pub(crate) fn get_property_name(class_name: &str, member: &MemberExpression) -> Option<String> {
+    match member {
+        MemberExpression::PrivateFieldExpression(access) => Some(format_private_name(class_name, &access.field.name)),
+        _ => member.static_property_name().map(Into::into),
     }
 }
 

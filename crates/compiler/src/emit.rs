@@ -26,6 +26,7 @@ use crate::{
     },
     diagnostics::Report,
     graph::{Definition, Graph, Meaning, SourceModule},
+    migrations::{CallRemover, find_repeated_migrations},
     syntax::{SpanEraser, list_fields, list_methods},
 };
 
@@ -57,6 +58,8 @@ fn emit_module<'a>(
     let mut program = module.file.parse(&allocator).program;
     let classes =
         class_table.iter().flat_map(|table| &table.classes).filter(|class| class.module_index == module.index);
+    let spans = classes.clone().flat_map(find_repeated_migrations).collect();
+    CallRemover { builder: AstBuilder::new(&allocator), spans }.visit_program(&mut program);
     let mut rewriter = ClassRewriter {
         allocator: &allocator,
         builder: AstBuilder::new(&allocator),

@@ -4,7 +4,8 @@
 //! 1. `sources` and `graph` read and parse the entry module and its imports, and resolve names across modules.
 //! 2. `module_state` and `persistence` refuse code that cannot work, with its source position.
 //! 3. `classes` collects the subclasses of `Persistent`, and `guards` derives their argument guards.
-//! 4. `emit` removes the types and generates JavaScript.
+//! 4. `shapes` and `migrations` describe what each class stores and migrates, which a deploy compares.
+//! 5. `emit` removes the types and generates JavaScript.
 //!
 //! The compiler does not check types, and it never runs application code.
 
@@ -14,8 +15,10 @@ mod diagnostics;
 mod emit;
 mod graph;
 mod guards;
+mod migrations;
 mod module_state;
 mod persistence;
+mod shapes;
 mod sources;
 mod syntax;
 
@@ -23,7 +26,7 @@ use std::path::{Path, PathBuf};
 
 use oxc::allocator::Allocator;
 pub use vatline_bundle::Bundle;
-use vatline_bundle::{Module, RUNTIME_MODULE};
+use vatline_bundle::{Module, RUNTIME_MODULE, Schema};
 
 pub use crate::diagnostics::{CompileError, Diagnostic};
 use crate::{
@@ -72,7 +75,10 @@ fn compile_application(sources: &mut dyn Sources) -> Result<Bundle, CompileError
         persistence::check_module(&graph, module, &mut report);
     }
     let (classes, guards) = class_table.describe_classes(&graph, &mut report);
+    class_table.classes.iter().for_each(|class| migrations::check_migration_order(&graph, class, &mut report));
     report.into_result()?;
+    let declarations = class_table.classes.iter().map(|class| shapes::describe_class(&graph, &class_table, class));
+    let schema = Schema { declarations: declarations.collect(), histories: Vec::new() };
     let modules = emit::emit_modules(&graph, Some(&class_table))?;
-    Ok(Bundle { modules, classes, root_class: root_class.expect("a missing root class is reported"), guards })
+    Ok(Bundle { modules, classes, root_class: root_class.expect("a missing root class is reported"), guards, schema })
 }

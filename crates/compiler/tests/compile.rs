@@ -316,3 +316,10 @@ fn packages_supply_code_and_types_from_separate_files() {
     let names: Vec<_> = bundle.modules.iter().map(|module| module.name.as_str()).collect();
     assert_eq!(names, ["app.ts", "node_modules/money/code.js"]);
 }
+
+#[test]
+fn a_migration_cannot_precede_that_of_its_base_class() {
+    let classes = "class Base extends Persistent { static version = 2; migrate() {} } \
+                   class Item extends Base { count = 0; migrate() { this.count++; super.migrate(); } }";
+    check_refusal(classes, "", 2, "Item.migrate uses `this` before `super.migrate`");
+}

@@ -1,4 +1,5 @@
-//! Keeps the old code from creating objects of the classes that a deploy drops.
+//! Keeps the old code from creating objects that the code of a deploy cannot read. A class here is one generation of a
+//! class, named by its column in the `ClassCount` row.
 //!
 //! A search for such objects is out of date as soon as it ends. So the deploy repeats it while every leader refuses to
 //! create them. A leader answers for a timeline only when the attempts that it had prepared before are decided, and the
@@ -6,6 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use vatline_bundle::list_current_count_columns;
 use vatline_model::{
     BatchNumber, DeployNumber, Key, KeyRange, KeySpace, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
     decode_counter, encode_counter,
@@ -47,8 +49,9 @@ impl Retirement {
     pub fn contains(&self, context: &Context, class_name: &[u8]) -> bool {
         self.classes.get(class_name).is_some_and(|&last_deploy| {
             let later_deploy = context.map.deploy().filter(|deploy| deploy.number > last_deploy);
-            let mut later_classes = later_deploy.into_iter().flat_map(|deploy| &deploy.application.classes);
-            !later_classes.any(|class| class.name.as_bytes() == class_name)
+            let mut later_classes =
+                later_deploy.into_iter().flat_map(|deploy| list_current_count_columns(&deploy.application));
+            !later_classes.any(|class| class.as_bytes() == class_name)
         })
     }
 

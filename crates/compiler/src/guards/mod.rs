@@ -10,6 +10,7 @@
 mod evaluation;
 mod named_types;
 mod operators;
+mod stored_types;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ use oxc::{
 };
 use vatline_bundle::{Guard, GuardId, Method, Parameter};
 
+pub(crate) use self::stored_types::{TypeSource, describe_stored_type};
 use crate::{
     classes::ClassTable,
     diagnostics::Report,
@@ -104,13 +106,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
         class: &'a Class<'a>,
         function: &'a Function<'a>,
     ) -> Method {
-        let mut scope =
-            Scope { class_name: class.id.as_ref().map(|id| id.name.as_str()), ..Scope::for_module(module_index) };
-        let declarations = class.type_parameters.iter().chain(&function.type_parameters);
-        for parameter in declarations.flat_map(|declaration| &declaration.params) {
-            let constraint = self.defer_annotation(parameter.constraint.as_ref(), &scope);
-            scope.type_arguments.push((parameter.name.name.as_str(), constraint));
-        }
+        let scope = self.create_class_scope(module_index, class, function.type_parameters.as_deref());
         let get_name = |pattern: &BindingPattern, index: usize| {
             pattern.get_identifier_name().map_or_else(|| format!("arguments[{index}]"), |name| name.to_string())
         };
@@ -130,6 +126,23 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             Parameter { name: get_name(&rest.rest.argument, parameters.len()), guard: self.export_slot(guard) }
         });
         Method { name, parameters, rest }
+    }
+
+    /// Returns the scope in which each type parameter of `class`, and of one of its methods, is its constraint.
+    fn create_class_scope(
+        &mut self,
+        module_index: usize,
+        class: &'a Class<'a>,
+        method_parameters: Option<&'a TSTypeParameterDeclaration<'a>>,
+    ) -> Scope<'a> {
+        let mut scope =
+            Scope { class_name: class.id.as_ref().map(|id| id.name.as_str()), ..Scope::for_module(module_index) };
+        let declarations = class.type_parameters.as_deref().into_iter().chain(method_parameters);
+        for parameter in declarations.flat_map(|declaration| &declaration.params) {
+            let constraint = self.defer_annotation(parameter.constraint.as_ref(), &scope);
+            scope.type_arguments.push((parameter.name.name.as_str(), constraint));
+        }
+        scope
     }
 
     /// Returns the guards that the described methods use, with unions flattened.

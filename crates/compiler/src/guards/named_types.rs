@@ -167,7 +167,7 @@ impl<'a> GuardBuilder<'a, '_> {
         Guard::Reference { class_name: class.name.to_owned(), classes: subclasses.map(|class| class.id).collect() }
     }
 
-    fn evaluate_standard_type(&mut self, name: &str, arguments: &[GuardId]) -> Result<Guard, Unsupported> {
+    pub(super) fn evaluate_standard_type(&mut self, name: &str, arguments: &[GuardId]) -> Result<Guard, Unsupported> {
         Ok(match (name, arguments) {
             ("Date", _) => Guard::Date,
             ("Uint8Array", _) => Guard::Bytes,

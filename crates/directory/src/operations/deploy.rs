@@ -1,7 +1,11 @@
 //! Performs a deploy: checks it against the latest one, stores it, and waits until the nodes have installed it.
+//!
+//! A [`DeployPlan`] lists the generations of objects that the new code cannot read. The deploy proceeds only if no
+//! timeline stores such an object. The plan is stored only on top of the deploy that it was made for.
 
 use std::{collections::BTreeSet, time::Duration};
 
+use vatline_bundle::{DeployPlan, UnreadableGeneration};
 use vatline_model::{
     ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
     admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
@@ -19,7 +23,7 @@ use crate::{
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_PER_MIB: Duration = Duration::from_secs(2);
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
-/// How long timelines without a leader can delay the search for objects of dropped classes.
+/// How long timelines without a leader can delay the search for objects that the new code cannot read.
 const CLASS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -33,6 +37,8 @@ enum Step {
         next_round: Duration,
         deadline: Duration,
     },
+    /// A check has found no reason to refuse the deploy.
+    Accepted,
     Store(ExchangeId),
     Install(ExchangeId),
     /// Ends the retirement of a deploy that has failed.
@@ -53,8 +59,11 @@ pub struct Deployment {
     nonce: u64,
     /// The deploy that this one replaces.
     previous: DeployNumber,
-    dropped_classes: Vec<String>,
-    /// The number of timelines at the start of the last search for objects of `dropped_classes`.
+    /// For replacing `previous`.
+    plan: DeployPlan,
+    /// Whether it ends before it changes anything.
+    is_check: bool,
+    /// The number of timelines at the start of the last search for objects that the new code cannot read.
     searched_timeline_count: Option<u32>,
     is_retiring: bool,
     step: Step,
@@ -74,16 +83,6 @@ pub fn check_application(application: &Application, previous: Option<&Deploy>) -
             "the root object has class {deployed}, so the default export cannot change to class {root_class}"
         ));
     }
-    // Older code would misread the objects that have been migrated, and its writes to them would be lost.
-    for deployed in previous.iter().flat_map(|deploy| &deploy.application.classes) {
-        if let Some(class) = classes.iter().find(|class| class.id == deployed.id && class.version < deployed.version) {
-            return refuse_request(format!(
-                "the deploy lowers {}.version from {} to {}, but objects may have been migrated; keep the version if this \
-                 code can read them, or raise it and convert them back in `migrate`",
-                class.name, deployed.version, class.version
-            ));
-        }
-    }
     match classes.iter().find(|class| class.name == *root_class) {
         Some(class) => Ok(class.id),
         None => refuse_request(format!("root_class={root_class} is not one of the application's classes")),
@@ -100,11 +99,12 @@ impl Deployment {
     ) -> Self {
         let step = Step::Synchronize(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT));
         Self {
+            plan: DeployPlan { application: application.clone(), unreadable_generations: Vec::new() },
             application,
             root_object,
             nonce,
             previous: DeployNumber(0),
-            dropped_classes: Vec::new(),
+            is_check: false,
             searched_timeline_count: None,
             is_retiring: false,
             step,
@@ -159,7 +159,7 @@ impl Deployment {
                     let create_question =
                         if self.is_retiring { Question::RetireClasses } else { Question::StoredClasses };
                     *survey =
-                        Some(start_class_survey(context, exchanges, create_question(self.dropped_classes.clone())));
+                        Some(start_class_survey(context, exchanges, create_question(list_count_columns(&self.plan))));
                 }
                 context.wake_at(*next_round);
             }
@@ -169,24 +169,25 @@ impl Deployment {
                 };
                 *survey = None;
                 context.wake_now();
-                check_dropped_classes(&collect_stored_classes(answers, unchecked))?;
+                refuse_conflicts(&find_stored_generations(&self.plan, answers, unchecked))?;
                 match unchecked.first() {
-                    None if self.is_retiring => self.start_storing(context, exchanges),
+                    None if self.is_retiring || self.is_check => self.start_storing(context, exchanges),
                     None => {
                         self.is_retiring = true;
                         self.start_class_check(context);
                     }
                     Some(timeline) if context.now >= *deadline => {
-                        let classes = self.dropped_classes.join(", ");
+                        let classes = list_class_names(&self.plan.unreadable_generations).join(", ");
                         let message = format!(
-                            "the deploy drops class {classes}, and timeline={timeline} has no leader that can tell \
-                             whether it stores such objects"
+                            "the deploy drops or changes class {classes}, and timeline={timeline} has no leader that can \
+                             tell whether it stores such objects"
                         );
                         return Err(Failure::new(ErrorCode::TimelineUnavailable, message));
                     }
                     Some(_) => {}
                 }
             }
+            Step::Accepted => return Ok(Some(Default::default())),
             Step::Store(id) => match exchanges.take_reply(context, *id) {
                 None => {}
                 Some(Ok(Reply::DeployConflict)) => self.compare_with_previous(context, exchanges)?,
@@ -202,11 +203,11 @@ impl Deployment {
                 check_installations(self.get_number(), &answers)?;
                 let mut unreachable_nodes = context.map.get_nodes();
                 unreachable_nodes.retain(|node| !answers.contains_key(node));
-                if self.dropped_classes.is_empty() {
+                if self.plan.unreadable_generations.is_empty() {
                     return Ok(Some((unreachable_nodes, Vec::new())));
                 }
                 let survey =
-                    start_class_survey(context, exchanges, Question::StoredClasses(self.dropped_classes.clone()));
+                    start_class_survey(context, exchanges, Question::StoredClasses(list_count_columns(&self.plan)));
                 self.step = Step::RecheckClasses { survey, unreachable_nodes };
             }
             Step::Reinstate { survey, failure } => {
@@ -214,7 +215,8 @@ impl Deployment {
             }
             Step::RecheckClasses { survey, unreachable_nodes } => {
                 return Ok(exchanges.take_answers(context, timelines, *survey).map(|answers| {
-                    (std::mem::take(unreachable_nodes), collect_stored_classes(answers, &mut BTreeSet::new()))
+                    let orphans = find_stored_generations(&self.plan, answers, &mut BTreeSet::new());
+                    (std::mem::take(unreachable_nodes), list_class_names(orphans))
                 }));
             }
         }
@@ -226,12 +228,12 @@ impl Deployment {
             self.start_installation(context, exchanges);
             return Ok(());
         }
-        check_application(&self.application, context.map.deploy())?;
         self.previous = context.map.deploy_number();
-        let deployed_classes = context.map.deploy().into_iter().flat_map(|deploy| &deploy.application.classes);
-        let is_kept = |name: &String| self.application.classes.iter().any(|class| class.name == *name);
-        self.dropped_classes = deployed_classes.map(|class| class.name.clone()).filter(|name| !is_kept(name)).collect();
-        if self.dropped_classes.is_empty() {
+        let deployed = context.map.deploy().map(|deploy| &deploy.application);
+        self.plan = DeployPlan::new(&self.application, deployed, self.get_number())
+            .or_else(|error| refuse_request(error.to_string()))?;
+        check_application(&self.plan.application, context.map.deploy())?;
+        if self.plan.unreadable_generations.is_empty() {
             self.searched_timeline_count = None;
             self.start_storing(context, exchanges);
         } else {
@@ -259,14 +261,18 @@ impl Deployment {
             Step::Install(exchanges.start_survey(context, nodes, Question::Installation(self.get_number()), timeout));
     }
 
-    fn start_storing(&mut self, context: &Context, exchanges: &mut Exchanges) {
+    fn start_storing(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
+        if self.is_check {
+            self.step = Step::Accepted;
+            return context.wake_now();
+        }
         let Self { previous, searched_timeline_count, nonce, root_object, .. } = *self;
         let command = Command::Deploy {
             previous,
             searched_timeline_count,
             nonce,
             root_object,
-            application: self.application.clone(),
+            application: self.plan.application.clone(),
         };
         self.step = Step::Store(exchanges.start_call(context, command, CALL_TIMEOUT + self.get_transfer_time()));
     }
@@ -276,28 +282,38 @@ fn start_class_survey(context: &Context, exchanges: &mut Exchanges, question: Qu
     exchanges.start_survey(context, context.map.get_nodes(), question, SURVEY_TIMEOUT)
 }
 
-/// Returns the classes that have objects, and removes the timelines that were searched from `unchecked`.
-fn collect_stored_classes(answers: Answers, unchecked: &mut BTreeSet<TimelineId>) -> Vec<String> {
-    let mut stored_classes = BTreeSet::new();
+fn list_count_columns(plan: &DeployPlan) -> Vec<String> {
+    plan.unreadable_generations.iter().map(|generation| generation.count_column.clone()).collect()
+}
+
+fn list_class_names<'a>(generations: impl IntoIterator<Item = &'a UnreadableGeneration>) -> Vec<String> {
+    let names: BTreeSet<_> = generations.into_iter().map(|generation| generation.class_name.clone()).collect();
+    names.into_iter().collect()
+}
+
+/// Returns the unreadable generations that have objects, and removes the timelines that were searched from `unchecked`.
+fn find_stored_generations<'a>(
+    plan: &'a DeployPlan,
+    answers: Answers,
+    unchecked: &mut BTreeSet<TimelineId>,
+) -> Vec<&'a UnreadableGeneration> {
+    let mut count_columns = BTreeSet::new();
     for answer in answers.into_values() {
         if let Answer::StoredClasses { led_timelines, classes } = answer {
-            stored_classes.extend(classes);
+            count_columns.extend(classes);
             for timeline in led_timelines {
                 unchecked.remove(&timeline);
             }
         }
     }
-    stored_classes.into_iter().collect()
+    plan.unreadable_generations.iter().filter(|generation| count_columns.contains(&generation.count_column)).collect()
 }
 
-fn check_dropped_classes(stored_classes: &[String]) -> Result<(), Failure> {
-    if stored_classes.is_empty() {
-        return Ok(());
-    }
-    refuse_request(format!(
-        "the deploy drops class {}, which has stored objects; keep the class, or destroy its objects first",
-        stored_classes.join(", ")
-    ))
+/// Refuses the deploy with one line for each conflict of `generations`, if there is any.
+fn refuse_conflicts(generations: &[&UnreadableGeneration]) -> Result<(), Failure> {
+    let conflicts: BTreeSet<_> =
+        generations.iter().flat_map(|generation| generation.conflicts.iter().cloned()).collect();
+    if conflicts.is_empty() { Ok(()) } else { refuse_request(Vec::from_iter(conflicts).join("\n")) }
 }
 
 fn check_installations(deploy: DeployNumber, answers: &Answers) -> Result<(), Failure> {

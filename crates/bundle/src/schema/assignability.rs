@@ -1,0 +1,180 @@
+//! Whether code that expects one type can read the values that were stored as another.
+//!
+//! A stored type that says nothing about its values, such as `any` or a `Ref` without a class, is no evidence of a
+//! conflict. So adding an annotation to a field is not a change.
+
+use std::collections::BTreeSet;
+
+use vatline_model::ClassId;
+
+use super::{Bound, Content, FieldOrigin, FieldShape, ValueType};
+use crate::{Guard, GuardId};
+
+/// No value is nested more deeply, with one union at each level.
+const MAX_DEPTH: usize = 200;
+
+/// Returns whether `expected` describes every value of `stored`. Only `classes` can have objects.
+pub(super) fn can_read_field(stored: &FieldShape, expected: &FieldShape, classes: &[ClassId]) -> bool {
+    let compare = |stored, expected| Comparison::new(stored, expected, classes);
+    let is_assignable = |stored, expected| compare(stored, expected).is_assignable(ValueType::ROOT, ValueType::ROOT);
+    match (&stored.content, &expected.content) {
+        (Content::Value(stored_type), Content::Value(expected_type)) => {
+            // Without an initializer `undefined` is not stored, so a new initializer replaces it.
+            let is_initialized =
+                stored.origin != FieldOrigin::Initializer && expected.origin == FieldOrigin::Initializer;
+            let mut comparison = compare(stored_type, expected_type);
+            stored_type.iter_members(ValueType::ROOT).all(|(id, guard)| {
+                (is_initialized && *guard == Guard::Undefined) || comparison.is_assignable(id, ValueType::ROOT)
+            })
+        }
+        (Content::Counter { min, max }, Content::Counter { min: expected_min, max: expected_max }) => {
+            [[min, expected_min], [max, expected_max]]
+                .iter()
+                .all(|bounds| bounds[0] == bounds[1] || bounds.contains(&&Bound::Unknown))
+        }
+        (Content::Map { key, value }, Content::Map { key: expected_key, value: expected_value }) => {
+            is_assignable(key, expected_key) && is_assignable(value, expected_value)
+        }
+        (Content::List(element), Content::List(expected_element)) => is_assignable(element, expected_element),
+        (Content::Value(stored_type), _) => {
+            stored_type.iter_members(ValueType::ROOT).all(|(_, guard)| *guard == Guard::Any)
+        }
+        (_, Content::Value(expected_type)) => expected_type.has_member(ValueType::ROOT, &Guard::Any),
+        _ => false,
+    }
+}
+
+impl ValueType {
+    fn get_guard(&self, id: GuardId) -> &Guard {
+        &self.0[id.0 as usize]
+    }
+
+    /// Iterates over the members of a union, or else over the guard itself.
+    fn iter_members(&self, id: GuardId) -> impl Iterator<Item = (GuardId, &Guard)> {
+        let ids = match self.get_guard(id) {
+            Guard::Union(members) => members.clone(),
+            _ => vec![id],
+        };
+        ids.into_iter().map(|id| (id, self.get_guard(id)))
+    }
+
+    fn has_member(&self, id: GuardId, member: &Guard) -> bool {
+        self.iter_members(id).any(|(_, guard)| guard == member)
+    }
+
+    pub fn accepts_undefined(&self, id: GuardId) -> bool {
+        self.has_member(id, &Guard::Undefined) || self.has_member(id, &Guard::Any)
+    }
+}
+
+struct Comparison<'a> {
+    stored: &'a ValueType,
+    expected: &'a ValueType,
+    classes: &'a [ClassId],
+    /// The pairs that are assignable if the pairs in progress are, which ends the comparison of recursive types.
+    assumed_pairs: Vec<(GuardId, GuardId)>,
+    refuted_pairs: BTreeSet<(GuardId, GuardId)>,
+    depth: usize,
+}
+
+type Properties = [(String, GuardId)];
+
+impl<'a> Comparison<'a> {
+    fn new(stored: &'a ValueType, expected: &'a ValueType, classes: &'a [ClassId]) -> Self {
+        Self { stored, expected, classes, assumed_pairs: Vec::new(), refuted_pairs: BTreeSet::new(), depth: 0 }
+    }
+
+    fn is_assignable(&mut self, stored: GuardId, expected: GuardId) -> bool {
+        let pair = (stored, expected);
+        if self.refuted_pairs.contains(&pair) {
+            return false;
+        }
+        if self.depth > MAX_DEPTH || self.assumed_pairs.contains(&pair) {
+            return true;
+        }
+        let assumed_count = self.assumed_pairs.len();
+        self.assumed_pairs.push(pair);
+        self.depth += 1;
+        let is_assignable = self.compare_guards(stored, expected);
+        self.depth -= 1;
+        if !is_assignable {
+            self.assumed_pairs.truncate(assumed_count);
+            self.refuted_pairs.insert(pair);
+        }
+        is_assignable
+    }
+
+    fn compare_guards(&mut self, stored: GuardId, expected: GuardId) -> bool {
+        use Guard::*;
+        let expected_type = self.expected;
+        let expects = |guard: &Guard| expected_type.has_member(expected, guard);
+        match (self.stored.get_guard(stored), expected_type.get_guard(expected)) {
+            (Any, _) => true,
+            _ if expects(&Any) => true,
+            (Union(members), _) => members.iter().all(|member| self.is_assignable(*member, expected)),
+            (Boolean, _) => expects(&Boolean) || (expects(&BooleanLiteral(true)) && expects(&BooleanLiteral(false))),
+            (literal @ BooleanLiteral(_), _) => expects(literal) || expects(&Boolean),
+            (literal @ NumberLiteral(_), _) => expects(literal) || expects(&Number),
+            (literal @ StringLiteral(_), _) => expects(literal) || expects(&String),
+            (primitive @ (Undefined | Null | Number | BigInt | String | Bytes | Date), _) => expects(primitive),
+            (_, Union(members)) => members.iter().any(|member| self.is_assignable(stored, *member)),
+            (Array(element), Array(other)) | (Set(element), Set(other)) => self.is_assignable(*element, *other),
+            (Tuple { elements, rest }, Array(other)) => self.compare_tuples((elements, *rest), (&[], Some(*other))),
+            (Array(element), Tuple { elements, rest }) => self.compare_tuples((&[], Some(*element)), (elements, *rest)),
+            (Tuple { elements, rest }, Tuple { elements: others, rest: other_rest }) => {
+                self.compare_tuples((elements, *rest), (others, *other_rest))
+            }
+            (Object { properties, rest }, Object { properties: others, rest: other_rest }) => {
+                self.compare_objects((properties, *rest), (others, *other_rest))
+            }
+            (Map { key, value }, Map { key: other_key, value: other_value }) => {
+                self.is_assignable(*key, *other_key) && self.is_assignable(*value, *other_value)
+            }
+            (Reference { classes, .. }, Reference { classes: others, .. }) => {
+                classes.iter().all(|class| others.contains(class) || !self.classes.contains(class))
+            }
+            (AnyReference | Reference { .. }, AnyReference | Reference { .. }) => true,
+            _ => false,
+        }
+    }
+
+    /// Compares members that need not exist. `None` means that there is none, or that there must be none.
+    fn compare_rests(&mut self, stored: Option<GuardId>, expected: Option<GuardId>) -> bool {
+        stored.is_none_or(|stored| expected.is_some_and(|expected| self.is_assignable(stored, expected)))
+    }
+
+    /// Compares an expected member. If the stored type does not name it, it is missing or belongs to `stored_rest`.
+    fn compare_member(&mut self, stored: Option<GuardId>, stored_rest: Option<GuardId>, expected: GuardId) -> bool {
+        match stored {
+            Some(stored) => self.is_assignable(stored, expected),
+            None => self.expected.accepts_undefined(expected) && self.compare_rests(stored_rest, Some(expected)),
+        }
+    }
+
+    fn compare_tuples(
+        &mut self,
+        (stored, stored_rest): (&[GuardId], Option<GuardId>),
+        (expected, expected_rest): (&[GuardId], Option<GuardId>),
+    ) -> bool {
+        let mut expected_elements = expected.iter().enumerate();
+        let mut other_elements = stored.iter().skip(expected.len()).copied().chain(stored_rest);
+        expected_elements.all(|(index, id)| self.compare_member(stored.get(index).copied(), stored_rest, *id))
+            && other_elements.all(|id| self.compare_rests(Some(id), expected_rest))
+    }
+
+    fn compare_objects(
+        &mut self,
+        (stored, stored_rest): (&Properties, Option<GuardId>),
+        (expected, expected_rest): (&Properties, Option<GuardId>),
+    ) -> bool {
+        let find = |properties: &Properties, name: &str| {
+            properties.iter().find(|property| property.0 == name).map(|property| property.1)
+        };
+        let removed: Vec<_> = stored.iter().filter(|(name, _)| find(expected, name).is_none()).collect();
+        let may_be_renamed = !removed.is_empty() && expected.iter().any(|(name, _)| find(stored, name).is_none());
+        let mut other_properties = removed.iter().map(|property| property.1).chain(stored_rest);
+        !may_be_renamed
+            && expected.iter().all(|(name, id)| self.compare_member(find(stored, name), stored_rest, *id))
+            && other_properties.all(|id| self.compare_rests(Some(id), expected_rest))
+    }
+}

@@ -1,0 +1,233 @@
+//! Finds the ways in which new code would misread the objects of one generation.
+
+use std::{collections::BTreeSet, fmt};
+
+use vatline_model::ClassId;
+
+use super::{
+    Bound, ClassHistory, Content, FieldOrigin, FieldShape, Generation, Migration, Shape, ValueType,
+    assignability::can_read_field, format_field_name,
+};
+use crate::describe_guard;
+
+/// A class as the new code declares it.
+pub(super) struct Reader<'a> {
+    pub history: &'a ClassHistory,
+    /// The generation to which the code upgrades objects.
+    pub target: &'a Generation,
+    pub shape: &'a Shape,
+    /// All classes of the new code.
+    pub classes: &'a [ClassId],
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Differences {
+    /// One sentence for each conflict, with its remedy.
+    pub conflicts: Vec<String>,
+    /// See [`Generation::converted_fields`].
+    pub converted_fields: BTreeSet<String>,
+}
+
+impl Reader<'_> {
+    pub fn compare_generation(&self, stored: &Generation) -> Differences {
+        let steps = stored.iter_steps(u32::MAX, self.target);
+        let migrations = steps.filter_map(|step| Some((self.shape.get_migration(step.class_name)?, step.from_version)));
+        let mut comparison =
+            Comparison { reader: self, stored, migrations: migrations.collect(), differences: Differences::default() };
+        comparison.compare_hierarchy();
+        comparison.compare_migrations();
+        comparison.compare_contents();
+        stored.shapes.iter().for_each(|shape| comparison.compare_field_names(shape));
+        comparison.differences
+    }
+}
+
+struct Comparison<'a> {
+    reader: &'a Reader<'a>,
+    stored: &'a Generation,
+    /// Those that will run on each object of `stored`, with their `fromVersion`.
+    migrations: Vec<(&'a Migration, u32)>,
+    differences: Differences,
+}
+
+impl Comparison<'_> {
+    fn is_migrated(&self, field: &FieldShape) -> bool {
+        self.migrations.iter().any(|(migration, from_version)| migration.uses_name(&field.name, *from_version))
+    }
+
+    /// Records that the code can read `field` only after a migration has performed `action`.
+    fn require_conversion(&mut self, field: &FieldShape, problem: String, action: &str) {
+        self.differences.converted_fields.insert(field.name.clone());
+        if !self.is_migrated(field) {
+            self.require_migration(format!("{} {problem}", self.describe_field(field)), action);
+        }
+    }
+
+    fn describe_field(&self, field: &FieldShape) -> String {
+        format!("{}.{}", self.reader.history.class_name, format_field_name(&field.name))
+    }
+
+    /// Adds a conflict whose remedy is to perform `action` in a migration.
+    fn require_migration(&mut self, problem: String, action: &str) {
+        let ClassHistory { class_name, declared_version, .. } = self.reader.history;
+        let has_migration = self.reader.shape.get_migration(class_name).is_some();
+        let remedy = if has_migration && self.reader.target.get_version(class_name) > Some(*declared_version) {
+            format!("{action} in {class_name}.migrate")
+        } else {
+            let next_version = declared_version.saturating_add(1);
+            format!("set `static version = {next_version}` in {class_name}, and {action} in its `migrate`")
+        };
+        self.differences.conflicts.push(format!("{problem}; {remedy}"));
+    }
+
+    fn compare_hierarchy(&mut self) {
+        let Reader { history: ClassHistory { class_name, .. }, target, shape, .. } = self.reader;
+        if self.stored.is_ahead_of(target) && !self.migrations.is_empty() {
+            self.differences.conflicts.push(format!(
+                "the deploy rolls back one migration of {class_name} and adds another; keep the deployed `migrate` of \
+                 {class_name} and of its base classes"
+            ));
+        }
+        for (base, _) in &shape.migrations {
+            if self.stored.get_version(base).is_none()
+                && target.get_version(base) > Some(1)
+                && self.migrations.is_empty()
+            {
+                let problem = format!("{class_name} has the new base class {base}, whose `migrate` would not run");
+                self.require_migration(problem, "convert the stored objects");
+            }
+        }
+    }
+
+    /// Finds the migrations that objects would miss.
+    fn compare_migrations(&mut self) {
+        let Reader { history, target, shape, .. } = self.reader;
+        for (owner, version) in &self.stored.versions {
+            let (migration, target_version) = (shape.get_migration(owner), target.get_version(owner));
+            if migration.is_some()
+                && *version > 1
+                && target_version == Some(*version)
+                && history.iter_shapes(owner).all(|(_, other)| other.get_migration(owner).is_none())
+            {
+                self.differences.conflicts.push(format!(
+                    "{owner}.migrate is new, and would not run on the objects that have version {version}; set \
+                     `static version = {}` in {owner}",
+                    version.saturating_add(1)
+                ));
+            }
+            let min_version = if self.stored.format_1_version.is_some() { 1 } else { *version };
+            for (deployed_version, deployed) in history.iter_shapes(owner) {
+                // A rollback leaves the objects at their version, so they miss nothing.
+                if deployed_version > min_version && target_version.is_none_or(|target| target >= deployed_version) {
+                    self.compare_deployed_migration(owner, deployed_version, deployed);
+                }
+            }
+        }
+    }
+
+    /// Checks that the new code still has the migration of `owner` to `version`, as `deployed` had it.
+    fn compare_deployed_migration(&mut self, owner: &str, version: u32, deployed: &Shape) {
+        let Reader { history, target, shape, .. } = self.reader;
+        let Some(deployed_migration) = deployed.get_migration(owner) else { return };
+        let is_older_migration = !shape.has_same_migration(deployed, owner)
+            && history
+                .iter_shapes(owner)
+                .any(|(older, other)| older < version && shape.has_same_migration(other, owner));
+        // A migration can be corrected for as long as its version is the latest.
+        let last_correction = history.iter_shapes(owner).rfind(|(other_version, _)| *other_version == version);
+        let is_final = target.get_version(owner) > Some(version) && last_correction == Some((version, deployed));
+        let problem = match shape.get_migration(owner) {
+            Some(migration) if !is_older_migration => {
+                let is_omitted = |field: &&FieldShape| {
+                    deployed_migration.assigned_names.contains(&field.name)
+                        && deployed.get_field(&field.name).is_some()
+                        && !migration.uses_name(&field.name, 1)
+                };
+                let Some(field) = shape.fields.iter().find(is_omitted).filter(|_| is_final) else { return };
+                format!(
+                    "{owner}.migrate no longer sets {}, as it did for version {version}",
+                    self.describe_field(field)
+                )
+            }
+            _ => format!("the deploy removes the migration of {owner} to version {version}"),
+        };
+        self.differences.conflicts.push(format!(
+            "{problem}, but objects of {} may not have migrated yet; keep that step in {owner}.migrate",
+            history.class_name
+        ));
+    }
+
+    /// Compares the types of the fields that both sides have.
+    fn compare_contents(&mut self) {
+        let Reader { target, shape, classes, .. } = self.reader;
+        let declared_fields = self.stored.shapes.iter().flat_map(|shape| &shape.fields);
+        for stored in declared_fields.chain(&self.stored.undeclared_fields) {
+            let Some(field) = shape.get_field(&stored.name) else { continue };
+            // After a rollback these objects do not migrate again, so the newer code must read what the older one writes.
+            if can_read_field(stored, field, classes)
+                && (!self.stored.is_ahead_of(target) || can_read_field(field, stored, classes))
+            {
+                continue;
+            }
+            let action = match field.content {
+                Content::Counter { .. } => "assign it a new Counter",
+                Content::Map { .. } | Content::List(_) => "convert its entries",
+                Content::Value(_) => "convert it",
+            };
+            self.require_conversion(field, format!("changes from {} to {}", stored.content, field.content), action);
+        }
+    }
+
+    fn compare_field_names(&mut self, stored: &Shape) {
+        let shape = self.reader.shape;
+        let removed_fields = stored.iter_extra_fields(shape).filter(|field| !self.is_migrated(field));
+        let removed_names = removed_fields.map(|field| self.describe_field(field)).collect::<Vec<_>>().join(", ");
+        for field in shape.iter_extra_fields(stored) {
+            let name = self.describe_field(field);
+            let is_migrated = self.is_migrated(field);
+            if !removed_names.is_empty() && !is_migrated {
+                let problem =
+                    format!("the deploy removes {removed_names} and adds {name}, which loses a renamed value");
+                self.require_migration(problem, "copy or delete the removed field");
+            } else if field.origin == FieldOrigin::Constructor {
+                let problem = "is new and has no initializer, so it is undefined in stored objects";
+                self.require_conversion(field, problem.into(), "assign it");
+            } else if !is_migrated
+                && let Some((owner, _)) =
+                    shape.migrations.iter().find(|(_, migration)| migration.uses_name(&field.name, 1))
+                && let Some(version) = self.stored.get_version(owner)
+            {
+                let problem =
+                    format!("{name} is new, and {owner}.migrate does not set it in the objects of version {version}");
+                self.require_migration(problem, "assign it");
+            }
+        }
+    }
+}
+
+impl fmt::Display for ValueType {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&describe_guard(&self.0, Self::ROOT))
+    }
+}
+
+impl fmt::Display for Content {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Value(value) => value.fmt(formatter),
+            Self::Map { key, value } => write!(formatter, "PersistentMap<{key}, {value}>"),
+            Self::List(element) => write!(formatter, "PersistentList<{element}>"),
+            Self::Counter { min, max } => {
+                let bounds = [("min", min), ("max", max)].into_iter().filter_map(|(name, bound)| match bound {
+                    Bound::Absent | Bound::Unknown => None,
+                    Bound::Constant(value) => Some(format!("{name}: {value}")),
+                    Bound::Computed => Some(format!("{name}: (computed)")),
+                });
+                match &*bounds.collect::<Vec<_>>().join(", ") {
+                    "" => write!(formatter, "Counter"),
+                    bounds => write!(formatter, "Counter with {{ {bounds} }}"),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The shapes that the objects of a class can have.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{FieldShape, Migration};
+
+/// The number of the deploy that started a generation, or 0 for the first generation of a class.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenerationId(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClassHistory {
+    pub class_name: String,
+    /// The class's `static version`. After a rollback it is above the version in the current generation.
+    pub declared_version: u32,
+    /// The generation of new and upgraded objects. `None` if the class has been removed.
+    pub current: Option<GenerationId>,
+    /// In ascending order of id.
+    pub generations: Vec<Generation>,
+}
+
+/// The objects of a class that have passed the same migrations. Each timeline counts the objects of each generation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Generation {
+    pub id: GenerationId,
+    /// The name and the version of each ancestor, the base class first, and then those of the class.
+    pub versions: Vec<(String, u32)>,
+    /// One for each distinct declaration that has written objects of the generation.
+    pub shapes: Vec<Shape>,
+    /// Fields of earlier generations that no migration has deleted.
+    pub undeclared_fields: Vec<FieldShape>,
+    /// Set if format 1 raised the class's version to this one. That format had one version for a whole hierarchy and
+    /// no generations, so an object's header can have any lower version.
+    pub format_1_version: Option<u32>,
+    pub state: GenerationState,
+    /// The fields that the code can read only after a migration. The engine verifies that it has converted them.
+    pub converted_fields: BTreeSet<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GenerationState {
+    /// It may have objects, and the code can read them.
+    Open,
+    /// A deploy has found that it has no objects, and no code adds any.
+    Empty { is_readable: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shape {
+    pub fields: Vec<FieldShape>,
+    /// By class name.
+    pub migrations: Vec<(String, Migration)>,
+}
+
+/// One call of `migrate`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MigrationStep<'a> {
+    pub class_name: &'a str,
+    pub from_version: u32,
+}
+
+impl GenerationId {
+    /// Returns the column that counts the generation's objects in a timeline's `ClassCount` row.
+    pub fn format_count_column(self, class_name: &str) -> String {
+        match self {
+            Self(0) => class_name.to_owned(),
+            Self(id) => format!("{class_name}@{id}"),
+        }
+    }
+}
+
+impl ClassHistory {
+    pub fn get_generation(&self, id: GenerationId) -> Option<&Generation> {
+        let index = self.generations.binary_search_by_key(&id.0, |generation| generation.id.0).ok()?;
+        Some(&self.generations[index])
+    }
+
+    pub fn get_current_generation(&self) -> Option<&Generation> {
+        self.get_generation(self.current?)
+    }
+
+    /// Iterates over the shapes of all generations, each with the version that `class_name` has in it.
+    pub(super) fn iter_shapes(&self, class_name: &str) -> impl DoubleEndedIterator<Item = (u32, &Shape)> {
+        let generations = self.generations.iter();
+        generations
+            .filter_map(move |generation| Some((generation.get_version(class_name)?, &generation.shapes)))
+            .flat_map(|(version, shapes)| shapes.iter().map(move |shape| (version, shape)))
+    }
+}
+
+impl Generation {
+    pub fn new(id: GenerationId, versions: Vec<(String, u32)>) -> Self {
+        let (shapes, undeclared_fields) = (Vec::new(), Vec::new());
+        Self {
+            id,
+            versions,
+            shapes,
+            undeclared_fields,
+            format_1_version: None,
+            state: GenerationState::Open,
+            converted_fields: BTreeSet::new(),
+        }
+    }
+
+    pub fn get_version(&self, class_name: &str) -> Option<u32> {
+        self.versions.iter().find(|(name, _)| name == class_name).map(|&(_, version)| version)
+    }
+
+    /// Returns the version in the header of a new object: that of the nearest class that has raised its own.
+    pub fn get_header_version(&self) -> u32 {
+        self.versions.iter().map(|&(_, version)| version).rfind(|&version| version > 1).unwrap_or(1)
+    }
+
+    /// Returns whether its objects have passed a migration that those of `other` have not, as after a rollback.
+    pub fn is_ahead_of(&self, other: &Self) -> bool {
+        other.versions.iter().any(|(name, version)| self.get_version(name) > Some(*version))
+    }
+
+    /// Iterates over the classes whose version in `target` is above that of an object of this generation, the base
+    /// class first. A base class that the object did not have has nothing to migrate.
+    pub fn iter_steps<'a>(&self, header_version: u32, target: &'a Self) -> impl Iterator<Item = MigrationStep<'a>> {
+        let max_version = if self.format_1_version > Some(header_version) { header_version } else { u32::MAX };
+        target.versions.iter().filter_map(move |(class_name, version)| {
+            let from_version = self.get_version(class_name)?.min(max_version);
+            (from_version < *version).then_some(MigrationStep { class_name, from_version })
+        })
+    }
+}
+
+impl Shape {
+    pub fn get_field(&self, name: &str) -> Option<&FieldShape> {
+        self.fields.iter().find(|field| field.name == name)
+    }
+
+    pub fn get_migration(&self, class_name: &str) -> Option<&Migration> {
+        self.migrations.iter().find(|(name, _)| name == class_name).map(|(_, migration)| migration)
+    }
+
+    pub(super) fn has_same_migration(&self, other: &Self, class_name: &str) -> bool {
+        let get_hash = |shape: &Self| shape.get_migration(class_name).map(|migration| migration.hash);
+        get_hash(self) == get_hash(other)
+    }
+
+    /// Iterates over the fields that `other` lacks.
+    pub(super) fn iter_extra_fields(&self, other: &Self) -> impl Iterator<Item = &FieldShape> {
+        self.fields.iter().filter(|field| other.get_field(&field.name).is_none())
+    }
+
+    pub(super) fn has_same_field_names(&self, other: &Self) -> bool {
+        self.iter_extra_fields(other).chain(other.iter_extra_fields(self)).next().is_none()
+    }
+}

@@ -1,0 +1,150 @@
+//! What the objects of each class store, and whether other code can read them.
+//!
+//! The compiler describes each class with a [`Declaration`]. The directory compares the declarations with the
+//! [`ClassHistory`] of the deployed bundle, and stores the extended history in the new bundle. So the history reaches
+//! every engine and every backup together with the code.
+
+mod assignability;
+mod comparison;
+pub(crate) mod format_1;
+mod history;
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{history::*, plan::*};
+use crate::{Guard, GuardId};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    /// In the order of [`crate::Bundle::classes`].
+    pub declarations: Vec<Declaration>,
+    /// Of every class that was ever deployed. Empty in the compiler's output and in format 1.
+    pub histories: Vec<ClassHistory>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Declaration {
+    /// Including the inherited ones, and those that only an assignment in a constructor creates.
+    pub fields: Vec<FieldShape>,
+    /// Whether the class itself has a `static version`.
+    pub declares_version: bool,
+    /// Describes the `migrate` that runs when the version of this class rises.
+    pub migration: Option<Migration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FieldShape {
+    pub name: String,
+    pub origin: FieldOrigin,
+    pub content: Content,
+}
+
+/// Where a field's first value comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FieldOrigin {
+    Initializer,
+    /// The constructor sets it, and the code does not expect `undefined`.
+    Constructor,
+    /// It can start as `undefined`.
+    None,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Content {
+    Value(ValueType),
+    Counter { min: Bound, max: Bound },
+    Map { key: ValueType, value: ValueType },
+    List(ValueType),
+}
+
+/// A bound of a `Counter`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Bound {
+    Absent,
+    Constant(f64),
+    /// It can differ between objects.
+    Computed,
+    /// The source does not show whether there is one.
+    Unknown,
+}
+
+/// A table of guards that refer only to each other. The first one is the type.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ValueType(pub Vec<Guard>);
+
+/// What the source of a `migrate` method shows, including the methods, functions and constants that it uses.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Migration {
+    /// Identifies the source.
+    pub hash: [u8; 8],
+    /// The property names and strings in it, each with the highest `fromVersion` that the conditions around it allow.
+    pub used_names: BTreeMap<String, u32>,
+    /// The property names that it assigns or deletes.
+    pub assigned_names: BTreeSet<String>,
+}
+
+impl Migration {
+    pub fn new(source: &str, used_names: BTreeMap<String, u32>, assigned_names: BTreeSet<String>) -> Self {
+        let words = source.split_whitespace().chain(used_names.keys().map(String::as_str));
+        let hash = blake3::hash(words.collect::<String>().as_bytes());
+        Self { hash: std::array::from_fn(|index| hash.as_bytes()[index]), used_names, assigned_names }
+    }
+
+    fn uses_name(&self, name: &str, from_version: u32) -> bool {
+        self.used_names.get(name).is_some_and(|&max_version| from_version <= max_version)
+    }
+}
+
+impl Bound {
+    pub fn from_number(number: f64) -> Self {
+        if number.is_finite() { Self::Constant(number) } else { Self::Absent }
+    }
+}
+
+impl ValueType {
+    pub const ROOT: GuardId = GuardId(0);
+
+    pub fn new_unknown() -> Self {
+        Self(vec![Guard::Any])
+    }
+
+    fn has_valid_indexes(&self) -> bool {
+        self.0.iter().flat_map(Guard::list_children).chain([Self::ROOT]).all(|id| (id.0 as usize) < self.0.len())
+    }
+}
+
+impl Declaration {
+    pub(crate) fn has_valid_indexes(&self) -> bool {
+        self.fields.iter().all(|field| match &field.content {
+            Content::Value(value) | Content::List(value) => value.has_valid_indexes(),
+            Content::Map { key, value } => key.has_valid_indexes() && value.has_valid_indexes(),
+            Content::Counter { .. } => true,
+        })
+    }
+}
+
+/// Returns the name of a field as the source writes it: `#x` for `#C.x`.
+pub fn format_field_name(stored_name: &str) -> String {
+    let private_name = stored_name.strip_prefix('#').and_then(|name| name.split_once('.'));
+    private_name.map_or_else(|| stored_name.to_owned(), |(_, name)| format!("#{name}"))
+}
+
+/// Which of the two members a class declares itself.
+#[derive(Clone, Copy)]
+pub struct UpgradeMembers {
+    pub has_version: bool,
+    pub has_migrate: bool,
+}
+
+/// Returns the index of the class whose `migrate` runs when the version of `lineage[0]` rises. The other elements are
+/// its ancestors, the parent first.
+///
+/// A class without a `migrate` uses an inherited one only if no ancestor has a version. It would otherwise run twice.
+pub fn find_migration_owner(lineage: &[UpgradeMembers]) -> Option<usize> {
+    let owner = lineage.iter().position(|class| class.has_migrate)?;
+    let last_versioned = lineage.iter().rposition(|class| class.has_version);
+    (owner == 0 || last_versioned == Some(0)).then_some(owner)
+}
