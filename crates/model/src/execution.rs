@@ -117,6 +117,17 @@ pub enum AddError {
     },
 }
 
+/// What becomes of the reads, writes and messages since a savepoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SavepointEnd {
+    /// All remain.
+    Release,
+    /// Only the reads remain, because the rest of the execution depends on them.
+    RollBack,
+    /// None remains, and the missing rows are only prefetched. Nothing that was read may influence the execution.
+    Forget,
+}
+
 /// The cells of one transaction. Reads see the transaction's own writes, and every read is validated at commit.
 ///
 /// Rows are fetched whole: once a read of a row has succeeded, or the row has been created, no operation on it returns
@@ -161,6 +172,12 @@ pub trait Turn {
 
     /// Claims an empty timeline for this transaction. Each successful call returns another.
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched>;
+
+    /// Marks a state that the turn can return to. Savepoints nest, and each ends before the execution does.
+    fn create_savepoint(&mut self);
+
+    /// Ends the latest savepoint.
+    fn end_savepoint(&mut self, end: SavepointEnd);
 
     /// Hints that `row` is likely to be read. It is fetched along with the next rows that are needed.
     fn prefetch_row(&mut self, row: &RowAddress);

@@ -104,6 +104,7 @@ define_helpers! {
     list_contents = "listContents",
     create_map = "createMap",
     create_set = "createSet",
+    is_frozen = "isFrozen",
     get_date_time = "getDateTime",
     format_bigint = "formatBigInt",
     parse_bigint = "parseBigInt",

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatline_model::{
     AddError, Bounds, CellValue, Engine, Execution, Invocation, InvocationKind, Key, KeyRange, Message, NotFetched,
-    ObjectId, Row, RowAddress, Scan, TimelineId, Turn, decode_counter, encode_counter,
+    ObjectId, Row, RowAddress, SavepointEnd, Scan, TimelineId, Turn, decode_counter, encode_counter,
 };
 
 /// How the rows outside the target's timeline become available.
@@ -47,6 +47,17 @@ enum Request {
     Scan(TimelineId, Scan),
 }
 
+/// The lengths of a turn's lists.
+#[derive(Default)]
+struct Savepoint {
+    undo_count: usize,
+    purge_count: usize,
+    message_count: usize,
+    read_count: usize,
+    write_count: usize,
+    addition_count: usize,
+}
+
 /// One transaction. It changes the store in place, and undoes that unless it commits.
 pub struct MemoryTurn<'a> {
     store: &'a mut MemoryStore,
@@ -57,6 +68,7 @@ pub struct MemoryTurn<'a> {
     purged_prefixes: Vec<RowAddress>,
     messages: Vec<(Message, u64)>,
     claimed_count: u32,
+    savepoints: Vec<Savepoint>,
     trace: Trace,
 }
 
@@ -91,21 +103,26 @@ impl<'a> MemoryTurn<'a> {
             purged_prefixes: Vec::new(),
             messages: Vec::new(),
             claimed_count: 0,
+            savepoints: Vec::new(),
             trace: Trace::default(),
         }
     }
 
     /// Undoes the last execution. The fetched rows remain fetched.
     pub fn roll_back(&mut self) {
-        while let Some((address, row)) = self.undo_log.pop() {
+        self.return_to(&Savepoint::default());
+        self.claimed_count = 0;
+    }
+
+    fn return_to(&mut self, savepoint: &Savepoint) {
+        for (address, row) in self.undo_log.split_off(savepoint.undo_count).into_iter().rev() {
             self.store_row(&address, row);
         }
-        self.purged_prefixes.clear();
-        self.messages.clear();
-        self.claimed_count = 0;
-        self.trace.reads.clear();
-        self.trace.writes.clear();
-        self.trace.additions.clear();
+        self.purged_prefixes.truncate(savepoint.purge_count);
+        self.messages.truncate(savepoint.message_count);
+        self.trace.reads.truncate(savepoint.read_count);
+        self.trace.writes.truncate(savepoint.write_count);
+        self.trace.additions.truncate(savepoint.addition_count);
     }
 
     fn commit(&mut self) {
@@ -229,6 +246,26 @@ impl Turn for MemoryTurn<'_> {
     fn claim_vat(&mut self, _replica_count: Option<u8>) -> Result<TimelineId, NotFetched> {
         self.claimed_count += 1;
         Ok(TimelineId(self.store.last_timeline.0 + self.claimed_count))
+    }
+
+    fn create_savepoint(&mut self) {
+        self.savepoints.push(Savepoint {
+            undo_count: self.undo_log.len(),
+            purge_count: self.purged_prefixes.len(),
+            message_count: self.messages.len(),
+            read_count: self.trace.reads.len(),
+            write_count: self.trace.writes.len(),
+            addition_count: self.trace.additions.len(),
+        });
+    }
+
+    fn end_savepoint(&mut self, end: SavepointEnd) {
+        let savepoint = self.savepoints.pop().expect("the engine ends only the savepoints that it created");
+        match end {
+            SavepointEnd::Release => {}
+            SavepointEnd::RollBack => self.return_to(&Savepoint { read_count: self.trace.reads.len(), ..savepoint }),
+            SavepointEnd::Forget => self.return_to(&savepoint),
+        }
     }
 
     fn prefetch_row(&mut self, row: &RowAddress) {

@@ -41,6 +41,7 @@ define_natives! {
     ListAppend = "listAppend",
     ListGetLength = "listGetLength",
     ListSlice = "listSlice",
+    RefuseConversion = "refuseConversion",
     StructuredClone = "structuredClone",
     GetTime = "getTime",
     GetRandom = "getRandom",

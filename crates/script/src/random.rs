@@ -2,7 +2,10 @@
 
 use std::cell::Cell;
 
+use vatline_model::ObjectId;
+
 /// BLAKE3 in counter mode. Nothing is computed until the first request.
+#[derive(Clone)]
 pub struct Generator {
     seed: [u8; 16],
     /// Separates generators with the same seed, so that the use of one does not shift the output of the other.
@@ -16,6 +19,12 @@ impl Generator {
     pub fn new(seed: [u8; 16], stream: u8) -> Self {
         let used_bytes = Cell::new(blake3::OUT_LEN);
         Self { seed, stream, block_index: Cell::new(0), block: Cell::default(), used_bytes }
+    }
+
+    /// Returns the generator behind `Math.random()` in the methods of `object`.
+    pub fn for_object(seed: [u8; 16], object: ObjectId) -> Self {
+        let hash = blake3::Hasher::new().update(&seed).update(&object.0).finalize();
+        Self::new(std::array::from_fn(|index| hash.as_bytes()[index]), 1)
     }
 
     /// `LENGTH` is at most 32.

@@ -23,6 +23,7 @@
 //! - Outside the cluster a value holds tokens and no references. Inside, it holds references and no tokens.
 //! - No error message contains a token or any other part of a value.
 
+mod annotation;
 mod comparison;
 mod error;
 mod json;
@@ -35,6 +36,7 @@ mod transaction_id;
 mod value;
 mod writer;
 
+pub use annotation::{prepend_annotation, split_annotation};
 pub use comparison::build_comparison_key;
 pub use error::ValueError;
 pub use literals::check_number_literals;

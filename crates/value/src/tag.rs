@@ -35,7 +35,10 @@ pub const TOKEN: u8 = 18;
 /// Like [`FACET_REFERENCE`], then a 16-byte authentication code.
 pub const FACET_TOKEN: u8 = 19;
 
-// 0x1d to 0x1f are never assigned: the engine marks the columns of counters and collections with them.
+// 0x1d to 0x1f never start an item. The engine marks the columns of counters and collections with 0x1f.
+
+/// A 4-byte length and an annotation, before a whole value.
+pub const ANNOTATION: u8 = 0x1e;
 
 // Each of these ranges holds a count, a length or an integer as the offset from its first tag.
 pub const SHORT_ARRAY: u8 = 0x20;

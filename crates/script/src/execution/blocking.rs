@@ -5,14 +5,11 @@
 //! returns at the point where the original would have been resumed. So tasks and jobs run in the same order.
 //!
 //! # Invariants
-//! - At most one variant is on the stack. It could not be resumed beneath another, so other calls run their originals.
+//! - The calls that a variant waits for end before it is resumed, so variants nest as their frames do.
 //! - An operation goes without a promise only if the compiler has shown that no code can obtain that promise.
 //! - A variant never catches the failure of another call: that ends the execution first.
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::Rc,
-};
+use std::cell::{Cell, RefCell};
 
 use super::{
     Runner,
@@ -35,22 +32,16 @@ enum State {
     },
 }
 
-/// The variant that is on the stack.
+/// The variant of a frame.
 #[derive(Default)]
 pub struct Blocking {
     state: Cell<State>,
-    /// The variant's frame, until its first wait.
-    unsuspended_frame: Cell<Option<Rc<Frame>>>,
     /// What the variant waits for, by position.
     results: RefCell<Arguments>,
 }
 
 impl Blocking {
-    pub fn is_available(&self) -> bool {
-        self.state.get() == State::Absent
-    }
-
-    pub fn is_resumable(&self) -> bool {
+    fn is_resumable(&self) -> bool {
         matches!(self.state.get(), State::Resumable { .. })
     }
 
@@ -69,27 +60,20 @@ impl Blocking {
 }
 
 impl Runner<'_> {
-    /// Runs the method of `frame`, and meanwhile every task that precedes its end.
-    pub(super) fn run_variant(&self, frame: Rc<Frame>, variant: &Value, arguments: &[Value]) -> JsResult<()> {
-        self.blocking.state.set(State::Running);
-        self.blocking.unsuspended_frame.set(Some(frame.clone()));
+    /// Runs the method of `frame`, and meanwhile every task that precedes its end. Returns a value or a promise.
+    pub(super) fn run_variant(&self, frame: &Frame, variant: &Value, arguments: &[Value]) -> JsResult<Value> {
+        frame.blocking.state.set(State::Running);
         let result = variant.call(&frame.instance.value, arguments);
         self.context.check_interrupt()?;
-        self.blocking.state.set(State::Absent);
-        let completion = match result {
-            Ok(value) if !self.may_be_thenable(&value)? => value,
+        frame.blocking.state.set(State::Absent);
+        match result {
+            Ok(value) if !self.may_be_thenable(&value)? => Ok(value),
             Ok(value) => {
                 let (promise, resolve) = self.context.new_promise()?;
-                resolve.apply(&[value])?;
-                promise
+                resolve.apply(&[value]).map(|_| promise)
             }
-            Err(Thrown) => self.context.new_rejected_promise(&self.context.take_exception().ok_or(Thrown)?)?,
-        };
-        if self.blocking.unsuspended_frame.take().is_some() {
-            return self.await_completion(frame, completion);
+            Err(Thrown) => self.context.new_rejected_promise(&self.context.take_exception().ok_or(Thrown)?),
         }
-        frame.set_completion(completion);
-        self.advance_frame(self.get_current_frame()?)
     }
 
     fn may_be_thenable(&self, value: &Value) -> JsResult<bool> {
@@ -121,7 +105,7 @@ impl Runner<'_> {
     /// Implements `await receiver.function(...)`.
     pub(super) fn await_call(&self, arguments: &[Value]) -> JsResult<Value> {
         match self.forward_call(arguments)? {
-            NativeResult::Value(value) | NativeResult::Settled(value) => self.await_value(&value),
+            NativeResult::Value(value) | NativeResult::Settled(value, _) => self.await_value(&value),
             NativeResult::Operation(operation) => {
                 self.queue_operation(operation, Resolver::Variant { position: 0 })?;
                 Ok(self.wait_for_results(1)?.swap_remove(0))
@@ -147,10 +131,12 @@ impl Runner<'_> {
         let mut elements = array.elements()?.collect::<JsResult<Arguments>>()?;
         let needs_promises = elements.is_empty() || !elements.iter().all(|element| element.is_same(&helpers.ticket));
         {
-            let mut queue = self.tables.queue.borrow_mut();
-            let resolvers = queue.iter_mut().rev().filter_map(|task| task.resolver.as_mut());
+            let frame = self.get_current_frame()?;
+            let mut tasks = frame.tasks.borrow_mut();
+            let resolvers = tasks.iter_mut().rev().map(|task| &mut task.resolver);
+            let resolvers = resolvers.filter(|resolver| matches!(resolver, Resolver::Ticket));
             let tickets = elements.iter_mut().enumerate().rev().filter(|(_, element)| element.is_same(&helpers.ticket));
-            for ((position, element), resolver) in tickets.zip(resolvers.filter(|resolver| resolver.is_ticket())) {
+            for ((position, element), resolver) in tickets.zip(resolvers) {
                 *resolver = if needs_promises {
                     let resolve;
                     (*element, resolve) = self.context.new_promise()?;
@@ -172,20 +158,30 @@ impl Runner<'_> {
             // The job that resumes the original would be the next.
             return Ok(value.clone());
         }
-        self.application.helpers.forward_settlement.apply(std::slice::from_ref(value))?;
+        let depth = self.new_integer(self.get_current_frame()?.depth.into());
+        self.application.helpers.forward_settlement.apply(&[value.clone(), depth])?;
         Ok(self.wait_for_results(1)?.swap_remove(0))
     }
 
+    /// Passes a settlement to the variant at `depth`. A call that re-enters its object may have caused the settlement.
+    pub(super) fn resume_variant(&self, depth: &Value, result: &Value, is_rejected: &Value) -> JsResult<()> {
+        let has_depth = |frame: &&Frame| depth.get_kind() == Kind::Number(frame.depth.into());
+        if let Some(frame) = self.get_current_frame()?.iter_stack().find(has_depth) {
+            frame.blocking.store_result(0, result.clone(), is_rejected.get_kind() == Kind::Boolean(true));
+        }
+        Ok(())
+    }
+
     fn wait_for_results(&self, result_count: usize) -> JsResult<Arguments> {
-        let Blocking { state, unsuspended_frame, results } = &self.blocking;
+        let frame = self.get_current_frame()?;
+        let Blocking { state, results } = &frame.blocking;
         if state.get() != State::Running {
             return Err(self.context.throw_type_error("only a running blocking variant can wait"));
         }
         state.set(State::Waiting { missing_count: result_count });
         results.borrow_mut().resize(result_count, self.context.new_undefined());
-        let result = unsuspended_frame.take().map_or(Ok(()), |frame| self.suspend_frame(frame));
         // The call goes through JavaScript to mark where the stack traces of other calls end.
-        if result.and_then(|()| self.application.helpers.run_scheduler.apply(&[])).is_err() {
+        if self.application.helpers.run_scheduler.apply(&[]).is_err() {
             self.record_exception();
             self.context.budget().interrupt();
             return Err(self.context.throw_uncatchable());
@@ -199,15 +195,18 @@ impl Runner<'_> {
 
     /// Runs jobs and tasks until the variant can continue.
     pub(super) fn run_until_resumable(&self) -> JsResult<()> {
-        if !matches!(self.blocking.state.get(), State::Waiting { .. }) {
+        let frame = self.get_current_frame()?;
+        if !matches!(frame.blocking.state.get(), State::Waiting { .. }) {
             return Err(self.context.throw_type_error("no blocking variant is waiting"));
         }
-        self.advance_frame(self.get_current_frame()?)?;
-        while !self.blocking.is_resumable() {
-            if !self.run_next_step()? {
+        loop {
+            self.context.run_jobs(|| frame.blocking.is_resumable())?;
+            if frame.blocking.is_resumable() {
+                return Ok(());
+            }
+            if !self.run_next_task(&frame)? {
                 return Err(self.fail_without_result());
             }
         }
-        Ok(())
     }
 }

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use vatline_model::{ErrorCode, Execution, InvocationKind, Message, Reference};
 
 use super::{
-    Runner, Step, Stop,
+    Runner, Step,
     host::NativeResult,
     objects::{Instance, Placement},
-    scheduler::{Arguments, Operation, Task},
+    scheduler::{Arguments, Operation},
     tables::Handle,
 };
 use crate::{
@@ -21,9 +21,9 @@ use crate::{
 const MESSAGE_HEADER_BYTES: usize = 64;
 
 impl<'a> Runner<'a> {
-    pub(super) fn create_first_task(&self) -> JsResult<Task> {
+    pub(super) fn create_first_operation(&self) -> JsResult<Operation> {
         let (invocation, target) = (self.invocation, self.invocation.target);
-        let operation = match invocation.kind {
+        Ok(match invocation.kind {
             InvocationKind::Call | InvocationKind::Query => Operation::Call {
                 target,
                 method: self.context.new_atom(&invocation.method)?,
@@ -35,8 +35,7 @@ impl<'a> Runner<'a> {
                 placement: Placement::Root(target),
             },
             InvocationKind::Inspect => Operation::Inspect { target },
-        };
-        Ok(Task { operation, caller: None, resolver: None })
+        })
     }
 
     /// Implements `ref.method(...)` and `send(ref).method(...)`.
@@ -87,9 +86,9 @@ impl<'a> Runner<'a> {
         }
         let method = self.find_method(class, name)?;
         self.check_arguments(class, &method.signature, arguments)?;
-        let is_within_upgrade = self.current_frame.borrow().as_ref().is_some_and(|frame| frame.is_within_upgrade);
-        if instance.must_wait_for_upgrade(is_within_upgrade) {
-            return Err(Stop::Upgrade(instance));
+        if self.upgrade_object(&instance)? {
+            // The migration may have destroyed the object or revoked the facet.
+            return self.resolve_call(target, name, arguments);
         }
         Ok((instance, method))
     }
@@ -110,7 +109,8 @@ impl<'a> Runner<'a> {
     /// Implements `send(ref, options)`.
     pub(super) fn create_sender(&self, target: &Value, options: &Value) -> JsResult<Value> {
         let target = self.require_target(target, "send")?;
-        let delay_ms = match self.get_option(options, "delayMs", "send")?.get_kind() {
+        let [delay_ms] = self.parse_options(options, ["delayMs"], "send")?;
+        let delay_ms = match delay_ms.get_kind() {
             Kind::Undefined => 0,
             // A deadline that has passed means at once, as it does for `setTimeout`.
             Kind::Number(delay_ms) if delay_ms <= MAX_DELAY_MS => delay_ms.ceil() as u64,

@@ -4,10 +4,15 @@ use std::slice;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use vatline_model::{ENCODED_UNDEFINED, ErrorCode};
+use vatline_model::{CellValue, ENCODED_UNDEFINED, ErrorCode, Key};
 use vatline_value::{BigInt, Item, MAX_BIGINT_BYTES, MAX_DEPTH, MAX_VALUE_BYTES, Reader, ValueError, Writer};
 
-use super::{Runner, scheduler::Arguments, tables::Handle};
+use super::{
+    Runner,
+    identity::{Annotation, ObjectGraph, SharedObjects},
+    scheduler::Arguments,
+    tables::Handle,
+};
 use crate::quickjs::{JsResult, Kind, Resource, Thrown, Value};
 
 /// The clock is checked each time the output has advanced by this much.
@@ -51,24 +56,31 @@ impl EncodeError {
 struct Encoder<'a, 'runner> {
     runner: &'a Runner<'runner>,
     writer: &'a mut Writer,
+    graph: Option<&'a mut ObjectGraph>,
     max_bytes: usize,
     next_check_bytes: usize,
     /// The identities of the enclosing containers.
     ancestors: SmallVec<[Option<usize>; 8]>,
 }
 
+struct Decoder<'a> {
+    reader: Reader<'a>,
+    annotation: Option<(&'a Annotation, &'a mut SharedObjects)>,
+}
+
 impl Runner<'_> {
-    /// Passes the encoding of `value` to `action`.
+    /// Passes the encoding of `value` to `action`, and adds its objects to `graph`.
     pub(super) fn with_encoding<T>(
         &self,
         value: &Value,
         max_bytes: usize,
         describe_root: DescribeRoot,
+        graph: Option<&mut ObjectGraph>,
         action: impl FnOnce(&[u8]) -> T,
     ) -> JsResult<T> {
         let mut writer = self.tables.scratch_writer.take();
         writer.clear();
-        if let Err(error) = encode_root(self, &mut writer, value, max_bytes) {
+        if let Err(error) = encode_root(self, &mut writer, value, max_bytes, graph) {
             return Err(match error {
                 EncodeError::Thrown => Thrown,
                 EncodeError::Invalid { path, cause } => {
@@ -86,11 +98,45 @@ impl Runner<'_> {
         Ok(result)
     }
 
+    /// Returns the encoding of `value` if it has one. Unlike the other methods, it does not end the execution otherwise.
+    pub(super) fn encode_if_valid(&self, value: &Value) -> Option<CellValue> {
+        let mut writer = Writer::new();
+        encode_root(self, &mut writer, value, MAX_VALUE_BYTES, None).ok()?;
+        Some(CellValue::copy_from_slice(writer.as_slice()))
+    }
+
     pub(super) fn encode_value(&self, value: &Value, max_bytes: usize, describe_root: DescribeRoot) -> JsResult<Bytes> {
         if value.is_undefined() {
             return Ok(Bytes::from_static(ENCODED_UNDEFINED));
         }
-        self.with_encoding(value, max_bytes, describe_root, Bytes::copy_from_slice)
+        self.with_encoding(value, max_bytes, describe_root, None, Bytes::copy_from_slice)
+    }
+
+    /// Returns the encoding of `value`, with its annotation if it needs one.
+    pub(super) fn encode_cell(
+        &self,
+        value: &Value,
+        max_bytes: usize,
+        describe_root: DescribeRoot,
+    ) -> JsResult<CellValue> {
+        let mut graph = ObjectGraph::default();
+        let cell = self.with_encoding(value, max_bytes, describe_root, Some(&mut graph), CellValue::copy_from_slice)?;
+        match graph.compute_annotations(|_| Key::default()).pop_first() {
+            Some((_, annotation)) => self.annotate_cell(&annotation, &cell, max_bytes, describe_root),
+            None => Ok(cell),
+        }
+    }
+
+    pub(super) fn annotate_cell(
+        &self,
+        annotation: &Annotation,
+        encoded: &[u8],
+        max_bytes: usize,
+        describe_root: DescribeRoot,
+    ) -> JsResult<CellValue> {
+        Some(annotation.create_cell(encoded)).filter(|cell| cell.len() <= max_bytes).ok_or_else(|| {
+            self.fail(ErrorCode::LimitExceeded, format!("{}: {}", describe_root(), describe_size_limit(max_bytes)))
+        })
     }
 
     pub(super) fn encode_arguments(
@@ -99,7 +145,8 @@ impl Runner<'_> {
         max_bytes: usize,
         describe_root: DescribeRoot,
     ) -> JsResult<Bytes> {
-        self.encode_value(&self.context.new_array(arguments.iter().cloned())?, max_bytes, describe_root)
+        let cell = self.encode_cell(&self.context.new_array(arguments.iter().cloned())?, max_bytes, describe_root)?;
+        Ok(Bytes::copy_from_slice(&cell))
     }
 
     /// Returns a value that is equal to `value` and shares nothing mutable with it.
@@ -112,24 +159,55 @@ impl Runner<'_> {
         if is_immutable {
             return Ok(value.clone());
         }
-        self.with_encoding(value, MAX_VALUE_BYTES, describe_root, |encoded| self.decode_value(encoded))?
+        self.decode_value(&self.encode_cell(value, MAX_VALUE_BYTES, describe_root)?)
     }
 
-    pub(super) fn decode_value(&self, encoded: &[u8]) -> JsResult<Value> {
-        self.read_value(&mut Reader::new(encoded), 0)
+    /// Decodes a value, which can have an annotation.
+    pub(super) fn decode_value(&self, cell: &[u8]) -> JsResult<Value> {
+        self.decode_linked_value(cell, &mut SharedObjects::default())
     }
 
-    pub(super) fn decode_arguments(&self, encoded: &[u8]) -> JsResult<Arguments> {
-        let mut reader = Reader::new(encoded);
-        match reader.read_item() {
-            Ok(Item::Array(count)) => self.read_values(&mut reader, count, 0),
+    /// Decodes one of the cells that have `shared_objects` in common.
+    pub(super) fn decode_linked_value(&self, cell: &[u8], shared_objects: &mut SharedObjects) -> JsResult<Value> {
+        self.with_decoder(cell, shared_objects, |decoder| self.read_value(decoder, 0))
+    }
+
+    pub(super) fn decode_arguments(&self, cell: &[u8]) -> JsResult<Arguments> {
+        self.with_decoder(cell, &mut SharedObjects::default(), |decoder| match decoder.reader.read_item() {
+            Ok(Item::Array(count)) => self.read_values(decoder, count, 0),
             _ => Err(self.fail(ErrorCode::InvalidArgument, "the arguments must be an array")),
-        }
+        })
     }
 
-    fn read_value(&self, reader: &mut Reader, depth: usize) -> JsResult<Value> {
+    #[inline]
+    fn with_decoder<T>(
+        &self,
+        cell: &[u8],
+        shared_objects: &mut SharedObjects,
+        read: impl FnOnce(&mut Decoder) -> JsResult<T>,
+    ) -> JsResult<T> {
+        let (annotation, encoded) = Annotation::split_cell(cell).ok_or_else(|| self.fail_on_malformed("a value"))?;
+        let annotation = annotation.as_ref().map(|annotation| (annotation, shared_objects));
+        read(&mut Decoder { reader: Reader::new(encoded), annotation })
+    }
+
+    #[inline]
+    fn read_value(&self, decoder: &mut Decoder, depth: usize) -> JsResult<Value> {
+        let offset = decoder.reader.offset() as u32;
+        let value = self.read_tree(decoder, depth)?;
+        let Some((annotation, shared_objects)) = &mut decoder.annotation else { return Ok(value) };
+        if annotation.prototypeless_offsets.contains(&offset) {
+            value.remove_prototype()?;
+        }
+        Ok(match annotation.shared_ids.get(&offset) {
+            Some(&id) => shared_objects.entry(id).or_insert(value).clone(),
+            None => value,
+        })
+    }
+
+    fn read_tree(&self, decoder: &mut Decoder, depth: usize) -> JsResult<Value> {
         let (context, helpers) = (self.context, &self.application.helpers);
-        match reader.read_item().map_err(|error| self.fail_on_decoding(&error))? {
+        match decoder.reader.read_item().map_err(|error| self.fail_on_decoding(&error))? {
             Item::Undefined => Ok(context.new_undefined()),
             Item::Null => Ok(context.new_null()),
             Item::Bool(value) => Ok(context.new_boolean(value)),
@@ -145,30 +223,31 @@ impl Runner<'_> {
             Item::Reference(reference) => self.new_reference(reference),
             Item::Token(_) => Err(self.fail(ErrorCode::InvalidValue, "a value inside the cluster contains a token")),
             _ if depth == MAX_DEPTH => Err(self.fail_on_decoding(&ValueError::TooDeep)),
-            Item::Array(count) => self.read_array(reader, count, depth),
-            Item::Set(count) => helpers.create_set.apply(&[self.read_array(reader, count, depth)?]),
-            Item::Map(count) => helpers.create_map.apply(&[self.read_array(reader, 2 * count, depth)?]),
+            Item::Array(count) => self.read_array(decoder, count, depth),
+            Item::Set(count) => helpers.create_set.apply(&[self.read_array(decoder, count, depth)?]),
+            Item::Map(count) => helpers.create_map.apply(&[self.read_array(decoder, 2 * count, depth)?]),
             Item::Object(count) => {
                 let object = context.new_object()?;
                 for _ in 0..count {
-                    let key = context.new_atom(reader.read_key().map_err(|error| self.fail_on_decoding(&error))?)?;
-                    object.define(key.as_atom(), self.read_value(reader, depth + 1)?)?;
+                    let key =
+                        context.new_atom(decoder.reader.read_key().map_err(|error| self.fail_on_decoding(&error))?)?;
+                    object.define(key.as_atom(), self.read_value(decoder, depth + 1)?)?;
                 }
                 Ok(object)
             }
         }
     }
 
-    fn read_array(&self, reader: &mut Reader, count: usize, depth: usize) -> JsResult<Value> {
-        self.context.new_array(self.read_values(reader, count, depth)?)
+    fn read_array(&self, decoder: &mut Decoder, count: usize, depth: usize) -> JsResult<Value> {
+        self.context.new_array(self.read_values(decoder, count, depth)?)
     }
 
     /// Reads the contents of a container at `depth`.
-    fn read_values(&self, reader: &mut Reader, count: usize, depth: usize) -> JsResult<Arguments> {
+    fn read_values(&self, decoder: &mut Decoder, count: usize, depth: usize) -> JsResult<Arguments> {
         self.check_value_count(count)?;
         let mut values = Arguments::with_capacity(count);
         for _ in 0..count {
-            values.push(self.read_value(reader, depth + 1)?);
+            values.push(self.read_value(decoder, depth + 1)?);
         }
         Ok(values)
     }
@@ -189,15 +268,44 @@ impl Runner<'_> {
     }
 }
 
-fn encode_root(runner: &Runner, writer: &mut Writer, value: &Value, max_bytes: usize) -> Result<(), EncodeError> {
+fn describe_size_limit(max_bytes: usize) -> String {
+    format!("the encoded value exceeds max_value_bytes={max_bytes}")
+}
+
+fn encode_root(
+    runner: &Runner,
+    writer: &mut Writer,
+    value: &Value,
+    max_bytes: usize,
+    graph: Option<&mut ObjectGraph>,
+) -> Result<(), EncodeError> {
     let next_check_bytes = CLOCK_CHECK_INTERVAL_BYTES;
-    Encoder { runner, writer, max_bytes, next_check_bytes, ancestors: SmallVec::new() }.write_value(value)
+    Encoder { runner, writer, graph, max_bytes, next_check_bytes, ancestors: SmallVec::new() }.write_value(value)
 }
 
 impl Encoder<'_, '_> {
+    /// Adds the object that is about to be written to the graph.
+    fn record_object(&mut self, object: &Value, kind: Kind) -> JsResult<()> {
+        let (Some(graph), Some(identity)) = (&mut self.graph, object.get_identity()) else { return Ok(()) };
+        // Decoded objects are mutable. If the copies of a frozen constant were one object, a change would affect all.
+        let is_frozen = !object.is_extensible()?
+            && self.runner.application.helpers.is_frozen.apply(slice::from_ref(object))?.get_kind()
+                == Kind::Boolean(true);
+        if !is_frozen {
+            graph.add_mutable_object(identity, self.writer.len());
+        }
+        if kind == Kind::Plain && !object.has_prototype() {
+            graph.add_prototypeless_object(self.writer.len());
+        }
+        Ok(())
+    }
+
     fn write_value(&mut self, value: &Value) -> Result<(), EncodeError> {
-        let helpers = &self.runner.application.helpers;
-        match value.get_kind() {
+        let (helpers, kind) = (&self.runner.application.helpers, value.get_kind());
+        if matches!(kind, Kind::Array | Kind::Bytes | Kind::Date | Kind::Map | Kind::Plain | Kind::Set) {
+            self.record_object(value, kind)?;
+        }
+        match kind {
             Kind::Undefined => self.writer.write_undefined(),
             Kind::Null => self.writer.write_null(),
             Kind::Boolean(value) => self.writer.write_bool(value),
@@ -215,7 +323,7 @@ impl Encoder<'_, '_> {
                 Kind::Number(time_ms) => self.writer.write_date(time_ms),
                 _ => self.writer.write_date(f64::NAN),
             },
-            kind @ (Kind::Array | Kind::Plain | Kind::Map | Kind::Set) => self.write_container(value, kind)?,
+            Kind::Array | Kind::Plain | Kind::Map | Kind::Set => self.write_container(value, kind)?,
             Kind::Host(_) | Kind::Symbol | Kind::Other => match self.runner.tables.get_reference(value) {
                 Some(reference) => self.writer.write_reference(&reference),
                 None => return Err(self.describe_unsupported(value)?),
@@ -227,7 +335,7 @@ impl Encoder<'_, '_> {
     #[cold]
     fn check_limits(&mut self) -> Result<(), EncodeError> {
         if self.writer.len() > self.max_bytes {
-            return Err(EncodeError::Limit(format!("the encoded value exceeds max_value_bytes={}", self.max_bytes)));
+            return Err(EncodeError::Limit(describe_size_limit(self.max_bytes)));
         }
         self.next_check_bytes = (self.writer.len() + CLOCK_CHECK_INTERVAL_BYTES).min(self.max_bytes + 1);
         self.runner.context.budget().check_clock();

@@ -48,7 +48,7 @@ impl ScanProgress {
 }
 
 impl Attachment {
-    fn get_entry_prefix(&self) -> RowAddress {
+    pub fn get_entry_prefix(&self) -> RowAddress {
         let id = self.descriptor.get_collection_id().expect("only a collection has entries");
         layout::get_collection_rows(&self.owner.reference, id)
     }
@@ -88,6 +88,10 @@ impl Runner<'_> {
         let key = self.encode_map_key(&collection, key)?;
         let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
+        self.release_entry_copies(&key, value)?;
+        if let Some((value, cell)) = value.zip(cell.as_ref()) {
+            self.track_entry_copy(&collection, &key, value, cell)?;
+        }
         self.post_operation(Operation::Collection { collection, operation: CollectionOperation::Write(key, cell) })
     }
 
@@ -117,7 +121,12 @@ impl Runner<'_> {
                 );
             }
         };
-        self.prepare_scan(collection, range, limit, reverse.get_kind() == Kind::Boolean(true))
+        let is_reverse = match reverse.get_kind() {
+            Kind::Undefined => false,
+            Kind::Boolean(is_reverse) => is_reverse,
+            _ => return Err(self.fail(ErrorCode::InvalidArgument, "PersistentMap.scan: reverse must be a boolean")),
+        };
+        self.prepare_scan(collection, range, limit, is_reverse)
     }
 
     /// Implements `append`.
@@ -126,7 +135,9 @@ impl Runner<'_> {
         self.require_changeable(&list)?;
         let cell = self.encode_entry(&list, value)?;
         let index = self.get_count(&list);
-        self.write_cell(&self.declare_entry_row(&list, &list.get_index_key(index)), VALUE_COLUMN, Some(cell))?;
+        let key = list.get_index_key(index);
+        self.track_entry_copy(&list, &key, value, &cell)?;
+        self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
         Ok(self.context.new_undefined())
     }
@@ -162,7 +173,7 @@ impl Runner<'_> {
 
     fn encode_entry(&self, collection: &Attachment, value: &Value) -> JsResult<CellValue> {
         let describe_entry = || format!("{}[...]", self.describe_attachment(collection));
-        self.with_encoding(value, MAX_STORED_VALUE_BYTES, &describe_entry, CellValue::copy_from_slice)
+        self.encode_cell(value, MAX_STORED_VALUE_BYTES, &describe_entry)
     }
 
     fn encode_map_key(&self, map: &Attachment, key: &Value) -> JsResult<Key> {
@@ -210,13 +221,13 @@ impl Runner<'_> {
 
     pub(super) fn run_collection_operation(
         &self,
-        collection: &Attachment,
+        collection: &Rc<Attachment>,
         operation: &mut CollectionOperation,
     ) -> Step<Value> {
         self.charge_heap(0)?;
         Ok(match operation {
             CollectionOperation::Get(key) => match self.read_entry(collection, key)? {
-                Some(cell) => self.decode_value(&cell)?,
+                Some(cell) => self.decode_entry(collection, key, &cell)?,
                 None => self.context.new_undefined(),
             },
             CollectionOperation::Has(key) => self.context.new_boolean(self.read_entry(collection, key)?.is_some()),
@@ -236,7 +247,12 @@ impl Runner<'_> {
         })
     }
 
-    fn continue_scan(&self, collection: &Attachment, progress: &mut ScanProgress) -> Step<Value> {
+    fn decode_entry(&self, collection: &Rc<Attachment>, key: &Key, cell: &[u8]) -> JsResult<Value> {
+        let value = self.decode_value(cell)?;
+        self.track_entry_copy(collection, key, &value, cell).map(|()| value)
+    }
+
+    fn continue_scan(&self, collection: &Rc<Attachment>, progress: &mut ScanProgress) -> Step<Value> {
         let prefix = collection.get_entry_prefix();
         while let Some(scan) = progress.get_next_page() {
             let rows = self.turn().scan_rows(prefix.timeline, &scan)?;
@@ -244,7 +260,7 @@ impl Runner<'_> {
             self.charge_read_key(scan.range.start.len() + scan.range.end.len() + last_key_bytes)?;
             for (key, row) in &rows {
                 self.charge_heap(row.get_byte_count())?;
-                let value = self.decode_value(row.get_value().unwrap_or_default())?;
+                let value = self.decode_entry(collection, key, row.get_value().unwrap_or_default())?;
                 progress.results.push(match collection.descriptor {
                     Descriptor::Map(_) => {
                         self.context.new_array([self.decode_map_key(&key[prefix.key.len()..])?, value])?

@@ -61,13 +61,17 @@ impl Runner<'_> {
         self.add_attachment(Attachment { descriptor, owner, field, unbound_count: 0.into(), declared_keys: None })
     }
 
-    fn add_attachment(&self, attachment: Attachment) -> JsResult<Value> {
+    pub(super) fn get_attachment_prototype(&self, descriptor: Descriptor) -> &Value {
         let helpers = &self.application.helpers;
-        let prototype = match attachment.descriptor {
+        match descriptor {
             Descriptor::Counter { .. } => &helpers.counter_prototype,
             Descriptor::Map(_) => &helpers.map_prototype,
             Descriptor::List(_) => &helpers.list_prototype,
-        };
+        }
+    }
+
+    fn add_attachment(&self, attachment: Attachment) -> JsResult<Value> {
+        let prototype = self.get_attachment_prototype(attachment.descriptor);
         let handle = Handle::Attachment(self.tables.attachments.borrow().len());
         self.tables.attachments.borrow_mut().push(Rc::new(attachment));
         self.new_host_object(prototype, handle)
@@ -178,8 +182,10 @@ impl Runner<'_> {
     }
 
     /// Implements `new Counter(value, { min, max })`.
-    pub(super) fn create_counter(&self, value: &Value, min: &Value, max: &Value) -> JsResult<Value> {
-        let (min, max) = (self.get_integer(min, "Counter: min")?, self.get_integer(max, "Counter: max")?);
+    pub(super) fn create_counter(&self, value: &Value, bounds: &Value) -> JsResult<Value> {
+        let [min, max] = self.parse_options(bounds, ["min", "max"], "Counter")?;
+        let min = self.get_bound(&min, f64::NEG_INFINITY, "Counter: min")?;
+        let max = self.get_bound(&max, f64::INFINITY, "Counter: max")?;
         let value = self.require_integer(value, "Counter: value")?;
         let counter = self.create_attachment(Descriptor::Counter { min, max }, value)?;
         self.check_bounds(&*self.require_attachment(&counter, "Counter")?, value)?;

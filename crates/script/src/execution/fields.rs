@@ -2,9 +2,15 @@
 
 use std::rc::Rc;
 
+use smallvec::SmallVec;
 use vatline_model::{CellValue, ErrorCode, Key, Row};
+use vatline_value::split_annotation;
 
-use super::{Runner, Tables, objects::Instance};
+use super::{
+    Runner, Tables,
+    identity::{Annotation, ObjectGraph, SharedObjects},
+    objects::Instance,
+};
 use crate::{
     application::{FieldName, Member},
     layout::{self, Descriptor},
@@ -35,9 +41,28 @@ enum Content {
 }
 
 impl Field {
+    fn has_annotation(&self) -> bool {
+        self.stored.as_deref().is_some_and(|cell| split_annotation(cell).0.is_some())
+    }
+
+    fn list_linked_columns(&self) -> Vec<Key> {
+        let annotation = self.stored.as_deref().and_then(|cell| Annotation::split_cell(cell)?.0);
+        annotation.map_or(Vec::new(), |annotation| annotation.linked_columns)
+    }
+
     pub fn holds_collection(&self, tables: &Tables) -> bool {
         let Content::Dirty(Some(value)) = &self.content else { return false };
         tables.get_attachment(value).is_some_and(|attachment| attachment.descriptor.get_collection_id().is_some())
+    }
+}
+
+impl Instance {
+    /// Returns the value of the field `key`, if it may differ from the stored one.
+    pub fn get_changeable_value(&self, key: Atom) -> Option<Value> {
+        match &self.fields.borrow().iter().find(|field| field.key_id == key.get_id())?.content {
+            Content::Dirty(value) => value.clone(),
+            Content::Undecoded | Content::Clean(_) => None,
+        }
     }
 }
 
@@ -64,7 +89,10 @@ impl Runner<'_> {
                 Rc::new(FieldName::new_undeclared(self.context.share_atom(key), column))
             }
         };
-        let stored = if instance.is_new { None } else { self.read_object_cell(instance, &name.column) };
+        let stored = match self.parent.and_then(|parent| parent.encode_current_field(instance, key)) {
+            None if !instance.is_new => self.read_object_cell(instance, &name.column),
+            cell => cell,
+        };
         self.charge_heap(0)?;
         let mut fields = instance.fields.borrow_mut();
         fields.push(Field { key_id: key.get_id(), name, stored, content: Content::Undecoded });
@@ -83,7 +111,31 @@ impl Runner<'_> {
         self.find_field(instance, key)?.map_or(Ok(None), |index| self.load_field(instance, index))
     }
 
+    /// Decodes the group of fields that share objects with the undecoded field at `index`.
+    #[cold]
+    fn load_linked_fields(&self, instance: &Instance, index: usize) -> JsResult<()> {
+        let find_column = |column: &Key| self.find_field(instance, self.context.new_atom(&**column)?.as_atom());
+        let list_columns = |index: usize| instance.fields.borrow()[index].list_linked_columns();
+        let Some(first_index) = list_columns(index).first().map_or(Ok(None), find_column)? else { return Ok(()) };
+        let (columns, mut shared_objects) = (list_columns(first_index), SharedObjects::default());
+        for column in &columns {
+            let Some(index) = find_column(column)? else { continue };
+            let field = &mut instance.fields.borrow_mut()[index];
+            // A field that a method of the same name hid in some deploy can have an outdated annotation.
+            if let (Content::Undecoded, Some(cell)) = (&field.content, &field.stored)
+                && (index == first_index || field.list_linked_columns().first() == columns.first())
+            {
+                field.content = Content::Dirty(Some(self.decode_linked_value(cell, &mut shared_objects)?));
+            }
+        }
+        Ok(())
+    }
+
     fn load_field(&self, instance: &Rc<Instance>, index: usize) -> JsResult<Option<Value>> {
+        if matches!(&instance.fields.borrow()[index], field @ Field { content: Content::Undecoded, .. } if field.has_annotation())
+        {
+            self.load_linked_fields(instance, index)?;
+        }
         // Decoding runs no application code, so nothing else can borrow the fields meanwhile.
         let field = &mut instance.fields.borrow_mut()[index];
         let cell = match (&field.content, &field.stored) {
@@ -127,11 +179,14 @@ impl Runner<'_> {
     }
 
     fn replace_field(&self, instance: &Rc<Instance>, index: usize, value: Option<Value>) -> JsResult<()> {
-        let (name, has_descriptor) = {
+        let (name, has_dependents) = {
             let field = &instance.fields.borrow()[index];
-            (field.name.clone(), field.stored.as_deref().and_then(Descriptor::decode).is_some())
+            (
+                field.name.clone(),
+                field.stored.as_deref().and_then(Descriptor::decode).is_some() || field.has_annotation(),
+            )
         };
-        if has_descriptor {
+        if has_dependents {
             self.load_field(instance, index)?;
         }
         let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
@@ -164,53 +219,87 @@ impl Runner<'_> {
     }
 
     pub(super) fn flush_fields(&self, instance: &Instance) -> JsResult<()> {
-        let mut may_be_large = false;
+        let (mut may_be_large, mut objects) = (false, SmallVec::<[(usize, Value); 4]>::new());
         for index in 0.. {
-            let (name, stored, value) = match instance.fields.borrow().get(index) {
-                Some(Field { content: Content::Dirty(value), name, stored, .. }) => {
-                    (name.clone(), stored.clone(), value.clone())
-                }
+            let (name, value) = match instance.fields.borrow().get(index) {
+                Some(Field { content: Content::Dirty(value), name, .. }) => (name.clone(), value.clone()),
                 Some(_) => continue,
                 None => break,
             };
             let describe_field = || self.describe_field(instance, &name);
-            let cell = match value.filter(|value| !(value.is_undefined() && name.is_undefined_omitted)) {
-                None => None,
-                Some(value) => match self.tables.get_attachment(&value) {
-                    Some(attachment) if !attachment.is_bound_to(&name) => {
-                        let type_name = attachment.descriptor.get_type_name();
-                        let message = format!("{}: a {type_name} cannot be in two fields", describe_field());
-                        return Err(self.fail(ErrorCode::InvalidValue, message));
-                    }
-                    Some(attachment)
-                        if stored.as_deref().and_then(Descriptor::decode) == Some(attachment.descriptor) =>
-                    {
-                        continue;
-                    }
-                    Some(attachment) => Some(attachment.descriptor.encode()),
-                    None => {
-                        let copy_if_changed = |encoded: &[u8]| {
-                            (stored.as_deref() != Some(encoded)).then(|| CellValue::copy_from_slice(encoded))
-                        };
-                        match self.with_encoding(&value, MAX_STORED_VALUE_BYTES, &describe_field, copy_if_changed)? {
-                            None => continue,
-                            changed => changed,
-                        }
-                    }
-                },
-            };
-            if cell.is_none() && stored.is_none() {
+            let Some(value) = value.filter(|value| !(value.is_undefined() && name.is_undefined_omitted)) else {
+                self.write_field(instance, index, None)?;
                 continue;
+            };
+            match self.tables.get_attachment(&value) {
+                Some(attachment) if !attachment.is_bound_to(&name) => {
+                    let type_name = attachment.descriptor.get_type_name();
+                    let message = format!("{}: a {type_name} cannot be in two fields", describe_field());
+                    return Err(self.fail(ErrorCode::InvalidValue, message));
+                }
+                Some(attachment) => {
+                    let stored = instance.fields.borrow()[index].stored.as_deref().and_then(Descriptor::decode);
+                    if stored != Some(attachment.descriptor) {
+                        may_be_large |= self.write_field(instance, index, Some(&attachment.descriptor.encode()))?;
+                    }
+                }
+                None if value.is_object() && value.get_host_handle().is_none() => objects.push((index, value)),
+                None => {
+                    let write = |encoded: &[u8]| self.write_field(instance, index, Some(encoded));
+                    may_be_large |=
+                        self.with_encoding(&value, MAX_STORED_VALUE_BYTES, &describe_field, None, write)??;
+                }
             }
-            self.require_writable(|| format!("change {}", describe_field()))?;
-            let is_declared = name.is_undefined_omitted || name.initializer.is_some();
-            let (old_bytes, new_bytes) =
-                (stored.map_or(0, |cell| cell.len()), cell.as_ref().map_or(0, |cell| cell.len()));
-            may_be_large |= new_bytes > old_bytes && (new_bytes > SMALL_FIELD_BYTES || !is_declared);
-            instance.fields.borrow_mut()[index].stored.clone_from(&cell);
-            self.write_cell(&instance.row, &name.column, cell)?;
+        }
+        if !objects.is_empty() {
+            may_be_large |= self.flush_object_fields(instance, &objects)?;
         }
         if may_be_large { self.check_object_size(instance) } else { Ok(()) }
+    }
+
+    /// Writes the fields that hold `objects`, by index. They are encoded together, because they can share objects.
+    fn flush_object_fields(&self, instance: &Instance, objects: &[(usize, Value)]) -> JsResult<bool> {
+        let get_name = |index: usize| instance.fields.borrow()[index].name.clone();
+        let (mut graph, mut cells) = (ObjectGraph::default(), SmallVec::<[CellValue; 4]>::new());
+        for (index, value) in objects {
+            let describe_field = || self.describe_field(instance, &get_name(*index));
+            let copy_if_changed = |encoded: &[u8]| match &instance.fields.borrow()[*index].stored {
+                Some(stored) if **stored == *encoded => Ok(stored.clone()),
+                _ => self.charge_heap(encoded.len()).map(|()| CellValue::copy_from_slice(encoded)),
+            };
+            graph.cell_index = *index as u32;
+            cells.push(self.with_encoding(
+                value,
+                MAX_STORED_VALUE_BYTES,
+                &describe_field,
+                Some(&mut graph),
+                copy_if_changed,
+            )??);
+        }
+        let annotations = graph.compute_annotations(|index| get_name(index as usize).column.clone());
+        let mut may_be_large = false;
+        for (&(index, _), cell) in objects.iter().zip(&mut cells) {
+            if let Some(annotation) = annotations.get(&(index as u32)) {
+                let describe_field = || self.describe_field(instance, &get_name(index));
+                *cell = self.annotate_cell(annotation, cell, MAX_STORED_VALUE_BYTES, &describe_field)?;
+            }
+            may_be_large |= self.write_field(instance, index, Some(cell))?;
+        }
+        Ok(may_be_large)
+    }
+
+    /// Writes the field at `index` unless it equals `cell`. Returns whether the object may have become too large.
+    fn write_field(&self, instance: &Instance, index: usize, cell: Option<&[u8]>) -> JsResult<bool> {
+        let Field { name, stored, .. } = &mut instance.fields.borrow_mut()[index];
+        if stored.as_deref() == cell {
+            return Ok(false);
+        }
+        self.require_writable(|| format!("change {}", self.describe_field(instance, name)))?;
+        let is_declared = name.is_undefined_omitted || name.initializer.is_some();
+        let (old_bytes, new_bytes) = (stored.as_ref().map_or(0, |cell| cell.len()), cell.map_or(0, <[u8]>::len));
+        *stored = cell.map(CellValue::copy_from_slice);
+        self.write_cell(&instance.row, &name.column, stored.clone())?;
+        Ok(new_bytes > old_bytes && (new_bytes > SMALL_FIELD_BYTES || !is_declared))
     }
 
     /// Reads the whole row, which conflicts with every other write of the object, only if it may be over the limit.

@@ -11,6 +11,7 @@ use super::{
     objects::Instance,
     scheduler::{Arguments, Operation},
     tables::Handle,
+    unawaited::Origin,
 };
 use crate::{
     ConsoleLevel, ConsoleLine,
@@ -18,14 +19,15 @@ use crate::{
     limits::MAX_CONSOLE_LINE_COUNT,
     native::Native,
     quickjs::{Atom, Host, JsResult, Kind, OwnedAtom, Value},
+    random::Generator,
     stack_trace::sanitize_text,
 };
 
 /// What a native function returns, before it is wrapped in a promise.
 pub enum NativeResult {
     Value(Value),
-    /// A promise of this primitive value.
-    Settled(Value),
+    /// A promise of this primitive value, which must be awaited if it has an origin.
+    Settled(Value, Option<Origin>),
     /// A promise of the operation's result.
     Operation(Operation),
 }
@@ -47,15 +49,22 @@ impl Host for Runner<'_> {
             Native::GetRef => self.new_reference(self.require_instance(first, "getRef")?.reference),
             Native::IsSameObject => Ok(context.new_boolean(self.compare_targets(first, second)?)),
             Native::Send => self.create_sender(first, second),
-            Native::NewCounter => self.create_counter(first, second, third),
+            Native::NewCounter => self.create_counter(first, second),
             Native::CounterAdd => self.add_to_counter(this, first).map(return_undefined),
-            Native::NewMap => self.create_collection(Descriptor::Map),
+            Native::NewMap => {
+                self.check_argument_count(arguments, 0, "new PersistentMap")?;
+                self.create_collection(Descriptor::Map)
+            }
             Native::MapSet => self.post_map_write(this, first, Some(second)).map(return_undefined),
             Native::MapDelete => self.post_map_write(this, first, None).map(return_undefined),
-            Native::NewList => self.create_collection(Descriptor::List),
+            Native::NewList => {
+                self.check_argument_count(arguments, 0, "new PersistentList")?;
+                self.create_collection(Descriptor::List)
+            }
+            Native::RefuseConversion => Err(self.refuse_conversion(this)),
             Native::StructuredClone => self.copy_value(first, &|| "structuredClone: value".into()),
             Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
-            Native::GetRandom => Ok(context.new_number(self.math_generator.generate_fraction())),
+            Native::GetRandom => Ok(context.new_number(self.with_math_generator(Generator::generate_fraction)?)),
             Native::HasConsole => {
                 let has_capacity = self.tables.console_lines.borrow().len() < MAX_CONSOLE_LINE_COUNT;
                 Ok(context.new_boolean(self.settings.has_console && has_capacity))
@@ -71,10 +80,7 @@ impl Host for Runner<'_> {
             Native::AwaitCall => self.await_call(arguments),
             Native::AwaitValue => self.await_value(first),
             Native::IsPlainArray => Ok(context.new_boolean(self.is_plain_array(first)?)),
-            Native::Resume => {
-                self.blocking.store_result(0, first.clone(), second.get_kind() == Kind::Boolean(true));
-                Ok(undefined)
-            }
+            Native::Resume => self.resume_variant(first, second, third).map(return_undefined),
             Native::RunScheduler => self.run_until_resumable().map(return_undefined),
             Native::SubmitCall => self.submit_call(arguments),
             native => self.convert_result(self.call_async_native(native, data, this, arguments)?),
@@ -84,8 +90,15 @@ impl Host for Runner<'_> {
     fn get_property(&self, handle: u64, key: Atom) -> JsResult<Option<Value>> {
         match self.tables.decode_handle(handle) {
             Some(Handle::Instance(index)) => self.get_field(&self.tables.get_instance(index), key),
-            Some(Handle::Reference(_) | Handle::Sender(_)) => self.application.get_reference_member(key),
-            Some(Handle::Attachment(_)) | None => Ok(None),
+            Some(handle) => self.get_opaque_member(handle, key),
+            None => Ok(None),
+        }
+    }
+
+    fn has_property(&self, handle: u64, key: Atom) -> JsResult<bool> {
+        match self.tables.decode_handle(handle) {
+            Some(Handle::Instance(_)) | None => Ok(self.get_property(handle, key)?.is_some()),
+            Some(handle) => Ok(self.has_remote_method(handle, key)),
         }
     }
 
@@ -105,7 +118,8 @@ impl Host for Runner<'_> {
     fn list_keys(&self, handle: u64) -> JsResult<Vec<OwnedAtom>> {
         match self.tables.decode_handle(handle) {
             Some(Handle::Instance(index)) => self.list_fields(&self.tables.get_instance(index)),
-            _ => Ok(Vec::new()),
+            Some(handle) => Err(self.refuse_use(handle, "cannot be enumerated or spread")),
+            None => Ok(Vec::new()),
         }
     }
 
@@ -124,20 +138,27 @@ impl Runner<'_> {
         arguments: &[Value],
     ) -> JsResult<NativeResult> {
         let undefined = self.context.new_undefined();
-        let [first, second, third, fourth] = std::array::from_fn(|index| arguments.get(index).unwrap_or(&undefined));
+        let [first, second, third] = std::array::from_fn(|index| arguments.get(index).unwrap_or(&undefined));
+        let settle = |name: Option<&'static str>| move |value| NativeResult::Settled(value, name.map(Origin::Function));
         let operation = match native {
             Native::InvokeMethod => return self.invoke_method(this, data, arguments),
-            Native::CounterGet => return self.read_count(this, "Counter").map(NativeResult::Settled),
-            Native::CounterSet => return self.set_counter(this, first).map(NativeResult::Settled),
-            Native::ListAppend => return self.append_to_list(this, first).map(NativeResult::Settled),
-            Native::ListGetLength => return self.read_count(this, LIST).map(NativeResult::Settled),
+            Native::CounterGet => return self.read_count(this, "Counter").map(settle(Some("Counter.get"))),
+            Native::CounterSet => return self.set_counter(this, first).map(settle(None)),
+            Native::ListAppend => {
+                self.check_argument_count(arguments, 1, "PersistentList.append")?;
+                return self.append_to_list(this, first).map(settle(None));
+            }
+            Native::ListGetLength => return self.read_count(this, LIST).map(settle(Some("PersistentList.getLength"))),
             Native::Create => self.prepare_creation(first, second, third),
             Native::Facet => self.prepare_facet(first, second),
             Native::Revoke => self.prepare_revocation(first),
             Native::MapGet => self.prepare_lookup(this, first, CollectionOperation::Get),
             Native::MapHas => self.prepare_lookup(this, first, CollectionOperation::Has),
             Native::MapGetSize => self.prepare_size_read(this),
-            Native::MapScan => self.prepare_map_scan(this, [first, second, third, fourth]),
+            Native::MapScan => {
+                let options = self.parse_options(first, ["start", "end", "limit", "reverse"], "PersistentMap.scan")?;
+                self.prepare_map_scan(this, options.each_ref())
+            }
             Native::ListSlice => self.prepare_list_slice(this, first, second),
             _ => unreachable!("native={native:?} returns no promise"),
         };
@@ -147,7 +168,10 @@ impl Runner<'_> {
     pub(super) fn convert_result(&self, result: NativeResult) -> JsResult<Value> {
         match result {
             NativeResult::Value(value) => Ok(value),
-            NativeResult::Settled(value) => self.context.new_resolved_promise(&value),
+            NativeResult::Settled(value, origin) => {
+                let promise = self.context.new_resolved_promise(&value)?;
+                self.require_await(&promise, origin).map(|()| promise)
+            }
             NativeResult::Operation(operation) => self.submit_operation(operation),
         }
     }
@@ -195,22 +219,44 @@ impl Runner<'_> {
         }
     }
 
-    /// Like [`Self::require_integer`], but accepts `undefined` and the infinities as "no bound".
-    pub(super) fn get_integer(&self, value: &Value, name: &str) -> JsResult<Option<i64>> {
+    /// Like [`Self::require_integer`], but accepts `undefined` and `infinity` as "no bound".
+    pub(super) fn get_bound(&self, value: &Value, infinity: f64, name: &str) -> JsResult<Option<i64>> {
         match value.get_kind() {
             Kind::Undefined => Ok(None),
-            Kind::Number(number) if number.is_infinite() => Ok(None),
+            Kind::Number(number) if number == infinity => Ok(None),
             _ => self.require_integer(value, name).map(Some),
         }
     }
 
-    /// Returns a property of an optional options object.
-    pub(super) fn get_option(&self, options: &Value, name: &str, function: &str) -> JsResult<Value> {
+    /// Returns the properties `names` of an optional options object, which must have no others.
+    pub(super) fn parse_options<const COUNT: usize>(
+        &self,
+        options: &Value,
+        names: [&str; COUNT],
+        function: &str,
+    ) -> JsResult<[Value; COUNT]> {
+        let refuse = |cause: &str| self.fail(ErrorCode::InvalidArgument, format!("{function}: {cause}"));
+        let mut values = std::array::from_fn(|_| self.context.new_undefined());
         match options.get_kind() {
-            Kind::Undefined => Ok(options.clone()),
-            Kind::Plain => options.get_named(name),
-            _ => Err(self.fail(ErrorCode::InvalidArgument, format!("{function}: the options must be a plain object"))),
+            Kind::Undefined => return Ok(values),
+            Kind::Plain => {}
+            _ => return Err(refuse("the options must be a plain object")),
         }
+        for key in options.list_keys()? {
+            let name = self.describe_key(key.as_atom());
+            let index = (names.iter().position(|known_name| *known_name == name))
+                .ok_or_else(|| refuse(&format!("unknown option {name:?}, expected one of {names:?}")))?;
+            values[index] = options.get(key.as_atom())?;
+        }
+        Ok(values)
+    }
+
+    fn check_argument_count(&self, arguments: &[Value], max_count: usize, function: &str) -> JsResult<()> {
+        if arguments.len() > max_count {
+            let message = format!("{function}: expected at most {max_count} arguments, got {}", arguments.len());
+            return Err(self.fail(ErrorCode::InvalidArgument, message));
+        }
+        Ok(())
     }
 
     pub(super) fn describe_key(&self, key: Atom) -> String {

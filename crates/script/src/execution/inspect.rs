@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use vatline_model::{ClassId, ErrorCode, Key, KeyRange, Reference, Row, Scan, decode_counter};
-use vatline_value::Writer;
+use vatline_value::{Writer, split_annotation};
 
 use super::{Runner, Step};
 use crate::{
@@ -43,7 +43,7 @@ impl Runner<'_> {
                     let count = decode_counter(row.get_column(&layout::get_counter_column(&column.into())));
                     write_attachment(&mut writer, descriptor, count);
                 }
-                None => writer.write_encoded(cell),
+                None => writer.write_encoded(split_annotation(cell).1),
             }
         }
         Ok(writer.finish())
@@ -89,7 +89,7 @@ impl Runner<'_> {
         for (key, row) in page {
             writer.write_array_header(2);
             writer.write_encoded(&encode_key(key)?);
-            writer.write_encoded(row.get_value().unwrap_or_default());
+            writer.write_encoded(split_annotation(row.get_value().unwrap_or_default()).1);
         }
         if let Some((key, _)) = rest.first() {
             writer.write_string("next");

@@ -11,18 +11,24 @@ mod calls;
 mod codec;
 mod collections;
 mod counters;
+mod entry_copies;
 mod facets;
 mod fields;
 mod guards;
 mod host;
+mod identity;
 mod inspect;
 mod objects;
+mod opaque;
 mod prefetch;
 mod scheduler;
+mod speculation;
 mod tables;
+mod unawaited;
 
 use std::{
     cell::{Cell, RefCell, RefMut},
+    collections::BTreeMap,
     fmt::Write,
     rc::Rc,
     time::Instant,
@@ -31,11 +37,11 @@ use std::{
 use bytes::Bytes;
 use vatline_model::{
     CellValue, ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane, NotFetched,
-    RowAddress, Turn,
+    ObjectId, RowAddress, Turn,
 };
 
 pub use self::tables::Tables;
-use self::{blocking::Blocking, objects::Instance, scheduler::Frame};
+use self::{entry_copies::EntryCopies, objects::Instance, scheduler::Frame, speculation::FieldSource};
 use crate::{
     Limits,
     application::{Application, Class},
@@ -66,7 +72,13 @@ pub struct Runner<'a> {
     turn: RefCell<&'a mut dyn Turn>,
     /// The call on whose behalf JavaScript is running.
     current_frame: RefCell<Option<Rc<Frame>>>,
-    blocking: Blocking,
+    /// The number of tasks that can be queued in memory that has been charged already.
+    reusable_task_count: Cell<usize>,
+    /// In a speculative execution: the execution that it runs ahead of.
+    parent: Option<&'a dyn FieldSource>,
+    /// The number of operations that this speculative execution has abandoned at a missing row.
+    abandoned_count: Cell<usize>,
+    entry_copies: RefCell<Option<Box<EntryCopies>>>,
     /// The new object that the next call of `Persistent`'s constructor returns.
     unconstructed: Cell<Option<Rc<Instance>>>,
     /// Set when the invoked method returns.
@@ -76,16 +88,15 @@ pub struct Runner<'a> {
     written_bytes: Cell<usize>,
     read_key_bytes: Cell<usize>,
     id_generator: Generator,
-    math_generator: Generator,
+    /// One for each object, so that a speculation gets the numbers that the call will get.
+    math_generators: RefCell<BTreeMap<ObjectId, Generator>>,
 }
 
 /// The reason why a task did not complete.
 enum Stop {
     Thrown,
-    /// The task has had no effect, and runs again after the fetch.
+    /// The task has had no effect, and runs again after the fetch. A speculative execution abandons it instead.
     NotFetched,
-    /// The task has had no effect, and runs again after this object has been upgraded.
-    Upgrade(Rc<Instance>),
 }
 
 impl From<Thrown> for Stop {
@@ -118,14 +129,17 @@ impl<'a> Runner<'a> {
             invocation,
             turn: RefCell::new(turn),
             current_frame: RefCell::new(None),
-            blocking: Blocking::default(),
+            reusable_task_count: Cell::new(0),
+            parent: None,
+            entry_copies: RefCell::new(None),
+            abandoned_count: Cell::new(0),
             unconstructed: Cell::new(None),
             result: Cell::new(None),
             early_end: Cell::new(None),
             written_bytes: Cell::new(0),
             read_key_bytes: Cell::new(0),
             id_generator: Generator::new(invocation.seed, 0),
-            math_generator: Generator::new(invocation.seed, 1),
+            math_generators: RefCell::default(),
         }
     }
 
@@ -140,13 +154,12 @@ impl<'a> Runner<'a> {
         if self.application.has_bigints {
             self.context.budget().expect_bigints();
         }
-        self.run_tasks(self.create_first_task()?)?;
-        let result = self.result.take().ok_or_else(|| self.fail_without_result())?;
+        self.run_operation(&mut self.create_first_operation()?).map_err(|_| Thrown)?;
         self.check_rejections()?;
-        self.current_frame.take();
+        self.check_entry_copies()?;
         self.flush_objects()?;
         self.context.check_interrupt()?;
-        Ok(result)
+        Ok(self.result.take().unwrap_or_else(|| Bytes::from_static(ENCODED_UNDEFINED)))
     }
 
     fn check_rejections(&self) -> JsResult<()> {
@@ -225,9 +238,7 @@ impl<'a> Runner<'a> {
     /// Appends the calls through references, which are not on the JavaScript stack.
     fn add_call_trace(&self, mut failure: Failure) -> Failure {
         let current_frame = self.current_frame.borrow();
-        for frame in
-            std::iter::successors(current_frame.as_deref(), |frame| frame.get_caller()).take(MAX_TRACED_CALL_COUNT)
-        {
+        for frame in current_frame.iter().flat_map(|frame| frame.iter_stack()).take(MAX_TRACED_CALL_COUNT) {
             let _ = writeln!(failure.stack.get_or_insert_default(), "    in {}", self.describe_frame(frame));
         }
         failure
@@ -248,6 +259,10 @@ impl<'a> Runner<'a> {
 
     fn get_current_frame(&self) -> JsResult<Rc<Frame>> {
         self.current_frame.borrow().clone().ok_or_else(|| self.context.throw_type_error("no method is running"))
+    }
+
+    fn is_speculative(&self) -> bool {
+        self.parent.is_some()
     }
 
     fn is_query(&self) -> bool {
@@ -303,8 +318,11 @@ impl<'a> Runner<'a> {
         }
     }
 
-    fn return_undefined(&self) {
-        self.result.set(Some(Bytes::from_static(ENCODED_UNDEFINED)));
+    /// Passes the generator of the current object's random numbers to `action`.
+    fn with_math_generator<T>(&self, action: impl FnOnce(&Generator) -> T) -> JsResult<T> {
+        let object = self.get_current_frame()?.instance.reference.object;
+        let mut generators = self.math_generators.borrow_mut();
+        Ok(action(generators.entry(object).or_insert_with(|| Generator::for_object(self.invocation.seed, object))))
     }
 
     fn new_integer(&self, integer: i64) -> Value {

@@ -11,7 +11,7 @@ use vatline_model::{ClassId, ErrorCode, Execution, Key, KeySpace, ObjectId, Refe
 use super::{
     Runner, Step,
     fields::Field,
-    scheduler::{Frame, Operation, Purpose},
+    scheduler::{Operation, Purpose},
     tables::Handle,
 };
 use crate::{
@@ -23,8 +23,6 @@ const MAX_INITIAL_FIELD_CAPACITY: usize = 8;
 
 /// An object that this execution has loaded or created. Its row is fetched.
 pub struct Instance {
-    /// The position in [`super::Tables::instances`].
-    pub index: usize,
     pub class_index: usize,
     /// Without a facet.
     pub reference: Reference,
@@ -34,15 +32,9 @@ pub struct Instance {
     /// The fields that have been touched.
     pub fields: RefCell<Vec<Field>>,
     pub is_new: bool,
-    is_destroyed: Cell<bool>,
-    upgrade: Cell<Upgrade>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Upgrade {
-    Needed { stored_version: u32 },
-    Running,
-    Done,
+    pub is_destroyed: Cell<bool>,
+    /// The stored version, while the object needs an upgrade that has not begun.
+    outdated_version: Cell<Option<u32>>,
 }
 
 #[derive(Clone, Copy)]
@@ -55,25 +47,9 @@ pub enum Placement {
     Root(Reference),
 }
 
-impl Instance {
-    /// A call that a migration makes does not wait for a running one, which may be waiting for that call.
-    pub fn must_wait_for_upgrade(&self, is_within_upgrade: bool) -> bool {
-        match self.upgrade.get() {
-            Upgrade::Needed { .. } => true,
-            Upgrade::Running => !is_within_upgrade,
-            Upgrade::Done => false,
-        }
-    }
-
-    pub fn finish_upgrade(&self) {
-        self.upgrade.set(Upgrade::Done);
-    }
-}
-
 impl Runner<'_> {
     pub(super) fn load_object(&self, target: &Reference) -> Step<Rc<Instance>> {
-        let index = self.tables.instance_indexes.borrow().get(&(target.timeline, target.object)).copied();
-        if let Some(instance) = index.map(|index| self.tables.get_instance(index)) {
+        if let Some(instance) = self.tables.find_instance(target) {
             return if instance.is_destroyed.get() { Err(self.fail_on_destroyed(target).into()) } else { Ok(instance) };
         }
         let row = layout::get_object_row(target);
@@ -90,7 +66,7 @@ impl Runner<'_> {
         self.context.budget().credit_object();
         let current = &self.get_class(&instance).header;
         if header.version < current.version || header.initializer_hash != current.initializer_hash {
-            instance.upgrade.set(Upgrade::Needed { stored_version: header.version });
+            instance.outdated_version.set(Some(header.version));
         }
         Ok(instance)
     }
@@ -116,7 +92,6 @@ impl Runner<'_> {
         let index = self.tables.instances.borrow().len();
         self.charge_heap(size_of::<Instance>() + 2 * size_of::<Field>())?;
         let instance = Rc::new(Instance {
-            index,
             class_index,
             reference: Reference { timeline: row.timeline, object, class: class.id, facet: None },
             value: self.new_host_object(&class.prototype, Handle::Instance(index))?,
@@ -124,36 +99,40 @@ impl Runner<'_> {
             fields: RefCell::new(Vec::with_capacity(class.fields.len().min(MAX_INITIAL_FIELD_CAPACITY))),
             is_new,
             is_destroyed: Cell::new(false),
-            upgrade: Cell::new(Upgrade::Done),
+            outdated_version: Cell::new(None),
         });
         self.tables.instances.borrow_mut().push(instance.clone());
         self.tables.instance_indexes.borrow_mut().insert((instance.row.timeline, object), index);
         Ok(instance)
     }
 
-    /// Initializes the fields that the object lacks and calls `migrate`, unless that has begun already.
-    pub(super) fn start_upgrade(&self, instance: Rc<Instance>, caller: Option<Rc<Frame>>) -> JsResult<()> {
-        let Upgrade::Needed { stored_version } = instance.upgrade.get() else { return Ok(()) };
-        instance.upgrade.set(Upgrade::Running);
-        let class = self.get_class(&instance);
-        let frame = self.enter_frame(instance.clone(), Purpose::Upgrade, caller, None)?;
+    /// Upgrades an outdated object, unless that has begun already: a migration can cause calls of its own object.
+    /// Returns whether the upgrade ran.
+    pub(super) fn upgrade_object(&self, instance: &Rc<Instance>) -> Step<bool> {
+        let Some(stored_version) = instance.outdated_version.take() else { return Ok(false) };
+        self.run_frame(instance.clone(), Purpose::Upgrade, |_| self.start_upgrade(instance, stored_version))?;
+        Ok(true)
+    }
+
+    /// Initializes the fields that the object lacks, and returns the result of `migrate`.
+    fn start_upgrade(&self, instance: &Rc<Instance>, stored_version: u32) -> JsResult<Value> {
+        let class = self.get_class(instance);
         // The version never decreases, so that no migration runs twice.
         let header = Header { version: class.header.version.max(stored_version), ..class.header };
         self.write_cell(&instance.row, HEADER_COLUMN, Some(header.encode()))?;
         for name in &class.fields {
             if let Some(initializer) = &name.initializer
-                && self.get_field(&instance, name.atom.as_atom())?.is_none()
+                && self.get_field(instance, name.atom.as_atom())?.is_none()
             {
-                self.define_field(&instance, name.atom.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
+                self.define_field(instance, name.atom.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
             }
         }
-        let completion = match &class.migrate {
+        match &class.migrate {
             Some(migrate) if stored_version < class.header.version => {
-                migrate.call(&instance.value, &[self.new_integer(stored_version.into())])?
+                migrate.call(&instance.value, &[self.new_integer(stored_version.into())])
             }
-            _ => self.context.new_undefined(),
-        };
-        self.await_completion(frame, completion)
+            _ => Ok(self.context.new_undefined()),
+        }
     }
 
     /// Implements `create(constructor, arguments, placement)`.
@@ -178,10 +157,9 @@ impl Runner<'_> {
 
     fn parse_placement(&self, options: &Value) -> JsResult<Placement> {
         let own_timeline = self.get_current_frame()?.instance.reference.timeline;
-        let near = self.get_option(options, "near", "create")?;
-        let is_new_vat = self.get_option(options, "newVat", "create")?.get_kind();
-        let replica_count = self.get_option(options, "replicaCount", "create")?.get_kind();
-        let placement = match (near.is_undefined(), is_new_vat, replica_count) {
+        let [near, is_new_vat, replica_count] =
+            self.parse_options(options, ["near", "newVat", "replicaCount"], "create")?;
+        let placement = match (near.is_undefined(), is_new_vat.get_kind(), replica_count.get_kind()) {
             (true, Kind::Undefined | Kind::Boolean(false), Kind::Undefined) => Placement::Timeline(own_timeline),
             (false, Kind::Undefined | Kind::Boolean(false), Kind::Undefined) => {
                 Placement::Timeline(self.require_target(&near, "create: near")?.timeline)
@@ -195,12 +173,22 @@ impl Runner<'_> {
                 return Err(self.fail(ErrorCode::InvalidArgument, message));
             }
         };
-        // An object that a query's migration creates exists only in memory, so it needs no vat.
-        Ok(if self.is_query() { Placement::Timeline(own_timeline) } else { placement })
+        // An object that a query's migration or a speculation creates exists only in memory, so it needs no vat.
+        Ok(if self.is_query() || self.is_speculative() { Placement::Timeline(own_timeline) } else { placement })
+    }
+
+    /// Returns the reference to the new object, or `undefined` if the object is the root and exists.
+    pub(super) fn create_object(&self, class_index: usize, arguments: &[Value], placement: Placement) -> Step<Value> {
+        let Some(instance) = self.allocate_object(class_index, placement)? else {
+            return Ok(self.context.new_undefined());
+        };
+        self.run_frame(instance, Purpose::Constructor, |frame| {
+            self.construct_object(frame.instance.clone(), arguments).map(|()| self.context.new_undefined())
+        })
     }
 
     /// Writes the header of a new object. Returns `None` if the object is the root and exists.
-    pub(super) fn allocate_object(&self, class_index: usize, placement: Placement) -> Step<Option<Rc<Instance>>> {
+    fn allocate_object(&self, class_index: usize, placement: Placement) -> Step<Option<Rc<Instance>>> {
         let timeline = match placement {
             Placement::Timeline(timeline) => timeline,
             Placement::NewVat { replica_count } => self.turn().claim_vat(replica_count)?,
@@ -222,7 +210,7 @@ impl Runner<'_> {
         Ok(Some(instance))
     }
 
-    pub(super) fn construct_object(&self, instance: Rc<Instance>, arguments: &[Value]) -> JsResult<()> {
+    fn construct_object(&self, instance: Rc<Instance>, arguments: &[Value]) -> JsResult<()> {
         self.unconstructed.set(Some(instance.clone()));
         let class = self.get_class(&instance);
         if !class.constructor.construct(arguments)?.is_same(&instance.value) {

@@ -3,16 +3,19 @@
 //! Nothing here influences the result. It only reduces the number of fetch rounds.
 
 use vatline_model::{NotFetched, Reference, Row, RowAddress};
-use vatline_value::visit_references;
+use vatline_value::{split_annotation, visit_references};
 
 use super::{
     Runner,
-    scheduler::{Operation, Task},
+    scheduler::{Frame, Operation},
 };
-use crate::layout::{self, HEADER_COLUMN, VALUE_COLUMN};
+use crate::{
+    layout::{self, HEADER_COLUMN, VALUE_COLUMN},
+    quickjs::JsResult,
+};
 
-/// The number of rows that one round requests, for queued tasks and again as hints.
-const MAX_ROUND_ROW_COUNT: usize = 4096;
+/// The number of rows that one round requests, for queued tasks, again by speculation, and again as hints.
+pub const MAX_ROUND_ROW_COUNT: usize = 4096;
 /// The number of hints in a round is twice the number of loaded objects, and at least this. So a loop over a long list
 /// needs a logarithmic number of rounds, and a single call on an object that holds a long list wastes little.
 const MIN_HINT_COUNT: usize = 64;
@@ -22,35 +25,40 @@ const VISITS_PER_HINT: usize = 4;
 const MAX_SEARCHED_FIELD_BYTES: usize = 1024;
 
 impl Runner<'_> {
-    pub(super) fn request_likely_rows(&self, blocked: &Task) {
-        let _ = self.probe_task(blocked);
-        self.probe_queue();
-        self.search_loaded_objects();
-        let origin = match &blocked.operation {
-            Operation::Call { target, .. } | Operation::Facet { target, .. } => self.tables.intern_reference(*target),
-            _ => self.tables.references.borrow().len(),
-        };
-        self.prefetch_references(origin);
+    pub(super) fn request_likely_rows(&self, blocked: &Operation) -> JsResult<()> {
+        let _ = self.probe_operation(blocked);
+        let current_frame = self.current_frame.borrow().clone();
+        if let Some(frame) = current_frame {
+            self.probe_tasks(&frame);
+            self.speculate_calls(&frame)?;
+        }
+        self.prefetch_references(match blocked {
+            Operation::Call { target, .. } | Operation::Facet { target, .. } => Some(target),
+            _ => None,
+        });
+        Ok(())
     }
 
-    fn probe_queue(&self) {
+    fn probe_tasks(&self, current_frame: &Frame) {
         let mut request_count = 0;
-        for task in self.tables.queue.borrow().iter().skip(self.tables.probed_task_count.get()) {
-            self.tables.probed_task_count.set(self.tables.probed_task_count.get() + 1);
-            request_count += usize::from(self.probe_task(task).is_err());
-            if request_count == MAX_ROUND_ROW_COUNT {
-                break;
+        for frame in current_frame.iter_stack() {
+            for task in frame.tasks.borrow().range(frame.probed_task_count.get()..) {
+                frame.probed_task_count.update(|count| count + 1);
+                request_count += usize::from(self.probe_operation(&task.operation).is_err());
+                if request_count == MAX_ROUND_ROW_COUNT {
+                    return;
+                }
             }
         }
     }
 
-    /// Requests the rows that `task` reads first.
-    fn probe_task(&self, task: &Task) -> Result<(), NotFetched> {
+    /// Requests the rows that `operation` reads first.
+    pub(super) fn probe_operation(&self, operation: &Operation) -> Result<(), NotFetched> {
         let probe_facet = |target: &Reference| {
             let row = target.facet.map(|facet| layout::get_facet_row(target, facet));
             row.map_or(Ok(()), |row| self.turn().read_cell(&row, VALUE_COLUMN).map(drop))
         };
-        match &task.operation {
+        match operation {
             Operation::Call { target, .. } | Operation::Facet { target, .. } => {
                 let header = self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN);
                 probe_facet(target).and(header.map(drop))
@@ -76,7 +84,7 @@ impl Runner<'_> {
             |(column, cell): &(&[u8], &[u8])| layout::is_field_column(column) && cell.len() <= MAX_SEARCHED_FIELD_BYTES;
         for (_, cell) in row.columns().filter(is_searched) {
             // A descriptor is not a value, and has no references. An object seldom calls a facet of itself.
-            let _ = visit_references(cell, |reference| {
+            let _ = visit_references(split_annotation(cell).1, |reference| {
                 if reference.object != holder.object {
                     self.tables.intern_reference(reference);
                 }
@@ -85,7 +93,12 @@ impl Runner<'_> {
     }
 
     /// Gives hints for the candidates from `origin` on, where a loop continues, and then for those before it.
-    fn prefetch_references(&self, origin: usize) {
+    pub(super) fn prefetch_references(&self, origin: Option<&Reference>) {
+        self.search_loaded_objects();
+        let origin = match origin {
+            Some(origin) => self.tables.intern_reference(*origin),
+            None => self.tables.references.borrow().len(),
+        };
         let max_hint_count = (2 * self.tables.instances.borrow().len()).clamp(MIN_HINT_COUNT, MAX_ROUND_ROW_COUNT);
         let mut references = self.tables.references.borrow_mut();
         let mut hint_count = 0;

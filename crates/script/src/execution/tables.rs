@@ -2,7 +2,6 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::VecDeque,
     rc::Rc,
 };
 
@@ -10,12 +9,7 @@ use rustc_hash::FxHashMap;
 use vatline_model::{ObjectId, Reference, TimelineId};
 use vatline_value::Writer;
 
-use super::{
-    Runner,
-    counters::Attachment,
-    objects::Instance,
-    scheduler::{Frame, Task},
-};
+use super::{Runner, counters::Attachment, objects::Instance};
 use crate::{
     ConsoleLine,
     quickjs::{JsResult, Settlement, Value},
@@ -35,20 +29,11 @@ pub struct Tables {
     pub(super) attachments: RefCell<Vec<Rc<Attachment>>>,
     /// The results of `send`: the target and `delayMs`.
     pub(super) senders: RefCell<Vec<(Reference, u64)>>,
-    pub(super) queue: RefCell<VecDeque<Task>>,
-    /// The tasks that wait for an upgrade, by instance index.
-    pub(super) parked_tasks: RefCell<FxHashMap<usize, Vec<Task>>>,
-    /// The frames whose method has returned a pending promise. Some have finished since.
-    pub(super) suspended_frames: RefCell<Vec<Rc<Frame>>>,
-    /// The suspended frames that are about to finish.
-    pub(super) settled_frames: RefCell<VecDeque<Rc<Frame>>>,
     /// Promises without a handler, by identity, each with its position in the order of rejection.
     rejections: RefCell<FxHashMap<Option<usize>, (u64, Value)>>,
     rejection_count: Cell<u64>,
     pub(super) console_lines: RefCell<Vec<ConsoleLine>>,
     pub(super) scratch_writer: Cell<Writer>,
-    /// The number of tasks at the front of the queue whose rows have been requested.
-    pub(super) probed_task_count: Cell<usize>,
     /// The number of instances whose rows have been searched for references to prefetch.
     pub(super) searched_instance_count: Cell<usize>,
 }
@@ -71,6 +56,11 @@ pub(super) enum Handle {
 }
 
 impl Tables {
+    /// Returns empty tables whose handles differ from those of `self`.
+    pub(super) fn create_sibling(&self) -> Self {
+        Self { generation: !self.generation, ..Self::default() }
+    }
+
     pub fn take_console_lines(&mut self) -> Vec<ConsoleLine> {
         std::mem::take(self.console_lines.get_mut())
     }
@@ -81,8 +71,6 @@ impl Tables {
             + self.instances.get_mut().len()
             + self.attachments.get_mut().len()
             + self.senders.get_mut().len()
-            + self.suspended_frames.get_mut().len()
-            + self.queue.get_mut().capacity()
             + self.rejection_count.take() as usize;
         if entry_count > MAX_RETAINED_ENTRY_COUNT {
             *self = Self::default();
@@ -94,12 +82,7 @@ impl Tables {
         self.instance_indexes.get_mut().clear();
         self.attachments.get_mut().clear();
         self.senders.get_mut().clear();
-        self.queue.get_mut().clear();
-        self.parked_tasks.get_mut().clear();
-        self.suspended_frames.get_mut().clear();
-        self.settled_frames.get_mut().clear();
         self.rejections.get_mut().clear();
-        self.probed_task_count.set(0);
         self.searched_instance_count.set(0);
     }
 
@@ -135,6 +118,12 @@ impl Tables {
 
     pub(super) fn get_instance(&self, index: usize) -> Rc<Instance> {
         self.instances.borrow()[index].clone()
+    }
+
+    /// Returns the target of `reference`, if it is loaded.
+    pub(super) fn find_instance(&self, reference: &Reference) -> Option<Rc<Instance>> {
+        let index = *self.instance_indexes.borrow().get(&(reference.timeline, reference.object))?;
+        Some(self.get_instance(index))
     }
 
     /// Returns the `Counter` or collection that `value` is.

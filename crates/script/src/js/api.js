@@ -11,29 +11,28 @@ export class Persistent {
 }
 
 export class Counter {
-  constructor(value = 0, { min, max } = {}) {
-    return host.newCounter(value, min, max);
+  constructor(value = 0, bounds = undefined) {
+    return host.newCounter(value, bounds);
   }
 }
 
 export class PersistentMap {
-  constructor() {
-    return host.newMap();
-  }
-
-  scan({ start, end, limit, reverse } = {}) {
-    return host.mapScan.call(this, start, end, limit, Boolean(reverse));
+  constructor(...surplus) {
+    return host.newMap(...surplus);
   }
 }
 
 export class PersistentList {
-  constructor() {
-    return host.newList();
+  constructor(...surplus) {
+    return host.newList(...surplus);
   }
 }
 
 function defineMethods({ prototype }, methods) {
   for (const [name, value] of Object.entries(methods)) Object.defineProperty(prototype, name, { value });
+  for (const key of ["toJSON", "toString", Symbol.toPrimitive]) {
+    Object.defineProperty(prototype, key, { value: host.refuseConversion });
+  }
 }
 
 defineMethods(Counter, { add: host.counterAdd, get: host.counterGet, set: host.counterSet });
@@ -43,5 +42,6 @@ defineMethods(PersistentMap, {
   set: host.mapSet,
   delete: host.mapDelete,
   getSize: host.mapGetSize,
+  scan: host.mapScan,
 });
 defineMethods(PersistentList, { append: host.listAppend, getLength: host.listGetLength, slice: host.listSlice });

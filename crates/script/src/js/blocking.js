@@ -20,11 +20,11 @@ export function extractVariants(prototype) {
 export const findVariant = (method) => variants.get(method);
 
 /** Resumes the variant in the job in which its original would continue. */
-export async function forwardSettlement(awaited) {
+export async function forwardSettlement(awaited, depth) {
   try {
-    host.resume(await awaited, false);
+    host.resume(depth, await awaited, false);
   } catch (reason) {
-    host.resume(reason, true);
+    host.resume(depth, reason, true);
   }
 }
 

@@ -1,15 +1,19 @@
 // `console`, and the formatting of values for it and for error messages.
 
+import { Counter, PersistentList, PersistentMap } from "vatline";
 import { host } from "vatline:host";
 
 const MAX_DEPTH = 4;
 const MAX_ITEM_COUNT = 50;
+/** Their instances cannot be enumerated. */
+const OPAQUE_CLASSES = [Counter, PersistentList, PersistentMap];
 /** The index is the level that the host receives. */
 const LEVELS = [["debug", "trace"], ["log", "info", "dir", "table"], ["warn"], ["error"]];
 
 export const referencePrototype = Object.create(null, {
   [Symbol.toPrimitive]: { value: host.describeReference },
   [Symbol.toStringTag]: { value: "Ref" },
+  toJSON: { value: host.refuseConversion },
 });
 
 export function describeType(value) {
@@ -35,7 +39,7 @@ export function formatValue(value, depth = 0) {
   const type = describeType(value);
   if (type === "Ref" || value instanceof Error || value instanceof RegExp) return `${value}`;
   if (value instanceof Date) return value.toJSON() ?? "Invalid Date";
-  if (depth === MAX_DEPTH) return `[${type}]`;
+  if (depth === MAX_DEPTH || OPAQUE_CLASSES.some((opaqueClass) => value instanceof opaqueClass)) return `[${type}]`;
   const format = (item) => formatValue(item, depth + 1);
   if (Array.isArray(value)) return `[${formatItems(value, format)}]`;
   if (value instanceof Set || value instanceof Uint8Array) return `${type} [${formatItems(value, format)}]`;

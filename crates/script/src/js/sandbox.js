@@ -64,6 +64,7 @@ export function createMap(contents) {
 }
 
 export const createSet = (contents) => new Set(contents);
+export const { isFrozen } = Object;
 export const getDateTime = (date) => Date.prototype.getTime.call(date);
 export const formatBigInt = (value) => value.toString(16);
 export const parseBigInt = (hex) => (hex[0] === "-" ? -BigInt(`0x${hex.slice(1)}`) : BigInt(`0x${hex}`));

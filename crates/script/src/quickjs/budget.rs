@@ -46,6 +46,7 @@ pub struct Budget {
     /// The thread's CPU time at the first reading in this execution.
     first_cpu_time: Cell<Option<Duration>>,
     loaded_object_count: Cell<u32>,
+    credited_time: Cell<Duration>,
 }
 
 impl Budget {
@@ -63,6 +64,7 @@ impl Budget {
             next_clock_check: Cell::new(Instant::now()),
             first_cpu_time: Cell::new(None),
             loaded_object_count: Cell::new(0),
+            credited_time: Cell::default(),
         }
     }
 
@@ -82,6 +84,7 @@ impl Budget {
         self.next_clock_check.set(start + UNMETERED_TIME);
         self.first_cpu_time.set(None);
         self.loaded_object_count.set(0);
+        self.credited_time.take();
         self.schedule_poll(POLL_INTERVAL);
     }
 
@@ -95,6 +98,19 @@ impl Budget {
         self.is_interrupted.set(true);
         self.heap_ceiling.set(self.allocated_bytes.get() + UNWINDING_HEAP_BYTES);
         self.schedule_poll(0);
+    }
+
+    /// Returns the number of bytes by which the heap may grow.
+    pub fn get_heap_headroom(&self) -> usize {
+        self.heap_ceiling.get().saturating_sub(self.allocated_bytes.get())
+    }
+
+    /// Ends an interrupt.
+    pub(super) fn resume(&self, heap_headroom: usize) {
+        self.is_interrupted.set(false);
+        self.exhausted.set(None);
+        self.heap_ceiling.set(self.allocated_bytes.get().saturating_add(heap_headroom));
+        self.schedule_poll(POLL_INTERVAL);
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -143,10 +159,23 @@ impl Budget {
         self.loaded_object_count.set(self.loaded_object_count.get() + 1);
     }
 
+    /// Extends the CPU limit by `time`, which the application did not cause.
+    pub fn credit_time(&self, time: Duration) {
+        self.credited_time.update(|total_time| total_time + time);
+    }
+
+    pub fn get_credited_time(&self) -> Duration {
+        self.credited_time.get()
+    }
+
     pub fn get_cpu_limit(&self) -> Duration {
         let limits = self.limits.get();
         let added_time = limits.cpu_time_per_object.saturating_mul(self.loaded_object_count.get());
-        limits.cpu_time.saturating_add(added_time).min(limits.get_max_cpu_time())
+        limits
+            .cpu_time
+            .saturating_add(added_time)
+            .saturating_add(self.credited_time.get())
+            .min(limits.get_max_cpu_time())
     }
 
     pub fn check_clock(&self) {

@@ -23,6 +23,11 @@ pub trait Host {
         Err(Thrown)
     }
 
+    /// Returns whether an own property exists.
+    fn has_property(&self, _handle: u64, _key: Atom) -> JsResult<bool> {
+        Err(Thrown)
+    }
+
     /// Assigns a property, which may call an inherited setter.
     fn set_property(&self, _handle: u64, _key: Atom, _value: Value) -> JsResult<()> {
         Err(Thrown)
@@ -115,18 +120,20 @@ unsafe extern "C" fn get_own_property(
 ) -> c_int {
     // SAFETY: see the module. `descriptor` is null or valid for writes, and takes ownership of the value.
     unsafe {
-        match call_host(raw_context, |_, host| host.get_property(get_handle(object), Atom::from_raw(key))) {
+        let (handle, key) = (get_handle(object), Atom::from_raw(key));
+        if descriptor.is_null() {
+            return call_host(raw_context, |_, host| host.has_property(handle, key)).map_or(-1, c_int::from);
+        }
+        match call_host(raw_context, |_, host| host.get_property(handle, key)) {
             None => -1,
             Some(None) => 0,
             Some(Some(value)) => {
-                if !descriptor.is_null() {
-                    descriptor.write(qjs::JSPropertyDescriptor {
-                        flags: qjs::JS_PROP_C_W_E as c_int,
-                        value: value.into_raw(),
-                        getter: qjs::JS_UNDEFINED,
-                        setter: qjs::JS_UNDEFINED,
-                    });
-                }
+                descriptor.write(qjs::JSPropertyDescriptor {
+                    flags: qjs::JS_PROP_C_W_E as c_int,
+                    value: value.into_raw(),
+                    getter: qjs::JS_UNDEFINED,
+                    setter: qjs::JS_UNDEFINED,
+                });
                 1
             }
         }

@@ -128,11 +128,7 @@ impl Context {
         impl Drop for Exit<'_> {
             fn drop(&mut self) {
                 self.0.0.host.set(None);
-                while self.0.has_pending_job() {
-                    self.0.budget().interrupt();
-                    let _ = self.0.run_job();
-                }
-                self.0.take_exception();
+                self.0.discard_pending_work();
                 self.0.budget().stop();
             }
         }
@@ -147,10 +143,47 @@ impl Context {
         unsafe {
             qjs::JS_UpdateStackTop(self.0.raw_runtime);
             qjs::JS_SetMaxStackSize(self.0.raw_runtime, (native_bytes + STACK_MARGIN_BYTES) as qjs::size_t);
-            self.0.host.set(Some(std::mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(host.into())));
+            self.replace_host(host);
         }
         self.budget().start(limits, start);
         action()
+    }
+
+    /// Within [`Self::enter`], runs `action` with another host and the same budget.
+    pub fn with_other_host(&self, host: &dyn Host, action: impl FnOnce()) {
+        struct Exit<'a>(&'a Context, Option<NonNull<dyn Host>>);
+        impl Drop for Exit<'_> {
+            fn drop(&mut self) {
+                self.0.0.host.set(self.1);
+            }
+        }
+
+        // SAFETY: `Exit` restores the previous host before the lifetime of `host` ends.
+        let _exit = Exit(self, unsafe { self.replace_host(host) });
+        action();
+    }
+
+    /// # Safety
+    /// The lifetime of `host` is erased, so the caller must replace or clear the pointer before it ends.
+    unsafe fn replace_host(&self, host: &dyn Host) -> Option<NonNull<dyn Host>> {
+        // SAFETY: the caller's contract.
+        self.0
+            .host
+            .replace(Some(unsafe { std::mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(host.into()) }))
+    }
+
+    /// Lets JavaScript run again after a failure, without the jobs and the exception that the failure left.
+    pub fn recover(&self, heap_headroom: usize) {
+        self.discard_pending_work();
+        self.budget().resume(heap_headroom);
+    }
+
+    fn discard_pending_work(&self) {
+        while self.has_pending_job() {
+            self.budget().interrupt();
+            let _ = self.run_job();
+        }
+        self.take_exception();
     }
 
     #[inline]

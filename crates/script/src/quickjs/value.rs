@@ -181,6 +181,23 @@ impl Value {
         unsafe { qjs::JS_IsError(self.raw) }
     }
 
+    /// Returns whether properties can be added to an object.
+    pub fn is_extensible(&self) -> JsResult<bool> {
+        // SAFETY: the value is live.
+        check_status(unsafe { qjs::JS_IsExtensible(self.context.as_raw(), self.raw) })
+    }
+
+    /// Requires an ordinary object.
+    pub fn has_prototype(&self) -> bool {
+        // SAFETY: the value is live, and the result is owned.
+        unsafe { self.context.wrap(qjs::JS_GetPrototype(self.context.as_raw(), self.raw)) }.is_object()
+    }
+
+    pub fn remove_prototype(&self) -> JsResult<()> {
+        // SAFETY: the value is live.
+        check_status(unsafe { qjs::JS_SetPrototype(self.context.as_raw(), self.raw, qjs::JS_NULL) }).map(drop)
+    }
+
     /// Returns whether both values are the same object.
     pub fn is_same(&self, other: &Self) -> bool {
         self.get_identity().is_some_and(|identity| other.get_identity() == Some(identity))
@@ -203,6 +220,22 @@ impl Value {
                 qjs::JSPromiseStateEnum_JS_PROMISE_REJECTED => Settlement::Rejected(get_result()),
                 _ => Settlement::Fulfilled(self.clone()),
             }
+        }
+    }
+
+    /// Returns whether the value is a promise that has been awaited or given a handler.
+    pub fn is_handled_promise(&self) -> bool {
+        /// The start of `JSPromiseData`, for which the pinned release has no accessor.
+        #[repr(C)]
+        struct PromiseData {
+            state: c_int,
+            reactions: [usize; 4],
+            is_handled: u8,
+        }
+        // SAFETY: the value is live, and the opaque pointer of a promise is its `JSPromiseData`.
+        unsafe {
+            qjs::JS_IsPromise(self.raw)
+                && (*qjs::JS_GetAnyOpaque(self.raw, &mut 0).cast::<PromiseData>()).is_handled != 0
         }
     }
 

@@ -26,7 +26,6 @@ const STATEMENTS: &[&str] = &[
     "log(await Promise.all([this.left, , this.right].map((peer: any) => peer.add(4))));",
     "log(await Promise.all([].map((peer: any) => peer.add(5))));",
     "log(await Promise.all(observeMapping([this.left]).map((peer: any) => peer.add(6))));",
-    "try { await Promise.all([this.left, null].map((peer: any) => peer.add(7))); } catch (error) { log(`${error}`); }",
     "log(await LOCAL.add(1), await HELPERS.countTicks(3));",
     "log(await HELPERS.forwardCall(this.right));",
     "try { await HELPERS.rejectLater(); } catch (error) { log(error); } finally { log('finally'); }",
@@ -41,8 +40,8 @@ const STATEMENTS: &[&str] = &[
     "const narrow = await facet(this.left, ['add']); log(await narrow.add(9)); await revoke(narrow);",
     "log(await (await create(Peer, [])).add(1));",
     "send(this.left).add(this.total); await send(this.right).add(1);",
-    "const own = getRef(this); log(await Promise.all([own.awaitGate(), own.awaitGate(), own.openGate()]));",
-    "pending.push(getRef(this).openGate()); log(await HELPERS.enterGate(this));",
+    "pending.push(enterGate(this).then(log)); log(await getRef(this).openGate());",
+    "pending.push(this.left.add(1).then(() => this.openGate())); log(await HELPERS.enterGate(this));",
     "if (this.total % 3 === 1) return this.right.NEXT();",
     "if (this.total % 3 === 0) return createThenable();",
 ];
@@ -52,7 +51,9 @@ const FAILING_STATEMENTS: &[&str] = &[
     "countTicks(2); throw new Error('thrown');",
     "await HELPERS.rejectLater();",
     "rejectLater();",
+    "try { await Promise.all([this.left, null].map((peer: any) => peer.add(7))); } catch (error) { log(`${error}`); }",
     "await HELPERS.enterGate(this);",
+    "const own = getRef(this); log(await Promise.all([own.awaitGate(), own.openGate()]));",
     "await this.left.add('text' as any);",
     "await this.left.add((() => 1) as any);",
     "await (this.left as any).unknown();",
@@ -108,7 +109,9 @@ fn format_source(levels: &[Vec<&str>]) -> String {
 
 /// A stack trace can point to another token of the same expression.
 fn remove_columns(mut execution: Execution) -> Execution {
-    if let Execution::Failed(Failure { stack: Some(stack), .. }) = &mut execution {
+    if let Execution::Failed(failure) | Execution::MethodMissing(failure) = &mut execution
+        && let Failure { stack: Some(stack), .. } = failure
+    {
         *stack = stack.lines().map(|line| line.rsplit_once(':').map_or(line, |(prefix, _)| prefix)).collect();
     }
     execution

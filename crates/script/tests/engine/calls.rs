@@ -48,7 +48,41 @@ fn values_pass_by_copy_and_calls_reenter() {
     harness.expect_result("copy", "[[1], [2, 0]]");
     harness.expect_result("reenter", "6");
     harness.expect_result("compare", "[true, false, true, false]");
-    harness.expect_result("sharePromise", r#"[7, {"$undefined": true}]"#);
+}
+
+#[test]
+fn concurrent_calls_run_one_after_another() {
+    let mut harness = Harness::new(
+        "class Ledger extends Persistent {
+           totals = new PersistentMap<string, number>();
+           async credit(amount: number) { this.totals.set('k', ((await this.totals.get('k')) ?? 0) + amount); }
+           getTotal() { return this.totals.get('k'); }
+         }
+         class Agent extends Persistent {
+           async forward(ledger: Ref<Ledger>, amount: number) { await null; await ledger.credit(amount); }
+         }
+         class Right extends Persistent {
+           isSold = false;
+           async buy(ledger: Ref<Ledger>) { if (this.isSold) throw new Error('sold'); await ledger.credit(1); this.isSold = true; }
+         }
+         export default class Root extends Persistent {
+           async payDirectly() {
+             const ledger = await create(Ledger, []);
+             return (await Promise.all([ledger.credit(700), ledger.credit(300), ledger.getTotal()]))[2];
+           }
+           async payThroughAgents() {
+             const [ledger, first, second] = await Promise.all([create(Ledger, []), create(Agent, []), create(Agent, [])]);
+             return (await Promise.all([first.forward(ledger, 700), second.forward(ledger, 300), ledger.getTotal()]))[2];
+           }
+           async buyTwice() {
+             const [ledger, right] = await Promise.all([create(Ledger, []), create(Right, [])]);
+             await Promise.all([right.buy(ledger), right.buy(ledger)]);
+           }
+         }",
+    );
+    harness.expect_result("payDirectly", "1000");
+    harness.expect_result("payThroughAgents", "1000");
+    harness.expect_failure("buyTwice", ErrorCode::ApplicationError, "sold");
 }
 
 #[test]
@@ -60,6 +94,7 @@ fn failures_abort_even_if_caught() {
     harness.expect_failure("forgetRejection", ErrorCode::ApplicationError, "unhandled");
     harness.expect_failure("throwString", ErrorCode::ApplicationError, "text");
     harness.expect_failure("awaitForever", ErrorCode::ApplicationError, "nothing can settle");
+    harness.expect_failure("sharePromise", ErrorCode::ApplicationError, "nothing can settle");
     harness.expect_result("catchOwnException", r#""caught""#);
     harness.expect_result("handleRejection", r#""handled""#);
 }

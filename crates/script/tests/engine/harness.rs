@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use vatline_bundle::Bundle;
 use vatline_model::{
     DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, KeySpace, Lane, ObjectId,
@@ -49,12 +50,22 @@ impl Harness {
     }
 
     pub fn execute(&mut self, kind: InvocationKind, target: Reference, method: &str, arguments: &[Value]) -> Execution {
+        self.execute_encoded(kind, target, method, Value::encode_array(arguments).unwrap())
+    }
+
+    pub fn execute_encoded(
+        &mut self,
+        kind: InvocationKind,
+        target: Reference,
+        method: &str,
+        arguments: Bytes,
+    ) -> Execution {
         self.transaction_count += 1;
         let invocation = Invocation {
             kind,
             target,
             method: method.into(),
-            arguments: Value::encode_array(arguments).unwrap(),
+            arguments,
             wall_time_ms: WALL_TIME_MS,
             seed: self.transaction_count.to_le_bytes(),
         };

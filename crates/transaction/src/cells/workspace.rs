@@ -3,12 +3,14 @@
 //! A batch is a workspace too. Each member executes in a workspace of its own whose source is the batch's, and is then
 //! absorbed or dropped, so a member that fails or leaves has nothing to undo.
 
+mod savepoints;
+
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    AddError, Bounds, CellValue, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row, RowAddress, Scan,
-    TimelineId, Turn, decode_counter,
+    AddError, Bounds, CellValue, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row, RowAddress, SavepointEnd,
+    Scan, TimelineId, Turn, decode_counter,
 };
 
 use super::{
@@ -123,11 +125,15 @@ pub(crate) struct Workspace {
     source_scans: BTreeMap<(TimelineId, Scan), Vec<(Key, Row)>>,
     /// For each replica count, the index of the next spare vat to consider.
     vat_cursors: BTreeMap<Option<u8>, usize>,
+    savepoints: Vec<savepoints::Savepoint>,
     pub needs: Needs,
 }
 
 impl Workspace {
     pub fn get_work(&mut self, timeline: TimelineId) -> &mut Work {
+        if let Some(savepoint) = self.savepoints.last_mut() {
+            savepoint.record_work(timeline, self.works.get(&timeline));
+        }
         self.works.get_or_insert(&timeline)
     }
 
@@ -294,6 +300,7 @@ impl Workspace {
     }
 
     fn get_state(&mut self, address: &RowAddress) -> &mut RowState {
+        self.record_row(address);
         self.rows.get_or_insert(address)
     }
 }
@@ -308,6 +315,7 @@ pub(crate) struct WorkspaceTurn<'a> {
 impl WorkspaceTurn<'_> {
     /// Returns the state of a row with its original, unless no read of `column` (`None` is all) depends on that.
     fn load_state(&mut self, address: &RowAddress, column: Option<&[u8]>) -> Result<&mut RowState, NotFetched> {
+        self.workspace.record_row(address);
         let state = self.workspace.rows.get_or_insert(address);
         if state.original.is_none()
             && column.map_or(state.work.base == RowBase::Existing, |column| state.is_inherited(column))
@@ -449,6 +457,14 @@ impl Turn for WorkspaceTurn<'_> {
                 return Ok(timeline);
             }
         }
+    }
+
+    fn create_savepoint(&mut self) {
+        self.workspace.create_savepoint();
+    }
+
+    fn end_savepoint(&mut self, end: SavepointEnd) {
+        self.workspace.end_savepoint(end);
     }
 
     fn prefetch_row(&mut self, row: &RowAddress) {

@@ -1,0 +1,104 @@
+//! Detects lost writes to collections. The application works on copies of entries, which only `set` and `append` store.
+//!
+//! Each mutable copy that was read or stored is kept with its encoding. A change of a copy is lost, and aborts the
+//! transaction, unless the copy is stored in its collection again or its entry is replaced.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    rc::{Rc, Weak},
+};
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use vatline_model::{CellValue, ErrorCode, Key};
+use vatline_value::split_annotation;
+
+use super::{Runner, counters::Attachment};
+use crate::{
+    layout::{CollectionId, Descriptor},
+    quickjs::{JsResult, Kind, Value},
+};
+
+struct EntryCopy {
+    collection: Rc<Attachment>,
+    value: Value,
+    /// `value`, as it was last read or stored.
+    cell: RefCell<CellValue>,
+}
+
+#[derive(Default)]
+pub struct EntryCopies {
+    /// By the key of the entry's row, in the order of creation.
+    by_entry: BTreeMap<Key, SmallVec<[Rc<EntryCopy>; 1]>>,
+    by_identity: FxHashMap<(Option<CollectionId>, Option<usize>), Weak<EntryCopy>>,
+}
+
+impl Runner<'_> {
+    /// Records that `value` equals `cell`, the entry `key`.
+    pub(super) fn track_entry_copy(
+        &self,
+        collection: &Rc<Attachment>,
+        key: &Key,
+        value: &Value,
+        cell: &[u8],
+    ) -> JsResult<()> {
+        // A query stores nothing, so it is free to change its copies.
+        if !value.is_object() || value.get_host_handle().is_some() || self.is_query() || self.is_speculative() {
+            return Ok(());
+        }
+        self.charge_heap(size_of::<EntryCopy>() + key.len() + cell.len())?;
+        let mut copies = self.entry_copies.borrow_mut();
+        let EntryCopies { by_entry, by_identity } = &mut **copies.get_or_insert_default();
+        let known_copy =
+            by_identity.entry((collection.descriptor.get_collection_id(), value.get_identity())).or_default();
+        let copy = known_copy.upgrade().unwrap_or_else(|| {
+            Rc::new(EntryCopy { collection: collection.clone(), value: value.clone(), cell: RefCell::default() })
+        });
+        copy.cell.replace(CellValue::copy_from_slice(cell));
+        *known_copy = Rc::downgrade(&copy);
+        by_entry.entry(key.clone()).or_default().push(copy);
+        Ok(())
+    }
+
+    /// Forgets the copies of the entry `key`, which is set to `replacement` or deleted. A replacement derives from one
+    /// copy: from itself if it is one, and otherwise from the latest. Changes of the others are lost.
+    pub(super) fn release_entry_copies(&self, key: &Key, replacement: Option<&Value>) -> JsResult<()> {
+        let copies = self.entry_copies.borrow_mut().as_mut().and_then(|copies| copies.by_entry.remove(key));
+        let (Some(copies), Some(replacement)) = (copies, replacement) else { return Ok(()) };
+        let source = copies.iter().find(|copy| copy.value.is_same(replacement)).or(copies.last());
+        let mut others = copies.iter().filter(|copy| source.is_none_or(|source| !Rc::ptr_eq(copy, source)));
+        others.try_for_each(|copy| self.check_entry_copy(key, copy))
+    }
+
+    /// Fails if a copy of an entry that still exists has changed.
+    pub(super) fn check_entry_copies(&self) -> JsResult<()> {
+        let Some(copies) = self.entry_copies.take() else { return Ok(()) };
+        for (key, copies) in &copies.by_entry {
+            for copy in
+                copies.iter().filter(|copy| copy.collection.is_bound() && !copy.collection.owner.is_destroyed.get())
+            {
+                self.check_entry_copy(key, copy)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_entry_copy(&self, key: &Key, EntryCopy { collection, value, cell }: &EntryCopy) -> JsResult<()> {
+        self.context.budget().check_clock();
+        if self.encode_if_valid(value).as_deref() == Some(split_annotation(&cell.borrow()).1) {
+            return self.context.check_interrupt();
+        }
+        let key = self.decode_map_key(&key[collection.get_entry_prefix().key.len()..])?;
+        let key = if key.get_kind() == Kind::String { format!("{:?}", key.to_text()?) } else { key.to_text()? };
+        let remedy = match collection.descriptor {
+            Descriptor::Map(_) => "call set after the change",
+            _ => "make the change before append",
+        };
+        let message = format!(
+            "{}[{key}]: a copy of this entry was changed and not stored: {remedy}, or change a structuredClone of it",
+            self.describe_attachment(collection)
+        );
+        Err(self.fail(ErrorCode::InvalidValue, message))
+    }
+}

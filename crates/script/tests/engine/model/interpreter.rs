@@ -1,0 +1,222 @@
+//! What a program means: plain data, synchronous calls, and a copy of everything to undo a failure.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use vatline_model::ErrorCode;
+
+use super::program::*;
+
+#[derive(Clone, Default)]
+struct Object {
+    version: usize,
+    is_destroyed: bool,
+    /// An index into [`Model::facets`].
+    grant: Option<usize>,
+    total: i64,
+    counter: i64,
+    entries: BTreeMap<i64, i64>,
+    log: Vec<i64>,
+    /// The count of every item that was ever created. The last is `latest`.
+    item_counts: Vec<i64>,
+    /// Indexes into `item_counts`.
+    items: VecDeque<usize>,
+    added_fields: Vec<i64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ModelReference {
+    pub object: usize,
+    pub facet: Option<usize>,
+}
+
+#[derive(Clone)]
+struct Facet {
+    parent: ModelReference,
+    method_count: usize,
+    is_revoked: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ModelCall {
+    pub target: ModelReference,
+    pub level: usize,
+    pub method_index: usize,
+    pub state: i64,
+}
+
+#[derive(Clone)]
+pub struct Model<'a> {
+    pub program: &'a Program,
+    pub version: usize,
+    objects: Vec<Object>,
+    facets: Vec<Facet>,
+    pub messages: VecDeque<ModelCall>,
+    has_lost_write: bool,
+}
+
+fn mix(state: i64, values: impl IntoIterator<Item = i64>) -> i64 {
+    values.into_iter().fold(state, |state, value| (state * 31 + value + 1) % MODULUS)
+}
+
+impl<'a> Model<'a> {
+    pub fn new(program: &'a Program) -> Self {
+        let object = Object { version: 1, counter: MAX_COUNT / 2, item_counts: vec![0], ..Object::default() };
+        let objects = vec![object; OBJECT_COUNT];
+        Self { program, version: 1, objects, facets: Vec::new(), messages: VecDeque::new(), has_lost_write: false }
+    }
+
+    pub fn run_transaction<T>(
+        &mut self,
+        action: impl FnOnce(&mut Self) -> Result<T, ErrorCode>,
+    ) -> Result<T, ErrorCode> {
+        let mut changed = self.clone();
+        let result = action(&mut changed)?;
+        if changed.has_lost_write {
+            return Err(ErrorCode::InvalidValue);
+        }
+        *self = changed;
+        Ok(result)
+    }
+
+    pub fn run_call(&mut self, call: ModelCall) -> Result<i64, ErrorCode> {
+        self.prepare_object(call.target, call.method_index + 1)?;
+        self.run_body(call.target.object, call.level, &self.program.methods[call.level][call.method_index], call.state)
+    }
+
+    pub fn dump_object(&mut self, index: usize) -> Result<[Vec<i64>; 5], ErrorCode> {
+        self.prepare_object(ModelReference { object: index, facet: None }, 0)?;
+        let Object { total, counter, entries, log, item_counts, items, added_fields, .. } = self.objects[index].clone();
+        Ok([
+            vec![total, counter, entries.len() as i64, *item_counts.last().unwrap()],
+            entries.into_iter().flat_map(<[i64; 2]>::from).collect(),
+            log,
+            items.into_iter().map(|item| item_counts[item]).collect(),
+            added_fields,
+        ])
+    }
+
+    /// Fails unless `target` is usable and allows the first `method_count` methods of each level.
+    fn check_reference(&self, target: ModelReference, method_count: usize) -> Result<(), ErrorCode> {
+        let get_facet = |reference: ModelReference| reference.facet.map(|index| &self.facets[index]);
+        let iter_facets = || std::iter::successors(get_facet(target), |facet| get_facet(facet.parent));
+        if self.objects[target.object].is_destroyed {
+            Err(ErrorCode::ObjectDestroyed)
+        } else if iter_facets().any(|facet| facet.is_revoked) {
+            Err(ErrorCode::ReferenceRevoked)
+        } else if iter_facets().any(|facet| facet.method_count < method_count) {
+            Err(ErrorCode::MethodNotAllowed)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn prepare_object(&mut self, target: ModelReference, method_count: usize) -> Result<(), ErrorCode> {
+        self.check_reference(target, method_count)?;
+        let object = &mut self.objects[target.object];
+        let stored_version = std::mem::replace(&mut object.version, self.version);
+        if stored_version < self.version {
+            object.added_fields.resize(self.version - 1, object.total);
+            self.run_body(target.object, 0, &self.program.migration, stored_version as i64)?;
+        }
+        self.check_reference(target, method_count)
+    }
+
+    fn resolve_target(&self, holder: usize, target: Target) -> ModelReference {
+        match (target, self.objects[holder].grant) {
+            (Target::Object(object), _) => ModelReference { object, facet: None },
+            (Target::Grant, facet) => {
+                ModelReference { object: facet.map_or(holder, |index| self.facets[index].parent.object), facet }
+            }
+        }
+    }
+
+    fn run_body(&mut self, index: usize, level: usize, body: &[Statement], state: i64) -> Result<i64, ErrorCode> {
+        body.iter().try_fold(state, |state, statement| self.run_statement(index, level, statement, state))
+    }
+
+    /// Runs `statement` on the object at `index`, and returns the next state.
+    fn run_statement(
+        &mut self,
+        index: usize,
+        level: usize,
+        statement: &Statement,
+        mut state: i64,
+    ) -> Result<i64, ErrorCode> {
+        let resolve_call = move |model: &Self, &Call { target, method_index }: &Call| ModelCall {
+            target: model.resolve_target(index, target),
+            level: level + 1,
+            method_index,
+            state,
+        };
+        let (object, key, is_rare) = (&mut self.objects[index], state % KEY_COUNT, state % RARITY == 0);
+        match statement {
+            Statement::Calls(style, calls) => {
+                state = object.total;
+                let initial_calls = Vec::from_iter(calls.iter().map(|call| resolve_call(self, call)));
+                for (call, initial_call) in calls.iter().zip(initial_calls) {
+                    // Only in a sequence is a target evaluated after the preceding call.
+                    let call = if *style == CallStyle::InSequence { resolve_call(self, call) } else { initial_call };
+                    let mut result = self.run_call(call)?;
+                    if *style == CallStyle::Callbacks {
+                        result = mix(result, [self.objects[index].total]);
+                        self.objects[index].total = result;
+                    }
+                    state = mix(state, [result]);
+                }
+                self.objects[index].total = state;
+            }
+            Statement::Send(call) => self.messages.push_back(resolve_call(self, call)),
+            &Statement::Grant(target, method_count) => {
+                let parent = self.resolve_target(index, target);
+                self.check_reference(parent, method_count)?;
+                self.objects[index].grant = Some(self.facets.len());
+                self.facets.push(Facet { parent, method_count, is_revoked: false });
+            }
+            Statement::Revoke => object.grant.iter().for_each(|&facet| self.facets[facet].is_revoked = true),
+            Statement::UpdateField => {
+                state = mix(object.total, [state]);
+                object.total = state;
+            }
+            Statement::AddToCounter => {
+                object.counter += state % 21 - 10;
+                if !(0..=MAX_COUNT).contains(&object.counter) {
+                    return Err(ErrorCode::CounterOutOfBounds);
+                }
+            }
+            Statement::GetCounter => state = mix(state, [object.counter]),
+            Statement::SetCounter => object.counter = state % MAX_COUNT,
+            Statement::UpdateEntry => {
+                state = mix(state, [object.entries.get(&key).copied().unwrap_or(0)]);
+                object.entries.insert(key, state);
+            }
+            Statement::SwapEntry => state = mix(state, [object.entries.insert(key, state).unwrap_or(0)]),
+            Statement::DeleteEntry => drop(object.entries.remove(&key)),
+            Statement::Scan { is_reverse } => {
+                let mut entries = Vec::from_iter(object.entries.range(key..));
+                if *is_reverse {
+                    entries.reverse();
+                }
+                state = mix(state, entries.into_iter().take(2).flat_map(|(&key, &count)| [key, count]));
+            }
+            Statement::GetSize => state = mix(state, [object.entries.len() as i64]),
+            Statement::ReplaceMap => object.entries.clear(),
+            Statement::Append => object.log.push(state),
+            Statement::Slice => state = mix(state, object.log[object.log.len().saturating_sub(2)..].to_vec()),
+            Statement::PushItem => {
+                object.items.push_back(object.item_counts.len());
+                object.item_counts.push(state);
+            }
+            Statement::ShiftItem => drop(object.items.pop_front()),
+            Statement::ChangeLatestItem => {
+                state = mix(state, object.item_counts.pop());
+                object.item_counts.push(state);
+            }
+            Statement::SumItems => state = mix(state, object.items.iter().map(|&item| object.item_counts[item])),
+            Statement::LoseWrite => self.has_lost_write |= is_rare,
+            Statement::Throw if is_rare => return Err(ErrorCode::ApplicationError),
+            Statement::Throw => {}
+            Statement::Destroy => object.is_destroyed |= is_rare,
+        }
+        Ok(state)
+    }
+}
