@@ -31,6 +31,8 @@ enum Representation {
     Segmented(Arc<[SmallBytes]>),
 }
 
+type ColumnDifference<'a> = (&'a [u8], Option<&'a [u8]>, Option<&'a [u8]>);
+
 /// The content of one cell.
 pub type CellValue = SmallBytes;
 
@@ -158,6 +160,20 @@ impl Row {
         })
     }
 
+    /// Iterates over `(name, value here, value in other)` of the columns that differ, in ascending order of name. It does
+    /// not read the values that the rows share.
+    pub fn iter_differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = ColumnDifference<'a>> {
+        let (mut left, mut right) = (self.columns().peekable(), other.columns().peekable());
+        let columns = std::iter::from_fn(move || {
+            let name = left.peek().into_iter().chain(right.peek()).map(|column| column.0).min()?;
+            let take_value = |column: Option<(_, &'a [u8])>| column.map(|column| column.1);
+            let is_named = |column: &(&[u8], _)| column.0 == name;
+            Some((name, take_value(left.next_if(is_named)), take_value(right.next_if(is_named))))
+        });
+        columns
+            .filter(|(_, left, right)| left.map(std::ptr::from_ref) != right.map(std::ptr::from_ref) && left != right)
+    }
+
     pub fn get_column(&self, name: &[u8]) -> Option<&[u8]> {
         let mut remaining: &[u8] = match &self.0 {
             Representation::Contiguous(encoded) => encoded,
@@ -218,9 +234,7 @@ impl PartialEq for Row {
         if let (Representation::Contiguous(left), Representation::Contiguous(right)) = (&self.0, &other.0) {
             return left == right;
         }
-        let is_equal = |left: &[u8], right: &[u8]| std::ptr::eq(left, right) || left == right;
-        self.get_byte_count() == other.get_byte_count()
-            && self.columns().zip(other.columns()).all(|(left, right)| left.0 == right.0 && is_equal(left.1, right.1))
+        self.iter_differences(other).next().is_none()
     }
 }
 

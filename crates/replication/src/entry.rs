@@ -11,7 +11,6 @@
 //! violated invariant.
 
 use serde::Deserialize;
-use smallvec::SmallVec;
 use vatline_model::{Key, Row, Timestamp, TurnRecord, append_encoded, prefetch::prefetch_value};
 
 use crate::Membership;
@@ -97,20 +96,8 @@ pub(crate) fn apply_patch(row: &Row, mut patch: &[u8]) -> Row {
 }
 
 fn encode_patch(old_row: &Row, new_row: &Row) -> Vec<u8> {
-    let mut changes = SmallVec::<[(&[u8], Option<&[u8]>); 8]>::new();
-    let mut old_columns = old_row.columns().peekable();
-    for (name, value) in new_row.columns() {
-        while let Some((removed_name, _)) = old_columns.next_if(|column| column.0 < name) {
-            changes.push((removed_name, None));
-        }
-        let is_unchanged = |(_, old_value): (_, &[u8])| std::ptr::eq(old_value, value) || old_value == value;
-        if !old_columns.next_if(|column| column.0 == name).is_some_and(is_unchanged) {
-            changes.push((name, Some(value)));
-        }
-    }
-    changes.extend(old_columns.map(|(name, _)| (name, None)));
     let mut patch = Vec::new();
-    for (name, value) in changes {
+    for (name, _, value) in old_row.iter_differences(new_row) {
         push_bytes(&mut patch, name);
         patch.push(value.is_some().into());
         value.inspect(|value| push_bytes(&mut patch, value));

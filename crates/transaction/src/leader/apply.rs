@@ -2,7 +2,10 @@
 
 use vatline_model::{KeySpace, Row, Timestamp, TurnRecord};
 
-use super::{Leader, history::Change};
+use super::{
+    Leader,
+    history::{Change, Difference},
+};
 use crate::{
     Host,
     cells::{RowBase, Work},
@@ -35,8 +38,8 @@ impl Leader {
             let after = row.apply(&before);
             if key[0] >= KeySpace::Object as u8 {
                 let added_columns = row.iter_additions().map(|(column, _)| column.clone()).collect();
-                let change =
-                    Change { key: key.clone(), before, after: after.clone(), added_columns, logged_at, committed_at };
+                let difference = Difference::new(before, &after, added_columns);
+                let change = Change { key: key.clone(), difference, logged_at, committed_at };
                 self.record_change(shared, host, change);
             } else if key.is_in(KeySpace::Purge) {
                 self.schedule_purge(shared, host);

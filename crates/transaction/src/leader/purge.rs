@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use vatline_model::{Key, KeyRange, KeySpace, Row, Scan, Urgency};
 
-use super::{Leader, history::Change};
+use super::{
+    Leader,
+    history::{Change, Difference},
+};
 use crate::{Host, codec::decode_row, outcomes::StoredResult, shared::Shared, timers::LeaderTimer};
 
 const STEP_ROWS: u32 = 512;
@@ -36,11 +39,11 @@ impl Leader {
             remaining_bytes = remaining_bytes.saturating_sub(page.byte_count);
             for (key, before) in page.rows {
                 host.timelines.write_row(self.timeline, key.clone(), Row::default());
-                let (after, added_columns) = (Row::default(), Box::default());
+                let difference = Difference::new(before, &Row::default(), Box::default());
                 self.record_change(
                     shared,
                     host,
-                    Change { key, before, after, added_columns, logged_at: timestamp, committed_at: timestamp },
+                    Change { key, difference, logged_at: timestamp, committed_at: timestamp },
                 );
             }
             if next_cursor.is_none() {

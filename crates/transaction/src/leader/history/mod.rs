@@ -1,63 +1,34 @@
 //! The recent changes of a timeline, from which queries reconstruct earlier rows.
-//!
-//! Additions to one counter are applied in the order of their decisions, which need not be that of their timestamps. A
-//! change is therefore undone by column: an addition is subtracted, and any other write is reverted.
+
+mod change;
 
 use std::{collections::VecDeque, time::Duration};
 
 use vatline_model::{
-    Key, Row, Timestamp, decode_counter, encode_counter,
+    MemoryPressure, Timestamp,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_queue_ends},
 };
 
+pub(super) use self::change::{Change, Difference};
 use super::Leader;
 use crate::{Host, shared::Shared, timers::LeaderTimer};
 
 /// How long history is kept on a node that a long query has recently reached.
 pub(super) const LONG_RETENTION: Duration = Duration::from_secs(120);
-/// Above this size on one node, long queries no longer extend the retention.
-const MAX_HISTORY_BYTES: usize = 1 << 30;
+/// Above this size on one node, long queries no longer extend the retention, whatever the memory budget.
+const MAX_EXTENDED_BYTES: usize = 1 << 30;
 /// One trim frees at most this many changes, which takes about 0.1 ms, and continues after [`TRIM_PAUSE`].
 const MAX_TRIMMED_COUNT: usize = 1024;
 const TRIM_PAUSE: Duration = Duration::from_millis(1);
 
-#[derive(Debug)]
-pub(super) struct Change {
-    pub key: Key,
-    pub before: Row,
-    pub after: Row,
-    pub added_columns: Box<[Key]>,
-    pub logged_at: Timestamp,
-    pub committed_at: Timestamp,
+fn get_entry_bytes(change: &Change) -> usize {
+    size_of::<Entry>() + change.difference.get_byte_count()
 }
 
-impl Change {
-    /// Returns `row` without this change. Later changes that conflict with it must have been undone.
-    pub fn undo(&self, row: &Row) -> Row {
-        if *row == self.after {
-            return self.before.clone();
-        }
-        let mut names: Vec<&[u8]> = self.before.columns().chain(self.after.columns()).map(|(name, _)| name).collect();
-        names.sort_unstable();
-        names.dedup();
-        let revert = |name: &[u8]| {
-            let (before, after) = (self.before.get_column(name), self.after.get_column(name));
-            if before == after {
-                None
-            } else if self.added_columns.iter().any(|column| **column == *name) {
-                let delta = decode_counter(after).wrapping_sub(decode_counter(before));
-                Some(Some(encode_counter(decode_counter(row.get_column(name)).wrapping_sub(delta)).to_vec()))
-            } else {
-                Some(before.map(<[u8]>::to_vec))
-            }
-        };
-        let changes: Vec<_> = names.into_iter().filter_map(|name| Some((name, revert(name)?))).collect();
-        row.with_changes(changes.iter().map(|(name, value)| (*name, value.as_deref())))
-    }
-
-    fn get_byte_count(&self) -> usize {
-        size_of::<Entry>() + self.before.get_byte_count()
-    }
+/// Returns the size of the node's histories above which they discard changes early, so that queries may have to restart.
+fn get_max_history_bytes(shared: &Shared) -> usize {
+    let memory = &shared.settings.memory;
+    memory.get_limit_bytes() / if memory.get_pressure() == MemoryPressure::Exhausted { 32 } else { 8 }
 }
 
 #[derive(Debug)]
@@ -91,10 +62,7 @@ impl History {
 
     /// Returns the number of bytes freed.
     fn discard_oldest(&mut self, count: usize) -> usize {
-        let prefetch_rows = |Entry { change, .. }: &Entry| {
-            change.before.prefetch_reference_count();
-            change.after.prefetch_reference_count();
-        };
+        let prefetch_rows = |entry: &Entry| entry.change.difference.prefetch_reference_counts();
         self.entries.iter().take(count.min(PREFETCH_GROUP_SIZE)).for_each(prefetch_rows);
         let mut freed_bytes = 0;
         for remaining_count in (0..count).rev() {
@@ -103,7 +71,7 @@ impl History {
             }
             let Entry { change, .. } = self.entries.pop_front().expect("count is at most the length");
             self.floor = self.floor.max(change.committed_at);
-            freed_bytes += change.get_byte_count();
+            freed_bytes += get_entry_bytes(&change);
         }
         self.byte_count -= freed_bytes;
         freed_bytes
@@ -122,15 +90,25 @@ impl Leader {
         if self.history.entries.is_empty() {
             self.schedule(shared, host, shared.settings.history_retention, LeaderTimer::TrimHistory);
         }
-        self.history.byte_count += change.get_byte_count();
-        shared.history_bytes += change.get_byte_count();
+        let added_bytes = get_entry_bytes(&change);
+        // The larger a history is, the earlier it yields, so that one timeline does not restart the queries of others.
+        let max_bytes = get_max_history_bytes(shared);
+        for _ in 0..self.history.entries.len().min(MAX_TRIMMED_COUNT) {
+            if shared.history_bytes + self.history.byte_count <= 2 * max_bytes {
+                break;
+            }
+            shared.history_bytes -= self.history.discard_oldest(1);
+        }
+        self.history.byte_count += added_bytes;
+        shared.history_bytes += added_bytes;
         let entry = Entry { change, clock: shared.clock.get_latest(), applied_at: host.now.monotonic };
         self.history.entries.push_back(entry);
     }
 
     pub(super) fn trim_history(&mut self, shared: &mut Shared, host: &Host) {
         let now = host.now.monotonic;
-        let is_extended = now < shared.long_query_deadline && shared.history_bytes < MAX_HISTORY_BYTES;
+        let is_extended = now < shared.long_query_deadline
+            && shared.history_bytes < get_max_history_bytes(shared).min(MAX_EXTENDED_BYTES);
         let retention = if is_extended { LONG_RETENTION } else { shared.settings.history_retention };
         let history = &mut self.history;
         let is_expired = |entry: &&Entry| entry.applied_at + retention <= now;
