@@ -11,7 +11,7 @@ use object_store::{
     path::Path,
     prefix::PrefixStore,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// How long a failing request to S3 is repeated.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,8 +24,8 @@ const CREDENTIAL_KEYS: [AmazonS3ConfigKey; 5] = [
     AmazonS3ConfigKey::MetadataEndpoint,
 ];
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub enum Location {
     Directory(PathBuf),
     /// The endpoint, the region and the credentials come from the `AWS_*` environment variables.
@@ -114,6 +114,12 @@ impl TryFrom<String> for Location {
 
     fn try_from(text: String) -> Result<Self> {
         text.parse()
+    }
+}
+
+impl From<Location> for String {
+    fn from(location: Location) -> Self {
+        location.to_string()
     }
 }
 

@@ -26,6 +26,7 @@ use vatline_model::{
 use vatline_server::{ClusterDirectory, ManifestNode, NodePlan, check_listen_address, config::Config};
 
 use crate::{
+    commands::status::describe_lost_timelines,
     options::{ask_directory, ask_nodes},
     output::format_list,
 };
@@ -102,9 +103,9 @@ impl LocalCluster {
             waiting_nodes = find_silent_nodes(&client, waiting_nodes).await;
             let cause = match (waiting_nodes.is_empty(), only_node) {
                 (true, Some(_)) => return Ok(()),
-                (true, None) => match check_status(&client, &nodes).await {
-                    Ok(()) => return Ok(()),
-                    Err(error) => error.to_string(),
+                (true, None) => match find_startup_delay(&client, &nodes).await? {
+                    None => return Ok(()),
+                    Some(cause) => cause,
                 },
                 (false, _) => {
                     let ids: Vec<_> = waiting_nodes.iter().map(|node| node.id).collect();
@@ -253,9 +254,17 @@ async fn find_silent_nodes(client: &Client, mut nodes: Vec<ManifestNode>) -> Vec
     nodes
 }
 
+/// Returns why the cluster does not serve yet, if it does not. It fails if waiting cannot help.
+async fn find_startup_delay(client: &Client, nodes: &[ManifestNode]) -> anyhow::Result<Option<String>> {
+    let status = ask_directory::<ClusterStatus>(client, DirectoryRequest::GetStatus).await;
+    if let Some(description) = status.as_ref().ok().and_then(describe_lost_timelines) {
+        bail!("the nodes are running, but there are {description}");
+    }
+    Ok(status.and_then(|status| check_status(&status, nodes)).err().map(|error| error.to_string()))
+}
+
 /// Succeeds if `nodes` reach each other and every timeline has a leader.
-async fn check_status(client: &Client, nodes: &[ManifestNode]) -> anyhow::Result<()> {
-    let status: ClusterStatus = ask_directory(client, DirectoryRequest::GetStatus).await?;
+fn check_status(status: &ClusterStatus, nodes: &[ManifestNode]) -> anyhow::Result<()> {
     for node in status.nodes.iter().filter(|node| !node.is_reachable) {
         ensure!(nodes.iter().all(|listed| listed.id != node.member.id), "node {} is unreachable", node.member.id);
     }

@@ -40,5 +40,5 @@ async fn promises_hold_under_network_faults() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_under_disk_faults() {
-    assert_promises_hold(&[EmptyDisk, OldDisk, RolledBackDisk, DamagedDisk]).await;
+    assert_promises_hold(&[EmptyDisk, OldDisk, RolledBackDisk, DamagedDisk, MissingDisks]).await;
 }

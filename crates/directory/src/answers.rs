@@ -11,8 +11,9 @@ use vatline_replication::Replicator;
 
 use crate::{
     context::Context,
+    hosting::Hosting,
     map::Version,
-    message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Load, Question, StatusAnswer},
+    message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Question, StatusAnswer},
     retirement::Retirement,
 };
 
@@ -42,7 +43,7 @@ impl Answerer {
         &mut self,
         context: &mut Context,
         replicator: &mut Replicator,
-        load: Load,
+        hosting: &Hosting,
         get_transaction_report: impl FnOnce() -> TransactionReport,
     ) {
         self.retirement.remove_expired_classes(context, replicator);
@@ -57,7 +58,7 @@ impl Answerer {
             let answer = match question {
                 Question::Status => {
                     if let Some(get_transaction_report) = get_transaction_report.take() {
-                        status = Some(describe_node(context, replicator, get_transaction_report()));
+                        status = Some(describe_node(context, replicator, hosting, get_transaction_report()));
                     }
                     Answer::Status(Box::new(status.clone().expect("the first question set it")))
                 }
@@ -76,7 +77,7 @@ impl Answerer {
                     Some((failed_deploy, failure)) if *failed_deploy == deploy => Err(failure.clone()),
                     _ => Ok(()),
                 }),
-                Question::Load => Answer::Load(load),
+                Question::Load => Answer::Load(hosting.get_load()),
             };
             context
                 .send(sender, Body::Answer { id, version, suspects: replicator.suspected_peers().collect(), answer });
@@ -84,7 +85,12 @@ impl Answerer {
     }
 }
 
-fn describe_node(context: &Context, replicator: &Replicator, transactions: TransactionReport) -> StatusAnswer {
+fn describe_node(
+    context: &Context,
+    replicator: &Replicator,
+    hosting: &Hosting,
+    transactions: TransactionReport,
+) -> StatusAnswer {
     let voting = replicator.replicas().filter(|status| status.is_voter).map(|status| status.timeline);
     let has_quorum = |&timeline: &TimelineId| replicator.get_leader_status(timeline) != LeaderStatus::NoQuorum;
     let voting = voting.filter(|&timeline| !replicator.is_vote_withheld(timeline));
@@ -93,6 +99,8 @@ fn describe_node(context: &Context, replicator: &Replicator, transactions: Trans
     StatusAnswer {
         working_timelines,
         led_timelines: context.led_timelines.iter().copied().collect(),
+        has_map: context.map.version() > Version(0),
+        missing_timelines: hosting.list_missing_timelines(context, replicator),
         deploy: context.map.deploy_number(),
         transactions,
     }

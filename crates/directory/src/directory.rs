@@ -21,13 +21,14 @@ use crate::{
     context::{Context, IDLE_TICK},
     exchanges::{Exchanges, redirect_command},
     gossip::{Gossip, send_update},
-    hosting::Hosting,
+    hosting::{Hosting, Registration},
     leader::Leader,
     map::{Changes, ClusterMap, RECORD_KEY_PREFIX, RecordError, RecordKey, Version},
     message::{Body, CheckPurpose, Command, ExchangeId},
     operations::Operations,
     planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats},
     pool::Pool,
+    unknown_vats::{UnknownVatRequest, UnknownVats},
 };
 
 const DEPLOY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -75,6 +76,7 @@ pub struct Directory {
     answerer: Answerer,
     operations: Operations,
     hosting: Hosting,
+    unknown_vats: UnknownVats,
     /// For [`DEFAULT_REPLICA_COUNT`] and for [`MAX_REPLICA_COUNT`].
     pools: [Pool; 2],
     /// Loaded on first use, while this node leads the directory timeline.
@@ -106,23 +108,27 @@ impl Directory {
         let witness_count = count_founding_vats(initial_members.len()) as u32;
         let mut seed_members = if has_only_founders { initial_members } else { last_known_members };
         seed_members.sort_by_key(|member| member.id);
-        let seeds = seed_members.iter().map(|member| member.id).collect();
+        let seeds: Vec<_> = seed_members.iter().map(|member| member.id).collect();
+        let values = replicator.take_recovered_node_values();
+        let registration =
+            Registration::load(replicator, &values).map_err(|error| StartError::UnreadableMap(error.to_string()))?;
         let mut directory = Self {
-            gossip: Gossip::new(context.now, seeds),
+            gossip: Gossip::new(context.now, seeds.clone()),
             exchanges: Exchanges::new(&mut context),
             context,
             seed_members,
             witness_count,
             answerer: Answerer::default(),
-            operations: Operations::new(root_object, sign_reference),
-            hosting: Hosting::default(),
+            operations: Operations::new(seeds, root_object, sign_reference),
+            hosting: Hosting::new(registration),
+            unknown_vats: UnknownVats::default(),
             pools: [DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT].map(Pool::new),
             leader: None,
             deploy_check: DeployCheck::Idle,
             next_deploy_check: Duration::ZERO,
         };
-        let values = replicator.take_recovered_node_values().into_iter();
-        let records = values.filter(|(key, _)| key.first() == Some(&RECORD_KEY_PREFIX)).map(|(_, record)| record);
+        let records =
+            values.into_iter().filter(|(key, _)| key.first() == Some(&RECORD_KEY_PREFIX)).map(|(_, record)| record);
         let describe_error = |error: RecordError| StartError::UnreadableMap(error.to_string());
         let changes = directory.context.map.apply_records(records).map_err(describe_error)?;
         if !changes.records.is_empty() {
@@ -146,7 +152,10 @@ impl Directory {
             Body::Gossip(version) => return self.gossip.handle_gossip(context, sender, version),
             Body::Fetch(version) => return send_update(context, sender, version),
             Body::Ping if replicator.is_suspected(context.node_id) => return,
-            Body::Ping => return context.send(sender, Body::Pong),
+            Body::Ping => {
+                context.send(sender, Body::Pong);
+                self.exchanges.handle_leader(context, sender);
+            }
             Body::CheckClaims(purpose, timelines) => {
                 return check_claims(context, replicator, sender, purpose, timelines);
             }
@@ -162,7 +171,7 @@ impl Directory {
             Body::Command { id, version, command } => {
                 self.load_leader(replicator);
                 match &mut self.leader {
-                    Some(leader) => leader.handle_command(&self.context, (sender, id), version, command),
+                    Some(leader) => leader.handle_command(&self.context, replicator, (sender, id), version, command),
                     None => redirect_command(&mut self.context, replicator, sender, id),
                 }
             }
@@ -219,6 +228,19 @@ impl Directory {
         self.context.wake_now();
     }
 
+    /// Returns true if this node's map has `timeline`.
+    #[inline]
+    pub fn has_timeline(&self, timeline: TimelineId) -> bool {
+        timeline.0 < self.context.map.timeline_count()
+    }
+
+    /// Takes a request for a vat that [`Self::has_timeline`] denies. It is answered by [`Event::Respond`].
+    pub fn handle_unknown_vat(&mut self, now: Now, request: UnknownVatRequest) {
+        self.context.now = now.monotonic;
+        self.gossip.request_fetch(&mut self.context);
+        self.unknown_vats.add_request(&mut self.context, request);
+    }
+
     /// Asks whether there is a newer deploy. [`Event::DeployChecked`] follows, after about 1 s without the directory.
     pub fn check_for_deploy(&mut self, now: Now) {
         if let DeployCheck::Idle = self.deploy_check {
@@ -257,8 +279,9 @@ impl Directory {
         self.run_leader(replicator);
         self.run_deploy_check();
         let Self { context, exchanges, .. } = self;
-        self.answerer.tick(context, replicator, self.hosting.get_load(), get_transaction_report);
+        self.answerer.tick(context, replicator, &self.hosting, get_transaction_report);
         self.operations.tick(context, exchanges, replicator);
+        self.unknown_vats.tick(context, exchanges);
         self.pools.iter_mut().for_each(|pool| pool.tick(context, exchanges));
         self.hosting.tick(context, exchanges, replicator, is_busy);
         self.gossip.tick(context, self.hosting.is_map_verified(), |node| replicator.is_suspected(node));
@@ -368,7 +391,7 @@ impl Directory {
     fn load_leader(&mut self, replicator: &mut Replicator) {
         // A joining node can be elected before it has a map. Then the rows alone provide it.
         if self.leader.is_none() && self.context.led_timelines.contains(&TimelineId::DIRECTORY) {
-            self.leader = Some(Leader::load(&self.context, replicator));
+            self.leader = Some(Leader::load(&mut self.context, replicator));
         }
     }
 

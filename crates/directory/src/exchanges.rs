@@ -106,6 +106,12 @@ impl Exchanges {
         }
     }
 
+    /// Handles the news that `leader` leads the directory, by sending it the unanswered calls.
+    pub fn handle_leader(&mut self, context: &Context, leader: NodeId) {
+        self.leader_hint = Some(leader);
+        self.calls.values_mut().filter(|call| call.reply.is_none()).for_each(|call| call.next_send = context.now);
+    }
+
     pub fn handle_not_leader(&mut self, context: &Context, id: ExchangeId, leader: Option<NodeId>) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         self.leader_hint = leader;

@@ -20,9 +20,11 @@ mod planning;
 mod pool;
 mod restore;
 mod retirement;
+mod unknown_vats;
 
 pub use config::{Config, MAX_NODE_ID, Settings, StartError};
 pub use directory::{Directory, DirectoryReport, Event};
 pub use message::Message;
 pub use planning::DEFAULT_REPLICA_COUNT;
 pub use restore::RestoredMap;
+pub use unknown_vats::UnknownVatRequest;

@@ -12,6 +12,7 @@ use vatline_model::{
         transaction::TransactionReport,
     },
 };
+use vatline_replication::Incarnation;
 
 use crate::map::{Delta, Generation, Version};
 
@@ -61,7 +62,7 @@ pub enum Body {
         suspects: Vec<NodeId>,
         answer: Answer,
     },
-    /// From the directory's leader to a node that may have failed.
+    /// From the directory's leader to a node that may have failed, or may be looking for it.
     Ping,
     Pong,
     /// To the hosts of spare vats. Each answers for those that it leads.
@@ -118,6 +119,8 @@ pub enum Command {
     DedicateNode(TimelineId),
     /// Ends the sender's dedication.
     ReleaseNode,
+    /// The sender runs on this disk, and asks which vats no earlier disk of it can have hosted.
+    RegisterDisk(Incarnation),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,6 +130,10 @@ pub enum Reply {
     Progress(Progress),
     /// Another deploy came first, or timelines were added after the search.
     DeployConflict,
+    Registered {
+        incarnation: Incarnation,
+        first_covered_vat: TimelineId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -171,6 +178,9 @@ pub struct StatusAnswer {
     /// The timelines in which the sender is a voter that can reach a majority, in ascending order.
     pub working_timelines: Vec<TimelineId>,
     pub led_timelines: Vec<TimelineId>,
+    /// The timelines that the sender should host, and of which only another node can give it a replica. Ascending.
+    pub missing_timelines: Vec<TimelineId>,
+    pub has_map: bool,
     pub deploy: DeployNumber,
     pub transactions: TransactionReport,
 }

@@ -45,6 +45,9 @@ impl Default for Settings {
 /// The opened log and state store from which a node recovers.
 pub struct Storage {
     pub condition: DiskCondition,
+    /// Whether this node is a founding member that has never stored a replica, on any disk. The driver keeps that
+    /// outside the data directory, and ends it durably as [`crate::Node::has_stored_replica`] describes.
+    pub has_founding_permit: bool,
     pub log: LogHandle,
     pub store: Arc<dyn StateStore>,
 }

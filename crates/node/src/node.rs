@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_directory::Directory;
+use vatline_directory::{Directory, UnknownVatRequest};
 use vatline_model::{
     ConnectionId, Engine, NodeId, Now, ObjectId, TimelineEvent, TimelineId, Timestamp,
     admin::backup::BackupRequest,
@@ -17,7 +17,7 @@ use vatline_value::ClusterKey;
 use crate::{
     Config, Effect, FrameError, NodeReport, StartError, Storage,
     frame::{Message, Outbox, decode_frame},
-    request::{AuthorizedRequest, authorize_request, export_response},
+    request::{AuthorizedRequest, authorize_request, build_absence_response, export_response, get_target_vat},
 };
 
 pub struct Node {
@@ -48,6 +48,9 @@ impl Node {
             ..settings.replication
         };
         let mut replicator = Replicator::open(now, replication_config, storage.store, &storage.log)?;
+        if storage.has_founding_permit {
+            replicator.cover_directory();
+        }
         let signing_key = cluster_key.clone();
         let directory_config = vatline_directory::Config {
             node_id,
@@ -115,6 +118,13 @@ impl Node {
         let Request { request_id, body } = request;
         let body = match authorize_request(&self.cluster_key, is_operator, body) {
             Ok(AuthorizedRequest::Transaction(request)) => {
+                let is_unknown =
+                    |vat: &TimelineId| !self.directory.has_timeline(*vat) && self.replicator.is_replica_missing(*vat);
+                if let Some(vat) = get_target_vat(&request).filter(is_unknown) {
+                    let absence_response = build_absence_response(&request, vat);
+                    let request = UnknownVatRequest { connection, request_id, vat, absence_response };
+                    return self.directory.handle_unknown_vat(now, request);
+                }
                 return self.transactions.queue_request(Requester { connection, request_id }, request);
             }
             Ok(AuthorizedRequest::Directory(request)) => {
@@ -154,6 +164,12 @@ impl Node {
     pub fn handle_log_sync(&mut self, now: Now, durable_sequence: LogSequence) {
         self.replicator.handle_log_sync(now, durable_sequence);
         self.deliver_timeline_events(now);
+    }
+
+    /// Returns true once the disk holds a replica. When [`Self::handle_log_sync`] has made it true, the driver deletes
+    /// the founding permit before the next flush, so that no node that has voted can found the cluster again.
+    pub fn has_stored_replica(&self) -> bool {
+        self.replicator.has_stored_replica()
     }
 
     /// Reports that the job of the last [`Effect::ApplyCheckpoint`] has succeeded.

@@ -94,6 +94,27 @@ fn check_method(method: &str) -> Result<(), Failure> {
     Err(Failure::new(ErrorCode::LimitExceeded, message))
 }
 
+/// Returns the vat of the request's token, if it has one.
+pub(crate) fn get_target_vat(request: &ClientRequest) -> Option<TimelineId> {
+    match request {
+        ClientRequest::Call { target, .. }
+        | ClientRequest::Query { target, .. }
+        | ClientRequest::Outcome { target, .. } => Some(target.timeline),
+        _ => None,
+    }
+}
+
+/// Returns the final answer to `request` for the case that its `vat` does not exist.
+pub(crate) fn build_absence_response(request: &ClientRequest, vat: TimelineId) -> ResponseBody {
+    if let ClientRequest::Outcome { .. } = request {
+        return ResponseBody::Outcome { is_committed: false };
+    }
+    let message = format!(
+        "the object does not exist: timeline={vat} was created after the backup that this cluster was restored from"
+    );
+    ResponseBody::Aborted { failure: Failure::new(ErrorCode::ObjectDestroyed, message), is_retained: false }
+}
+
 /// Replaces the references in a result with tokens.
 pub(crate) fn export_response(key: &ClusterKey, body: ResponseBody) -> ResponseBody {
     let export_value = |value| {

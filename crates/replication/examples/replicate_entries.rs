@@ -111,8 +111,10 @@ fn main() {
             Arc::new(MemoryStore::new()),
             open_log(SimulatedDisk::new(id).share(), options, LogSequence::FIRST).unwrap(),
         );
-        let replicator =
+        let mut replicator =
             Replicator::open(now, Config::new(NodeId(id as u32), id), store.clone(), &writer.get_handle()).unwrap();
+        replicator.cover_directory();
+        replicator.cover_vats(TimelineId(1));
         Node { replicator, store, writer, frames: Default::default() }
     });
 

@@ -101,7 +101,12 @@ fn build_messages() -> Vec<NodeMessage> {
         NodeMessage::Heartbeat(Box::new(heartbeat)),
         NodeMessage::Durability { boot_id: 9, record_count: 70 },
         NodeMessage::CreationProbe { probe, timelines: vec![TIMELINE] },
-        NodeMessage::CreationReply { probe, incarnation: Incarnation(4), absent: vec![TIMELINE], existing: vec![] },
+        NodeMessage::CreationReply {
+            probe,
+            incarnation: Incarnation(4),
+            absent: vec![(TIMELINE, true)],
+            existing: vec![],
+        },
         NodeMessage::InitialMembership { timeline: TIMELINE, membership: build_membership() },
         NodeMessage::SnapshotChunk(ROUTE, Box::new(chunk)),
     ];

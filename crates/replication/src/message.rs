@@ -34,11 +34,12 @@ pub(crate) enum NodeMessage {
         probe: ProbeId,
         timelines: Vec<TimelineId>,
     },
-    /// `absent` are the probed timelines of which this incarnation has never had a replica.
+    /// `absent` are the probed timelines of which this incarnation has never had a replica, each with whether its disk
+    /// covers the timeline.
     CreationReply {
         probe: ProbeId,
         incarnation: Incarnation,
-        absent: Vec<TimelineId>,
+        absent: Vec<(TimelineId, bool)>,
         existing: Vec<TimelineId>,
     },
     /// The membership of a timeline that exists, for a founder that has no replica of it yet.

@@ -7,8 +7,8 @@
 //! ca.pem, ca.key        the certificate authority
 //! cluster.key           the key that authenticates tokens
 //! founding.toml         the cluster's id and its founding members
-//! nodes/<id>/           everything that one node needs, and nothing else: node.toml, ca.pem, node.pem, node.key and
-//!                       cluster.key; later data/, and node.log if `cluster start` started it
+//! nodes/<id>/           everything that one node needs, and nothing else: node.toml, ca.pem, node.pem, node.key,
+//!                       cluster.key and founding.permit; later data/, and node.log if `cluster start` started it
 //! ```
 
 use std::{
@@ -26,8 +26,9 @@ use vatline_model::NodeId;
 
 use crate::{
     certificates::{CertificateAuthority, Identity},
-    config::{Address, MemberConfig, read_text_file},
+    config::{Address, ArchiveConfig, MemberConfig, read_text_file},
     credential::{CredentialDigest, generate_random_bytes, read_cluster_key},
+    founding_permit::{FOUNDING_PERMIT_FILE, delete_permit, format_permit},
 };
 
 const MANIFEST_FILE: &str = "cluster.json";
@@ -80,6 +81,7 @@ struct NodeTemplate {
     cluster_id: String,
     /// The founding members as the lines of a TOML array.
     member_lines: String,
+    founders: HashSet<NodeId>,
     authority: CertificateAuthority,
     cluster_key: [u8; 32],
     operator_digest: CredentialDigest,
@@ -133,13 +135,13 @@ impl ClusterDirectory {
 
         let client_config =
             ClientConfig { seeds: Vec::new(), ca_certificate: authority.certificate, operator_credential: None };
-        directory.write_nodes(nodes, client_config, Manifest { nodes: Vec::new() })?;
+        directory.write_nodes(nodes, None, client_config, Manifest { nodes: Vec::new() })?;
         Ok(directory)
     }
 
     /// Writes the files of a node that is not a founding member, and lists it in `cluster.json` and `client.json`. The
     /// cluster learns of it only through an `AddNode` request.
-    pub fn add_node(&self, node: &NodePlan) -> anyhow::Result<()> {
+    pub fn add_node(&self, node: &NodePlan, archive: Option<&ArchiveConfig>) -> anyhow::Result<()> {
         let _lock = self.lock_manifest()?;
         let (client_config, manifest) = (ClientConfig::load(&self.path)?, self.read_manifest()?);
         let id = node.member.id;
@@ -149,7 +151,13 @@ impl ClusterDirectory {
             let is_free = address != node.member.address.to_string() && address != node.http_address.to_string();
             ensure!(is_free, "address={address} belongs to another node");
         }
-        self.write_nodes(std::slice::from_ref(node), client_config, manifest)
+        self.write_nodes(std::slice::from_ref(node), archive, client_config, manifest)
+    }
+
+    /// Call it once the cluster has data, so that later copies of the nodes' directories cannot found it again.
+    pub fn delete_founding_permits(&self) -> anyhow::Result<()> {
+        let nodes = self.read_manifest()?.nodes;
+        nodes.iter().try_for_each(|node| delete_permit(&self.get_node_directory(node.id).join(FOUNDING_PERMIT_FILE)))
     }
 
     /// Takes `node` out of `cluster.json` and `client.json`. Its own files stay.
@@ -162,11 +170,17 @@ impl ClusterDirectory {
         self.write_manifest(&manifest)
     }
 
-    fn write_nodes(&self, nodes: &[NodePlan], mut client: ClientConfig, mut manifest: Manifest) -> anyhow::Result<()> {
+    fn write_nodes(
+        &self,
+        nodes: &[NodePlan],
+        archive: Option<&ArchiveConfig>,
+        mut client: ClientConfig,
+        mut manifest: Manifest,
+    ) -> anyhow::Result<()> {
         let template = self.read_template()?;
         for node in nodes {
             let (id, node_directory) = (node.member.id, self.get_node_directory(node.member.id));
-            template.write_node(&node_directory, node)?;
+            template.write_node(&node_directory, node, archive)?;
             client.seeds.push(Seed { id, address: node.member.address.to_string() });
             let (http_address, data_directory) = (node.http_address.clone(), node_directory.join("data"));
             manifest.nodes.push(ManifestNode { id, pid: None, http_address, data_directory });
@@ -182,6 +196,7 @@ impl ClusterDirectory {
         Ok(NodeTemplate {
             cluster_id,
             member_lines: member_lines.collect::<anyhow::Result<_>>()?,
+            founders: members.iter().map(|member| member.id).collect(),
             authority: CertificateAuthority(Identity {
                 certificate: read_file("ca.pem")?,
                 private_key: read_file("ca.key")?,
@@ -240,11 +255,11 @@ impl ClusterDirectory {
 }
 
 impl NodeTemplate {
-    fn write_node(&self, directory: &Path, node: &NodePlan) -> anyhow::Result<()> {
+    fn write_node(&self, directory: &Path, node: &NodePlan, archive: Option<&ArchiveConfig>) -> anyhow::Result<()> {
         let NodePlan { member: MemberConfig { id, address, .. }, http_address } = node;
         let Self { cluster_id, member_lines, operator_digest, .. } = self;
         let operator_digest = toml::Value::try_from(operator_digest)?;
-        let config = format!(
+        let mut config = format!(
             r#"# One Vatline node: `vatline node --config node.toml`. Relative paths start from this file's directory.
 cluster_id = "{cluster_id}"
 node_id = {id}
@@ -266,6 +281,9 @@ operator_credential_digest = {operator_digest}
 address = "{http_address}"
 "#
         );
+        if let Some(archive) = archive {
+            config += &format!("\n[archive]\n{}", toml::to_string(archive)?);
+        }
         let identity = self.authority.issue_certificate(*id, &[http_address.host()])?;
         (DirBuilder::new().recursive(true).mode(0o700).create(directory))
             .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -274,6 +292,9 @@ address = "{http_address}"
         write_file(&directory.join("node.pem"), &identity.certificate, PUBLIC_MODE)?;
         write_file(&directory.join("node.key"), &identity.private_key, SECRET_MODE)?;
         write_file(&directory.join("cluster.key"), &format!("{}\n", hex::encode(self.cluster_key)), SECRET_MODE)?;
+        if self.founders.contains(id) {
+            write_file(&directory.join(FOUNDING_PERMIT_FILE), &format_permit(cluster_id, *id), PUBLIC_MODE)?;
+        }
         sync_directories(directory.ancestors().take(2))
     }
 }
@@ -297,6 +318,12 @@ fn write_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
         file.sync_all()
     };
     write_contents().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Fails unless this process can create and delete files beside `path`.
+pub(crate) fn check_replaceable(path: &Path) -> std::io::Result<()> {
+    let probe_path = path.with_added_extension("new");
+    fs::write(&probe_path, "").and_then(|()| fs::remove_file(&probe_path))
 }
 
 pub(crate) fn replace_json_file(path: &Path, document: &impl Serialize) -> anyhow::Result<()> {

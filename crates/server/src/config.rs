@@ -30,6 +30,9 @@ pub struct Config {
     /// Where the node records the members once nodes have been added. It must survive the loss of `data_directory`.
     #[serde(default = "get_default_known_members_file")]
     pub known_members_file: PathBuf,
+    /// The file that lets a new node help to found the cluster. The node deletes it.
+    #[serde(default = "get_default_founding_permit_file")]
+    pub founding_permit_file: PathBuf,
     pub security: SecurityConfig,
     pub http: HttpConfig,
     #[serde(default)]
@@ -45,6 +48,10 @@ pub struct Config {
     #[serde(default)]
     pub logging: LoggingConfig,
     pub archive: Option<ArchiveConfig>,
+}
+
+fn get_default_founding_permit_file() -> PathBuf {
+    crate::founding_permit::FOUNDING_PERMIT_FILE.into()
 }
 
 fn get_default_known_members_file() -> PathBuf {
@@ -218,7 +225,7 @@ impl Default for PlacementConfig {
     }
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ArchiveConfig {
     pub location: Location,
@@ -273,10 +280,11 @@ impl Config {
 
     fn parse(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
         let mut config: Self = toml::from_str(text)?;
-        let Self { data_directory, known_members_file, security, http, .. } = &mut config;
+        let Self { data_directory, known_members_file, founding_permit_file, security, http, .. } = &mut config;
         let paths = [
             data_directory,
             known_members_file,
+            founding_permit_file,
             &mut security.authority_certificate_file,
             &mut security.certificate_file,
             &mut security.private_key_file,

@@ -17,7 +17,7 @@ use vatline_node::CheckpointJob;
 use vatline_storage::{DataDirectory, LogBatch, LogHandle, LogWriter, StateStore};
 
 use crate::{
-    config::Config,
+    config::{ArchiveConfig, Config},
     inbox::{Inbox, Input},
 };
 
@@ -33,6 +33,7 @@ pub struct DiskThreads {
     log_sender: mpsc::Sender<LogBatch>,
     store_sender: mpsc::Sender<StoreTask>,
     archiver: Option<Archiver>,
+    pub archive_config: Option<ArchiveConfig>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -52,7 +53,7 @@ impl DiskThreads {
             })?,
         ];
         threads.extend(archive_thread);
-        Ok(Self { log_sender, store_sender, archiver, threads })
+        Ok(Self { log_sender, store_sender, archiver, archive_config: config.archive.clone(), threads })
     }
 
     pub fn archiver(&self) -> Option<&Archiver> {

@@ -6,10 +6,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use vatline_model::admin::directory::Member;
+use vatline_model::{NodeId, admin::directory::Member};
 
 use crate::{
-    cluster_directory::replace_json_file,
+    cluster_directory::{check_replaceable, replace_json_file},
     config::{Config, read_text_file},
 };
 
@@ -27,8 +27,7 @@ impl KnownMembers {
     pub fn load(config: &Config) -> anyhow::Result<Self> {
         let path = std::path::absolute(&config.known_members_file)?;
         // The first write follows a `node add`, when it would be too late to stop every node.
-        let probe_path = path.with_extension("json.new");
-        std::fs::write(&probe_path, "").and_then(|()| std::fs::remove_file(&probe_path)).with_context(|| {
+        check_replaceable(&path).with_context(|| {
             format!("cannot write {}: set known_members_file to a writable path outside data_directory", path.display())
         })?;
         let recorded = if path.exists() {
@@ -45,8 +44,15 @@ impl KnownMembers {
 
     /// Returns false for a cluster so small that each timeline has one replica.
     pub fn is_replicated(&self) -> bool {
-        let members = if self.recorded.is_empty() { &self.founders } else { &self.recorded };
-        members.len() >= vatline_directory::DEFAULT_REPLICA_COUNT.into()
+        self.get_latest_members().len() >= vatline_directory::DEFAULT_REPLICA_COUNT.into()
+    }
+
+    pub fn has_other_member(&self, node: NodeId) -> bool {
+        self.get_latest_members().iter().any(|member| member.id != node)
+    }
+
+    fn get_latest_members(&self) -> &[Member] {
+        if self.recorded.is_empty() { &self.founders } else { &self.recorded }
     }
 
     /// Rewrites the file if the members have changed. While all are founders, there is no file.

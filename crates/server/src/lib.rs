@@ -31,6 +31,7 @@ mod console_log;
 mod credential;
 mod disk_threads;
 mod export_thread;
+mod founding_permit;
 mod http;
 mod inbox;
 mod known_members;

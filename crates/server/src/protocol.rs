@@ -23,6 +23,7 @@ use crate::{
     console_log::ConsoleLog,
     disk_threads::DiskThreads,
     export_thread::ExportThread,
+    founding_permit::FoundingPermit,
     inbox::{Inbox, Input},
     known_members::KnownMembers,
     pacing::{Flush, Pacer},
@@ -94,6 +95,7 @@ pub struct ProtocolThread {
     pub dispatcher: Dispatcher,
     pub transport: Transport,
     pub known_members: KnownMembers,
+    pub founding_permit: Option<FoundingPermit>,
     pub inbox: Inbox,
     pub disk: DiskThreads,
     pub export: ExportThread,
@@ -196,6 +198,9 @@ impl ProtocolThread {
                 self.report.log_sync_seconds_total += duration.as_secs_f64();
                 self.report.log_written_bytes_total += byte_count as u64;
                 node.handle_log_sync(now, durable_sequence);
+                if let Some(permit) = self.founding_permit.take_if(|_| node.has_stored_replica()) {
+                    permit.delete_file()?;
+                }
             }
             Input::CheckpointApplied { duration } => {
                 self.report.checkpoints_total += 1;
@@ -243,6 +248,7 @@ impl ProtocolThread {
                     self.disk.archiver().inspect(|archiver| archiver.request_upload());
                     serde_json::json!(self.disk.archiver().map(Archiver::get_report))
                 }
+                AdminRequest::Server(ServerRequest::GetArchiveConfig) => serde_json::json!(self.disk.archive_config),
                 _ => self.build_report(),
             };
             let body = ResponseBody::Admin(document.to_string());

@@ -27,6 +27,7 @@ use crate::{
     console_log::ConsoleLog,
     credential::{generate_random_bytes, read_cluster_key},
     disk_threads::DiskThreads,
+    founding_permit::FoundingPermit,
     http::{Gateway, build_router, serve_http},
     inbox::{Inbox, Input},
     known_members::KnownMembers,
@@ -224,11 +225,13 @@ impl Startup {
         ) {
             Err(error @ StorageError::Damaged { .. }) => {
                 anyhow::bail!(
-                    "{error}; no other node has this data, so restore a backup, or delete the data directory to start empty"
+                    "{error}; no other node has this data, so repair the file, restore a backup with `vatline restore`, or \
+                     create an empty cluster in a new --cluster directory"
                 )
             }
             result => result?,
         };
+        let founding_permit = FoundingPermit::load(&config, &known_members, condition)?;
 
         let engine_console = console.clone();
         let create_engine: CreateEngine = Arc::new(move |lane| {
@@ -244,7 +247,12 @@ impl Startup {
             seed: generate_random_bytes(),
             settings: config.apply_to_settings(options.settings),
         };
-        let storage = Storage { condition, log: log.get_handle(), store: store.clone() };
+        let storage = Storage {
+            condition,
+            has_founding_permit: founding_permit.is_some(),
+            log: log.get_handle(),
+            store: store.clone(),
+        };
         let node = Node::recover(clock.read_now(), node_config, storage, create_engine(Lane::Inline))?;
         let (data_directory, duration) = (config.data_directory.display(), clock.read_now().monotonic);
         tracing::info!(%data_directory, ?condition, ?duration, version = env!("CARGO_PKG_VERSION"), "recovered");
@@ -257,6 +265,7 @@ impl Startup {
             dispatcher: Dispatcher::new(node, clock, IdKey::new(&cluster_key)),
             transport,
             known_members,
+            founding_permit,
             log: log.get_handle(),
             disk: DiskThreads::start(&config, log, store, &inbox)?,
             export: Default::default(),

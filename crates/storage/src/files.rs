@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use crate::StorageError;
@@ -11,6 +11,15 @@ use crate::StorageError;
 /// Makes the creation, renaming and deletion of the files in the directory at `path` durable.
 pub fn sync_directory(path: &Path) -> Result<(), StorageError> {
     File::open(path).and_then(|directory| directory.sync_all()).map_err(StorageError::wrap_io("sync", path))
+}
+
+/// Returns the name and the path of each entry. A missing directory has none.
+pub(crate) fn list_directory(path: &Path) -> io::Result<Vec<(String, PathBuf)>> {
+    let describe_entry = |entry: fs::DirEntry| (entry.file_name().to_string_lossy().into_owned(), entry.path());
+    match fs::read_dir(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.map(|entry| entry.map(describe_entry)).collect(),
+    }
 }
 
 /// Renames a file or a directory within one directory.

@@ -206,6 +206,46 @@ fn missing_or_truncated_file_is_damage() {
 }
 
 #[test]
+fn unknown_files_are_not_damage_and_are_kept() {
+    let directory = create_sample();
+    let parents = ["", "active", "active/log", "active/state", "active/state/tables"];
+    let names = [".nobackup", "vendor.txt", "boot-notes", "00", "1.log", "lost+found/1", "blobs/notes", "77/1"];
+    for (parent, name) in parents.iter().flat_map(|parent| names.map(|name| (parent, name))) {
+        let path = directory.path().join(parent).join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "unknown").unwrap();
+    }
+    let opened = open_directory(directory.path()).unwrap();
+    assert_eq!(opened.condition, DiskCondition::Intact);
+    check_sample(&opened).unwrap();
+    drop(opened);
+    let kept_files = list_files(directory.path()).into_iter().filter(|path| fs::read(path).unwrap() == b"unknown");
+    assert_eq!(kept_files.count(), parents.len() * names.len());
+}
+
+#[test]
+fn unknown_file_does_not_hide_the_loss_of_all_segments() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(open_directory(directory.path()).unwrap());
+    let log_path = directory.path().join("active/log");
+    list_files(&log_path).iter().for_each(|path| fs::remove_file(path).unwrap());
+    fs::write(log_path.join(".nobackup"), "").unwrap();
+    assert_moved_aside(directory.path(), open_directory(directory.path()).unwrap());
+}
+
+#[test]
+fn log_or_store_of_another_directory_is_damage() {
+    for names in [&["active/log"][..], &["active/state"], &["active/log", "active/state"]] {
+        let (directory, other) = (create_sample(), create_sample());
+        for name in names {
+            fs::remove_dir_all(directory.path().join(name)).unwrap();
+            fs::rename(other.path().join(name), directory.path().join(name)).unwrap();
+        }
+        assert_moved_aside(directory.path(), open_directory(directory.path()).unwrap());
+    }
+}
+
+#[test]
 fn flipped_bit_never_gives_a_wrong_answer_or_prevents_a_start() {
     let sample = create_sample();
     let mut found_at_start_count = 0;

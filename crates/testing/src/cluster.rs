@@ -115,7 +115,9 @@ impl Cluster {
         ensure!(machine.process.is_none(), "node {id} is already running");
         let log = open_log(machine.disk.share(), log_options, machine.store.get_log_start()?)?;
         let condition = mem::replace(&mut machine.condition, DiskCondition::Intact);
-        let storage = Storage { condition, log: log.get_handle(), store: machine.store.clone() };
+        // These disks are never lost.
+        let storage =
+            Storage { condition, has_founding_permit: true, log: log.get_handle(), store: machine.store.clone() };
         let node = Node::recover(now, config, storage, Box::new(inline_engine))?;
         machine.process = Some(Process { node, log, background_engine, inputs: Vec::new() });
         Ok(())

@@ -25,7 +25,7 @@ use std::{
 
 use anyhow::{Context, Result};
 pub use reader::TurnReader;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use spool::Spool;
 use tokio::sync::Notify;
 use vatline_model::{TimelineId, admin::backup::ArchiveReport};
@@ -38,7 +38,7 @@ const SPOOL_DIRECTORY: &str = "archive-spool";
 const NOT_POISONED: &str = "no holder of the lock panics";
 
 /// What a node does when its spool is full.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OverflowPolicy {
     /// Checkpoints wait, so the node soon refuses writes with `overloaded`. No turn is lost.

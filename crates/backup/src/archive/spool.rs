@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::Write,
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -48,7 +48,7 @@ impl Spool {
         directory.parent().map_or(Ok(()), sync_directory)?;
         let spool = Self { directory, next_number: AtomicU64::new(0) };
         let files = spool.list_files()?;
-        let last_number = files.last().and_then(|(path, _)| path.file_stem()?.to_str()?.parse::<u64>().ok());
+        let last_number = files.last().and_then(|(path, _)| parse_file_number(path));
         spool.next_number.store(last_number.unwrap_or(0) + 1, Ordering::Relaxed);
         let byte_count = files.iter().map(|(_, byte_count)| byte_count).sum();
         Ok((spool, byte_count))
@@ -59,7 +59,7 @@ impl Spool {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.directory)? {
             let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+            if parse_file_number(&path).is_some() {
                 files.push((path.clone(), path.metadata()?.len()));
             }
         }
@@ -97,10 +97,19 @@ impl Spool {
 impl WrittenFile<'_> {
     pub fn publish(self) -> Result<()> {
         let Spool { directory, next_number } = self.spool;
-        let name = format!("{:020}.{EXTENSION}", next_number.fetch_add(1, Ordering::Relaxed));
+        let name = format_file_name(next_number.fetch_add(1, Ordering::Relaxed));
         fs::rename(directory.join(TEMPORARY_NAME), directory.join(name))?;
         Ok(sync_directory(directory)?)
     }
+}
+
+fn format_file_name(number: u64) -> String {
+    format!("{number:020}.{EXTENSION}")
+}
+
+/// Returns `None` for a file of another program.
+fn parse_file_number(path: &Path) -> Option<u64> {
+    path.file_stem()?.to_str()?.parse().ok().filter(|&number| path.ends_with(format_file_name(number)))
 }
 
 /// Reads only the index of `file`, which has `byte_count` bytes.

@@ -17,6 +17,7 @@ use vatline_model::{
     admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
 };
 use vatline_script::ScriptEngine;
+use vatline_server::ClusterDirectory;
 
 use crate::{
     options::{ClusterOptions, ROOT_TOKEN_FILE, explain_error},
@@ -74,6 +75,9 @@ pub async fn deploy_application(
     }
     // The deploy has succeeded, and the token is printed too.
     write_root_token(cluster_directory, &reply.root).unwrap_or_else(|error| eprintln!("warning: {error:#}"));
+    if let Ok(directory) = ClusterDirectory::open(cluster_directory) {
+        directory.delete_founding_permits().unwrap_or_else(|error| eprintln!("warning: {error:#}"));
+    }
     Ok(reply)
 }
 

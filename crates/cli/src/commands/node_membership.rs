@@ -14,7 +14,9 @@ use vatline_model::{
         server::ServerRequest,
     },
 };
-use vatline_server::{ClusterDirectory, KNOWN_MEMBERS_FILE, NodePlan, check_listen_address, write_known_members};
+use vatline_server::{
+    ClusterDirectory, KNOWN_MEMBERS_FILE, NodePlan, check_listen_address, config::ArchiveConfig, write_known_members,
+};
 
 use crate::{
     local_cluster::LocalCluster,
@@ -91,7 +93,7 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
         existing.is_none_or(|existing| existing.state == MemberState::Joining && existing.member == member),
         "node={node} is or was a member: choose an unused --id"
     );
-    directory.add_node(&plan)?;
+    directory.add_node(&plan, fetch_archive_config(&client, &members).await?.as_ref())?;
     let node_directory = directory.get_node_directory(node);
     let others = members.into_iter().filter(|other| other.state != MemberState::Removed && other.member.id != node);
     let known_members: Vec<_> = others.map(|other| other.member).chain([member.clone()]).collect();
@@ -117,6 +119,14 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
             arguments.host
         ))
     }
+}
+
+/// Returns the `[archive]` section of the running nodes, since the cluster directory's copies may not have it.
+async fn fetch_archive_config(client: &Client, members: &[Membership]) -> anyhow::Result<Option<ArchiveConfig>> {
+    let active = members.iter().filter(|membership| membership.state == MemberState::Active);
+    let requests = active.map(|active| (active.member.id, AdminRequest::Server(ServerRequest::GetArchiveConfig)));
+    let replies = ask_nodes(client, requests).await.into_iter().filter_map(|(_, reply)| reply.ok());
+    replies.reduce(Option::or).context("no active node has answered whether the cluster has an archive")
 }
 
 fn plan_node(arguments: &AddArguments, members: &[Membership]) -> anyhow::Result<NodePlan> {

@@ -152,6 +152,7 @@ async fn write_staged_cluster(
         }
         None => local_cluster::create_directory(path, arguments.node_count, arguments.base_port, cluster_key)?,
     };
+    directory.delete_founding_permits()?;
     let listed_nodes = directory.read_manifest()?.nodes;
     let Config { cluster_id, members, .. } = Config::load(&directory.get_config_path(listed_nodes[0].id))?;
     let nodes = members.iter().zip(listed_nodes);

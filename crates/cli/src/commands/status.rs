@@ -1,6 +1,8 @@
 //! `vatline status`.
 
-use vatline_model::admin::directory::{ClusterStatus, DirectoryRequest, MemberState, NodeStatus};
+use vatline_model::admin::directory::{
+    ClusterStatus, DirectoryRequest, LOST_TIMELINES_MESSAGE, MemberState, NodeStatus,
+};
 
 use crate::{
     options::{ClusterOptions, ask_directory},
@@ -50,6 +52,7 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         print_line("")?;
         print_table(&["NODE", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "LEADERS", "COMMITS", "PREPARED"], rows)?;
     }
+    let loss_description = describe_lost_timelines(&status);
     if !status.contended_cells.is_empty() {
         let rows = status
             .contended_cells
@@ -58,7 +61,12 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         print_line("\nContended fields")?;
         print_table(&["TIMELINE", "OBJECT", "FIELD", "TRANSACTIONS"], rows)?;
     }
-    Ok(())
+    loss_description.map_or(Ok(()), |description| print_line(format!("\n{description}")))
+}
+
+pub fn describe_lost_timelines(ClusterStatus { lost_timelines, .. }: &ClusterStatus) -> Option<String> {
+    (!lost_timelines.is_empty())
+        .then(|| format!("lost timelines: {}: {LOST_TIMELINES_MESSAGE}", format_list(lost_timelines, 12)))
 }
 
 fn build_node_row(node: &NodeStatus) -> Vec<String> {

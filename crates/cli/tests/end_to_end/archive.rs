@@ -6,7 +6,7 @@ use serde_json::Value as Json;
 
 use crate::{
     backup::LEDGER_PATH,
-    harness::{TestCluster, wait_until},
+    harness::{TestCluster, reserve_ports, wait_until},
 };
 
 /// Returns a cluster that checkpoints often, and the directory of its archive, whose parent is `archive`.
@@ -151,4 +151,15 @@ fn a_drain_returns_when_the_node_has_uploaded_its_turns() {
     assert_eq!(cluster.run_json(&["node", "drain", &node.to_string()])["is_spool_empty"], true);
     assert_eq!(fs::read_dir(&spool_path).unwrap().count(), 0);
     assert!(archive_path.join(timeline).is_dir());
+}
+
+#[test]
+fn an_added_node_archives_after_the_configured_node_has_left() {
+    let (cluster, archive_path) = start_archiving_cluster(1, "upload_interval = '100ms'");
+    let (account, timeline) = open_account(&cluster);
+    cluster.run(&["node", "add", "--port", &reserve_ports(2).to_string()]);
+    cluster.run(&["node", "drain", "1"]);
+    cluster.run(&["call", &account, "credit", "1"]);
+    let read_archive = ["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()];
+    wait_until(|| cluster.run(&read_archive).lines().count() == 2);
 }

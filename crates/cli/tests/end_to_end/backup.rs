@@ -259,3 +259,28 @@ fn damaged_backups_and_wrong_keys_are_refused() {
     with_new_key.assert_failure(&["query", &account, "getBalance"], "invalid_reference");
     assert_eq!(with_new_key.run(&["query", "root", "echo", "1"]), "1");
 }
+
+#[test]
+fn a_vat_that_is_newer_than_the_backup_gets_final_answers() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let location = cluster.temporary_directory.path().join("backup");
+    cluster.run(&["backup", location.to_str().unwrap()]);
+    let accounts: Vec<_> = (0..16).map(|_| cluster.open_account(1)).collect();
+    let restored = restore_cluster(location.to_str().unwrap(), 3, &[]);
+    let last_timeline = cluster.run_json(&["locate", &accounts[15]])["timeline"].as_u64();
+    assert!(last_timeline >= restored.run_json(&["status"])["timeline_count"].as_u64());
+
+    // The first account's vat is a spare of the restored cluster. In the second round, new vats have taken both ids.
+    for round in 0..2 {
+        for account in [&accounts[0], &accounts[15]] {
+            let (status, body) = restored.post(1, "/v1/outcome", json!({"ref": account, "id": format!("id-{round}")}));
+            assert_eq!((status, &body["outcome"]), (200, &json!("aborted")));
+            restored.assert_failure(&["call", account, "deposit", "1"], "object_destroyed");
+            restored.assert_failure(&["query", account, "getBalance"], "object_destroyed");
+        }
+        while restored.run_json(&["status"])["timeline_count"].as_u64() <= last_timeline {
+            restored.open_account(1);
+        }
+    }
+}

@@ -5,6 +5,7 @@ mod backup;
 mod bench;
 mod commands;
 mod compatibility;
+mod founding;
 mod harness;
 mod http_api;
 mod lifecycle;

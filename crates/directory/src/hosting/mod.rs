@@ -4,11 +4,13 @@ mod isolation;
 mod leadership;
 mod load;
 mod moves;
+mod registration;
 mod shedding;
 mod suspects;
 
 use leadership::LeadershipReturn;
 use moves::Mover;
+pub use registration::Registration;
 use shedding::Shedder;
 use suspects::SuspectReporter;
 use vatline_model::TimelineId;
@@ -16,8 +18,8 @@ use vatline_replication::Replicator;
 
 use crate::{context::Context, exchanges::Exchanges, message::Load};
 
-#[derive(Default)]
 pub struct Hosting {
+    registration: Registration,
     /// Whether the map is known not to be a relic of an empty or old disk.
     is_map_verified: bool,
     /// The number of timelines when the map was verified.
@@ -30,6 +32,20 @@ pub struct Hosting {
 }
 
 impl Hosting {
+    pub fn new(registration: Registration) -> Self {
+        let (mover, leadership_return, shedder, suspect_reporter) = Default::default();
+        Self {
+            registration,
+            is_map_verified: false,
+            verified_timeline_count: None,
+            mover,
+            leadership_return,
+            shedder,
+            suspect_reporter,
+            is_stopping: false,
+        }
+    }
+
     /// Starts to create and remove replicas. Before, the map could name timelines as new that have long moved away,
     /// and this node would found them a second time if no founder remembered them.
     pub fn handle_map_verified(&mut self, context: &Context, replicator: &mut Replicator) {
@@ -45,6 +61,13 @@ impl Hosting {
 
     pub fn is_map_verified(&self) -> bool {
         self.is_map_verified
+    }
+
+    /// See [`crate::message::StatusAnswer::missing_timelines`].
+    pub fn list_missing_timelines(&self, context: &Context, replicator: &Replicator) -> Vec<TimelineId> {
+        let assignments = context.map.assignments().filter(|_| self.is_map_verified);
+        let assigned = assignments.filter(|(_, assignment)| assignment.hosts().contains(&context.node_id));
+        assigned.map(|(timeline, _)| timeline).filter(|&timeline| replicator.is_replica_missing(timeline)).collect()
     }
 
     /// Called when the assignment of `timeline` has changed.
@@ -79,7 +102,11 @@ impl Hosting {
         replicator: &mut Replicator,
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
-        self.suspect_reporter.tick(context, exchanges, replicator);
+        self.registration.tick(context, exchanges, replicator);
+        // A node is activated only after its registration, so that its disk covers the vats that it is then given.
+        if self.registration.is_complete() {
+            self.suspect_reporter.tick(context, exchanges, replicator);
+        }
         if !self.is_stopping {
             self.mover.tick(context, exchanges, replicator);
             self.shedder.tick(context, exchanges, replicator);

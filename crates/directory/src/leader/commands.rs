@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use vatline_model::{
-    DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId,
+    DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines,
     admin::directory::{Application, Member, MemberState, Membership, Progress},
 };
 
-use super::Leader;
+use super::{Leader, disks::register_disk};
 use crate::{
     config::check_node_id,
     context::Context,
@@ -30,11 +30,16 @@ impl Leader {
     pub(super) fn execute_command(
         &mut self,
         context: &Context,
+        timelines: &mut impl Timelines,
         sender: NodeId,
         command: Command,
     ) -> Result<Reply, Failure> {
         match command {
             Command::Synchronize => {}
+            Command::RegisterDisk(incarnation) => {
+                let first_covered_vat = register_disk(&self.map, timelines, sender, incarnation);
+                return Ok(Reply::Registered { incarnation, first_covered_vat });
+            }
             Command::GrantSpares { requested_replica_count, count } => {
                 return self.grant_spares(context, requested_replica_count, count as usize);
             }

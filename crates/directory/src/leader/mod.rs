@@ -9,6 +9,7 @@
 //!   earlier command, and a deposed leader never answers.
 
 mod commands;
+mod disks;
 mod health;
 mod spares;
 
@@ -57,7 +58,7 @@ pub struct Leader {
 
 impl Leader {
     /// Reads the directory's rows. The first leader finds none, and writes the founding map from its cache.
-    pub fn load(context: &Context, timelines: &mut impl Timelines) -> Self {
+    pub fn load(context: &mut Context, timelines: &mut impl Timelines) -> Self {
         let rows = scan_prefix(timelines, RECORD_KEY_PREFIX);
         let mut map = context.map.clone();
         let records = rows.iter().map(|(_, row)| bytes::Bytes::copy_from_slice(row.get_value().unwrap_or_default()));
@@ -68,6 +69,9 @@ impl Leader {
             for (key, record) in map.get_records_after(Version(0)) {
                 timelines.write_row(TimelineId::DIRECTORY, key.encode(), Row::from_value(&record));
             }
+            disks::expect_first_disks(&map, timelines);
+            // The founders are waiting to register their disks.
+            map.get_nodes().into_iter().for_each(|node| context.send(node, Body::Ping));
             Spares::found(&map)
         } else {
             Spares::load(context, &map, timelines)
@@ -89,6 +93,7 @@ impl Leader {
     pub fn handle_command(
         &mut self,
         context: &Context,
+        timelines: &mut impl Timelines,
         (sender, id): (NodeId, ExchangeId),
         version: Version,
         command: Command,
@@ -96,7 +101,7 @@ impl Leader {
         let is_proposed = self.proposal.as_ref().is_some_and(|proposal| proposal.replies.contains_key(&(sender, id)));
         let is_paused = matches!(command, Command::GrantSpares { .. }) && context.now < self.grants_paused_until;
         if !is_proposed && !is_paused && !self.replies.contains_key(&(sender, id)) {
-            let result = self.execute_command(context, sender, command);
+            let result = self.execute_command(context, timelines, sender, command);
             self.replies.insert((sender, id), (version, result));
         }
     }

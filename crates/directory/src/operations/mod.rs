@@ -11,7 +11,7 @@ pub use deploy::check_application;
 use locate::Locator;
 use serde::Serialize;
 use vatline_model::{
-    ConnectionId, ErrorCode, Failure, ObjectId, Reference, TimelineId, Timelines, Token,
+    ConnectionId, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
     admin::directory::{DeployDescription, DirectoryRequest},
     client::{Response, ResponseBody},
 };
@@ -43,13 +43,19 @@ enum Operation {
 
 pub struct Operations {
     running: Vec<(ConnectionId, u64, Operation)>,
+    /// The nodes to ask while this node has no map.
+    seeds: Vec<NodeId>,
     root_object: ObjectId,
     sign_reference: Box<dyn Fn(Reference) -> Token + Send>,
 }
 
 impl Operations {
-    pub fn new(root_object: ObjectId, sign_reference: Box<dyn Fn(Reference) -> Token + Send>) -> Self {
-        Self { running: Vec::new(), root_object, sign_reference }
+    pub fn new(
+        seeds: Vec<NodeId>,
+        root_object: ObjectId,
+        sign_reference: Box<dyn Fn(Reference) -> Token + Send>,
+    ) -> Self {
+        Self { running: Vec::new(), seeds, root_object, sign_reference }
     }
 
     pub fn handle_request(
@@ -72,7 +78,8 @@ impl Operations {
             DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
             DirectoryRequest::Locate { timeline } => Operation::Locate(Locator::start(context, exchanges, timeline)),
             DirectoryRequest::GetStatus => {
-                let nodes = context.map.get_nodes();
+                let nodes =
+                    if context.map.timeline_count() == 0 { self.seeds.clone() } else { context.map.get_nodes() };
                 Operation::Status(exchanges.start_survey(context, nodes, Question::Status, STATUS_TIMEOUT))
             }
             DirectoryRequest::Deploy { id, application } => {
@@ -106,7 +113,7 @@ impl Operations {
             let outcome = match operation {
                 Operation::Status(id) => exchanges
                     .take_answers(context, timelines, *id)
-                    .map(|answers| Ok(encode_json(&status::build_status(&context.map, answers)))),
+                    .map(|answers| Ok(encode_json(&status::build_status(&context.map, &self.seeds, answers)))),
                 Operation::Locate(locator) => locator.poll(context, exchanges, timelines).map(encode_result),
                 Operation::Deploy(deployment) => {
                     deployment.poll(context, exchanges, timelines, &self.sign_reference).map(encode_result)

@@ -18,7 +18,8 @@ use crate::{
 
 const MAX_CONTENDED_CELLS: usize = 20;
 
-pub fn build_status(map: &ClusterMap, answers: Answers) -> ClusterStatus {
+/// `seeds` are the nodes that were asked if this node had no map.
+pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> ClusterStatus {
     let answers: BTreeMap<NodeId, Box<StatusAnswer>> = answers
         .into_iter()
         .filter_map(|(node, answer)| if let Answer::Status(status) = answer { Some((node, status)) } else { None })
@@ -28,16 +29,28 @@ pub fn build_status(map: &ClusterMap, answers: Answers) -> ClusterStatus {
         answers.filter(|answer| answer.working_timelines.binary_search(&timeline).is_ok()).count()
     };
     let (mut unavailable_timelines, mut under_replicated_timelines) = (Vec::new(), Vec::new());
-    let mut leaderless_timeline_count = 0;
+    let (mut lost_timelines, mut leaderless_timeline_count) = (Vec::new(), 0);
+    // The directory exists even if no node has a map that lists it.
+    if map.timeline_count() == 0 {
+        unavailable_timelines.push(TimelineId::DIRECTORY);
+        under_replicated_timelines.push(TimelineId::DIRECTORY);
+        let has_no_map = |node| answers.get(node).is_some_and(|answer| !answer.has_map);
+        lost_timelines.extend(seeds.iter().all(has_no_map).then_some(TimelineId::DIRECTORY));
+        leaderless_timeline_count += 1;
+    }
     let mut replica_counts = BTreeMap::<NodeId, u32>::new();
     for (timeline, assignment) in map.live_assignments() {
         assignment.hosts().iter().for_each(|&node| *replica_counts.entry(node).or_default() += 1);
         // The map does not say how far a move has come, so either configuration can be the one in force.
         let configurations = std::iter::once(assignment.replicas()).chain(assignment.destination());
-        let (mut has_majority, mut is_complete) = (false, false);
+        let (mut has_majority, mut is_complete, mut is_lost) = (false, false, true);
+        let is_missing = |node: &&NodeId| {
+            answers.get(node).is_some_and(|answer| answer.missing_timelines.binary_search(&timeline).is_ok())
+        };
         for nodes in configurations {
             let working_count = count_working(timeline, nodes);
             has_majority |= working_count >= get_majority(nodes.len());
+            is_lost &= nodes.iter().filter(is_missing).count() >= get_majority(nodes.len());
             is_complete |= working_count >= assignment.goal().len();
         }
         if !has_majority {
@@ -49,6 +62,7 @@ pub fn build_status(map: &ClusterMap, answers: Answers) -> ClusterStatus {
         let mut host_answers = assignment.hosts().iter().filter_map(|node| answers.get(node));
         if !host_answers.any(|answer| answer.led_timelines.binary_search(&timeline).is_ok()) {
             leaderless_timeline_count += 1;
+            lost_timelines.extend(is_lost.then_some(timeline));
         }
     }
 
@@ -73,6 +87,7 @@ pub fn build_status(map: &ClusterMap, answers: Answers) -> ClusterStatus {
         timeline_count: map.timeline_count(),
         unavailable_timelines,
         under_replicated_timelines,
+        lost_timelines,
         prepared_count: reports().map(|report| report.prepared_count).sum(),
         oldest_prepare_age_ms: reports().map(|report| report.oldest_prepare_age_ms).max().unwrap_or(0),
         leaderless_timeline_count,

@@ -56,6 +56,8 @@ pub struct Cluster {
     founders: Vec<Member>,
     /// Kept beside each node's configuration, so it survives the loss of the disk.
     last_known_members: BTreeMap<NodeId, Vec<Member>>,
+    /// The nodes that still have their founding permit, which is also beside the configuration.
+    permit_holders: Vec<NodeId>,
     machines: BTreeMap<NodeId, Machine>,
     /// By arrival time and a serial number: the sender, the recipient and the frame.
     network: BTreeMap<(Duration, u64), (NodeId, NodeId, Frame)>,
@@ -82,6 +84,7 @@ impl Cluster {
             settings,
             founders: (1..=node_count).map(build_member).collect(),
             last_known_members: BTreeMap::new(),
+            permit_holders: (1..=node_count).map(NodeId).collect(),
             machines: BTreeMap::new(),
             network: BTreeMap::new(),
             next_serial: 0,
@@ -108,6 +111,9 @@ impl Cluster {
         let writer = open_log(machine.disk.share(), options, machine.store.get_log_start().unwrap()).unwrap();
         let config = vatline_replication::Config::new(node, self.rng.random());
         let mut replicator = Replicator::open(now, config, machine.store.clone(), &writer.get_handle()).unwrap();
+        if self.permit_holders.contains(&node) {
+            replicator.cover_directory();
+        }
         let config = Config {
             node_id: node,
             initial_members: self.founders.clone(),
@@ -136,6 +142,7 @@ impl Cluster {
         let machine = self.machines.get_mut(&node).unwrap();
         let process = machine.process.take().expect("the node is running");
         self.last_known_members.insert(node, process.directory.get_members().cloned().collect());
+        self.permit_holders.retain(|&holder| holder != node || !process.replicator.has_stored_replica());
         drop(process);
         machine.disk.lose_power();
     }

@@ -119,6 +119,10 @@ impl LocalCluster {
         Ok(())
     }
 
+    pub async fn is_healthy(&self) -> bool {
+        self.operator.check_health().await.is_ok()
+    }
+
     /// Fails at once if a node has crashed, because it may crash at every start.
     pub async fn wait_until_healthy(&mut self) -> anyhow::Result<()> {
         retry_until_timeout(async || {

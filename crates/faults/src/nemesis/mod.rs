@@ -52,6 +52,8 @@ pub enum FaultKind {
     OldDisk,
     RolledBackDisk,
     DamagedDisk,
+    /// All nodes run without their data directories for a while, as if no volume were mounted.
+    MissingDisks,
     RollingRestart,
     /// A node is added, receives replicas and is drained.
     AddAndDrain,

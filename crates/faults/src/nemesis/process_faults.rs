@@ -60,6 +60,7 @@ impl Nemesis<'_> {
             FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::RolledBackDisk | FaultKind::DamagedDisk => {
                 return self.replace_disk(kind, cluster, &location).await;
             }
+            FaultKind::MissingDisks => return run_without_disks(cluster).await,
             FaultKind::RollingRestart => return restart_each_node(cluster).await,
             FaultKind::Mixed => return self.mix_faults(cluster, location.timeline).await,
             FaultKind::Move | FaultKind::Deploy | FaultKind::Backup | FaultKind::Overload => {
@@ -246,6 +247,26 @@ impl Nemesis<'_> {
         };
         tokio::select! { result = inject_faults => result, result = move_and_back_up => result }
     }
+}
+
+/// An empty cluster under the same identity would answer the load that its objects are gone and its calls aborted.
+async fn run_without_disks(cluster: &mut LocalCluster) -> anyhow::Result<()> {
+    let nodes = cluster.nodes.clone();
+    let data_directories: Vec<_> = nodes.iter().map(|&node| cluster.get_data_directory(node)).collect();
+    cluster.stop_nodes(&nodes, Signal::KILL).await?;
+    data_directories.iter().try_for_each(|path| fs::rename(path, path.with_extension("unmounted")))?;
+    nodes.iter().try_for_each(|&node| cluster.start_node(node))?;
+    sleep(FAULT_DURATION).await;
+    let is_founded = cluster.is_healthy().await;
+    cluster.stop_nodes(&nodes, Signal::KILL).await?;
+    for path in data_directories {
+        if path.exists() {
+            fs::remove_dir_all(&path)?;
+        }
+        fs::rename(path.with_extension("unmounted"), path)?;
+    }
+    ensure!(!is_founded, "the nodes founded an empty cluster");
+    Ok(())
 }
 
 async fn restart_each_node(cluster: &mut LocalCluster) -> anyhow::Result<()> {

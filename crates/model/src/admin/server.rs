@@ -11,6 +11,8 @@ pub enum ServerRequest {
     ReadConsole { first_sequence: u64 },
     /// Starts to upload the spooled turns now. Answered with an `Option` of [`super::backup::ArchiveReport`].
     UploadArchive,
+    /// Answered with the `[archive]` section that the node uses, or `null`.
+    GetArchiveConfig,
 }
 
 /// One call of a `console` method by application code.

@@ -164,9 +164,11 @@ impl Replica {
     }
 
     /// Logs the whole replica, which must have no sealed entries.
-    pub fn log_image(&mut self, context: &mut Context) {
+    /// Returns the sequence of the record.
+    pub fn log_image(&mut self, context: &mut Context) -> LogSequence {
         self.append_record(context, &Record::Replica { timeline: self.timeline, stored: self.to_stored() });
         self.vote_sequence = self.last_sequence;
+        self.last_sequence
     }
 
     pub fn get_status(&self) -> ReplicaStatus<'_> {

@@ -1,8 +1,9 @@
 //! Creation of a timeline's initial replicas.
 //!
 //! A node with an empty disk cannot tell a new timeline from one in which it has voted. So it first fixes the
-//! incarnations of all initial nodes, and then asks each whether it has ever had a replica. If none has, no earlier
-//! incarnation of any of them can have voted or acknowledged, because there was no replica to receive it. The initial
+//! incarnations of all initial nodes, and then asks each whether its disk has ever had a replica, and whether that disk
+//! *covers* the timeline, which means that no earlier disk of the node can have had one. The timeline is new if no disk
+//! has had a replica and those that cover it meet every majority, because then no majority has ever voted. The initial
 //! membership names those incarnations, and any other joins as a learner.
 //!
 //! The price is that all initial nodes must be up once. Probes are batched, with one message per pair of nodes.
@@ -10,7 +11,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use smallvec::SmallVec;
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::{NodeId, TimelineId, admin::directory::LOST_TIMELINES_MESSAGE};
+use vatline_storage::LogSequence;
 
 use super::{Replicator, assert_distinct};
 use crate::{
@@ -32,6 +34,10 @@ struct Creation {
     members: SmallVec<[Member; 3]>,
     first_probe_number: u64,
     unconfirmed_nodes: SmallVec<[NodeId; 5]>,
+    /// The number of `members` that have confirmed with a disk that covers the timeline.
+    covering_count: usize,
+    /// All `members` have confirmed, and too few cover the timeline. Only the return of an earlier disk changes that.
+    is_refused: bool,
     /// The number of ticks until the next probe.
     delay_tick_count: u32,
 }
@@ -41,6 +47,31 @@ pub(super) struct Creations {
     pub is_probe_due: bool,
     pending: BTreeMap<TimelineId, Creation>,
     probe_count: u64,
+    coverage: Coverage,
+    /// The latest probe of each peer that waits for [`Replicator::cover_vats`].
+    deferred_probes: BTreeMap<NodeId, (ProbeId, Vec<TimelineId>)>,
+    /// The creations that were refused since the last tick.
+    refused_timelines: Vec<TimelineId>,
+    /// The record of the first replica that this process installed on an empty disk.
+    first_install_sequence: Option<LogSequence>,
+}
+
+/// The timelines of which no earlier disk of this node can have had a replica.
+#[derive(Clone, Copy, Default)]
+struct Coverage {
+    includes_directory: bool,
+    /// `None` while it is unknown.
+    first_vat: Option<TimelineId>,
+}
+
+impl Coverage {
+    /// Returns `None` while it is unknown.
+    fn covers_timeline(self, timeline: TimelineId) -> Option<bool> {
+        match timeline {
+            TimelineId::DIRECTORY => Some(self.includes_directory),
+            vat => self.first_vat.map(|first_vat| vat >= first_vat),
+        }
+    }
 }
 
 impl Creations {
@@ -48,8 +79,9 @@ impl Creations {
         self.pending.values().flat_map(|creation| creation.nodes.iter().copied())
     }
 
+    /// Iterates over the pending timelines of which no disk of this node has had a replica.
     pub fn timelines(&self) -> impl Iterator<Item = TimelineId> {
-        self.pending.keys().copied()
+        self.pending.keys().copied().filter(|timeline| self.coverage.covers_timeline(*timeline) == Some(true))
     }
 
     pub fn cancel(&mut self, timeline: TimelineId) {
@@ -60,11 +92,17 @@ impl Creations {
         self.is_probe_due = !self.pending.is_empty();
     }
 
+    /// Follows the start of a new incarnation, which covers nothing yet.
     pub fn restart_probes(&mut self) {
+        self.coverage = Coverage::default();
         self.pending.values_mut().for_each(|creation| creation.members.clear());
     }
 
     pub fn handle_tick(&mut self) {
+        let refused_timelines = std::mem::take(&mut self.refused_timelines);
+        if let Some(first_timeline) = refused_timelines.iter().min() {
+            tracing::error!(%first_timeline, timeline_count = refused_timelines.len(), "{LOST_TIMELINES_MESSAGE}");
+        }
         for creation in self.pending.values_mut() {
             creation.delay_tick_count = creation.delay_tick_count.saturating_sub(1);
         }
@@ -73,6 +111,38 @@ impl Creations {
 }
 
 impl Replicator {
+    /// Returns the identity of this disk. It changes when the disk turns out to be old, and then covers nothing.
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.boot_history.get_current_boot().incarnation
+    }
+
+    /// Declares that no earlier disk of this node has had a replica of the directory timeline.
+    pub fn cover_directory(&mut self) {
+        self.creations.coverage.includes_directory = true;
+    }
+
+    /// Declares that no earlier disk of this node has had a replica of `first_vat` or of a later vat.
+    pub fn cover_vats(&mut self, first_vat: TimelineId) {
+        self.creations.coverage.first_vat = Some(first_vat);
+        self.creations.request_probes();
+        for (sender, (probe, timelines)) in std::mem::take(&mut self.creations.deferred_probes) {
+            self.handle_creation_probe(sender, probe, timelines);
+        }
+    }
+
+    /// Returns true once a replica is durable on this disk. No vote or acknowledgement leaves the node before.
+    pub fn has_stored_replica(&self) -> bool {
+        match self.creations.first_install_sequence {
+            Some(sequence) => sequence <= self.context.outbox.durable_sequence,
+            None => !self.replicas.is_empty() || !self.tombstones.is_empty(),
+        }
+    }
+
+    /// Returns true if this disk has never had a replica of `timeline`, and is not going to create one.
+    pub fn is_replica_missing(&self, timeline: TimelineId) -> bool {
+        !self.has_hosted(timeline) && self.creations.pending.get(&timeline).is_none_or(|creation| creation.is_refused)
+    }
+
     /// Creates the local initial replica of `timeline`, once all `nodes` have confirmed that this is safe. Idempotent,
     /// cheap, and safe on any disk. Every call for one timeline must pass the same set of `nodes`. The first campaigns first.
     pub fn create_replica(&mut self, timeline: TimelineId, nodes: &[NodeId]) {
@@ -86,6 +156,8 @@ impl Replicator {
                 members: SmallVec::new(),
                 first_probe_number: 0,
                 unconfirmed_nodes: SmallVec::new(),
+                covering_count: 0,
+                is_refused: false,
                 delay_tick_count: if nodes[0] == own_node { 0 } else { STANDBY_TICK_COUNT },
             });
             self.creations.is_probe_due = true;
@@ -113,11 +185,13 @@ impl Replicator {
         for (&timeline, creation) in
             self.creations.pending.iter_mut().filter(|(_, creation)| creation.delay_tick_count == 0)
         {
+            let Some(is_covered) = self.creations.coverage.covers_timeline(timeline) else { continue };
             let Some(members) = creation.nodes.iter().map(get_member).collect::<Option<SmallVec<_>>>() else {
                 continue;
             };
             if members != creation.members {
                 (creation.members, creation.first_probe_number) = (members, probe.number);
+                (creation.covering_count, creation.is_refused) = (is_covered.into(), false);
                 creation.unconfirmed_nodes = creation.nodes.iter().copied().filter(|node| *node != own_node).collect();
             }
             creation.delay_tick_count = 1;
@@ -131,7 +205,7 @@ impl Replicator {
     }
 
     pub(super) fn handle_creation_probe(&mut self, sender: NodeId, probe: ProbeId, timelines: Vec<TimelineId>) {
-        let (existing, absent): (Vec<_>, _) = timelines.into_iter().partition(|timeline| self.has_hosted(*timeline));
+        let (existing, unhosted): (Vec<_>, _) = timelines.into_iter().partition(|timeline| self.has_hosted(*timeline));
         for replica in existing.iter().filter_map(|timeline| self.replicas.get(timeline)) {
             let membership = replica.membership();
             let member = membership.find_member(sender).filter(|_| membership.version == 0);
@@ -141,7 +215,17 @@ impl Replicator {
                 self.context.outbox.send_message(sender, message);
             }
         }
-        let incarnation = self.boot_history.get_current_boot().incarnation;
+        let (mut absent, mut deferred) = (Vec::new(), Vec::new());
+        for timeline in unhosted {
+            match self.creations.coverage.covers_timeline(timeline) {
+                Some(is_covered) => absent.push((timeline, is_covered)),
+                None => deferred.push(timeline),
+            }
+        }
+        if !deferred.is_empty() {
+            self.creations.deferred_probes.insert(sender, (probe, deferred));
+        }
+        let incarnation = self.get_incarnation();
         self.context.outbox.send_message(sender, NodeMessage::CreationReply { probe, incarnation, absent, existing });
     }
 
@@ -150,7 +234,7 @@ impl Replicator {
         sender: NodeId,
         probe: ProbeId,
         incarnation: Incarnation,
-        absent: &[TimelineId],
+        absent: &[(TimelineId, bool)],
         existing: &[TimelineId],
     ) {
         if probe.boot_id != self.boot_history.get_current_boot().id {
@@ -158,10 +242,14 @@ impl Replicator {
         }
         // The replicas of an existing timeline send this node an `InitialMembership` or a snapshot.
         existing.iter().for_each(|timeline| self.creations.cancel(*timeline));
-        for &timeline in absent {
+        for &(timeline, is_covered) in absent {
             let Some(creation) = self.creations.pending.get_mut(&timeline) else { continue };
             let is_sender = |member: &Member| (member.id.node, member.incarnation) == (sender, incarnation);
-            if probe.number >= creation.first_probe_number && creation.members.iter().any(is_sender) {
+            if probe.number >= creation.first_probe_number
+                && creation.members.iter().any(is_sender)
+                && creation.unconfirmed_nodes.contains(&sender)
+            {
+                creation.covering_count += usize::from(is_covered);
                 creation.unconfirmed_nodes.retain(|node| *node != sender);
                 if creation.unconfirmed_nodes.is_empty() {
                     self.complete_creation(timeline);
@@ -171,6 +259,12 @@ impl Replicator {
     }
 
     fn complete_creation(&mut self, timeline: TimelineId) {
+        if let Some(creation) = self.creations.pending.get_mut(&timeline)
+            && 2 * creation.covering_count < creation.nodes.len()
+        {
+            let was_refused = std::mem::replace(&mut creation.is_refused, true);
+            return self.creations.refused_timelines.extend((!was_refused).then_some(timeline));
+        }
         let Some(Creation { nodes, members, .. }) = self.creations.pending.remove(&timeline) else { return };
         let membership = Arc::new(Membership { version: 0, term: 0, members, target: nodes, generation: 0 });
         for node in membership.voters().filter(|node| *node != self.context.config.node) {
@@ -204,11 +298,15 @@ impl Replicator {
 
     /// Logs and hosts `image`, instead of any earlier replica of `timeline`.
     pub(super) fn install_replica(&mut self, timeline: TimelineId, image: ReplicaImage) {
+        let has_stored_replica = self.has_stored_replica();
         self.detach_replica(timeline);
         self.tombstones.remove(&timeline);
         self.creations.cancel(timeline);
         let mut replica = Replica::new(&mut self.context, timeline, image);
-        replica.log_image(&mut self.context);
+        let sequence = replica.log_image(&mut self.context);
+        if !has_stored_replica {
+            self.creations.first_install_sequence.get_or_insert(sequence);
+        }
         self.replicas.insert(timeline, replica);
     }
 }

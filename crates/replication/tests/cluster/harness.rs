@@ -168,6 +168,9 @@ impl Cluster {
         let writer = open_log(machine.disk.log.share(), LogOptions::for_simulation(seed), log_start).unwrap();
         let config = Config { node, seed, is_disk_copied: machine.is_disk_copied, ..self.config.clone() };
         let mut replicator = Replicator::open(now, config, machine.disk.store.clone(), &writer.get_handle()).unwrap();
+        // No test of this layer loses all disks of a timeline, so the replicas that exist must prevent a second creation.
+        replicator.cover_directory();
+        replicator.cover_vats(TimelineId(1));
         for (timeline, history) in &self.timelines {
             replicator.create_replica(*timeline, &history.initial_nodes);
         }

@@ -46,16 +46,21 @@ impl DataDirectory {
     }
 
     /// Does what [`vatline_storage::DataDirectory::open`] does for real files.
-    fn open(&mut self, rng: &mut SmallRng) -> Result<(LogWriter, Storage), StorageError> {
+    fn open(&mut self, rng: &mut SmallRng, has_founding_permit: bool) -> Result<(LogWriter, Storage), StorageError> {
         let options = LogOptions::for_simulation(rng.random());
         let log = match open_log(self.log_disk.share(), options, self.store.get_log_start()?) {
             Err(StorageError::Damaged { .. }) => {
                 *self = Self { condition: DiskCondition::Damaged, ..Self::new(rng.random()) };
-                return self.open(rng);
+                return self.open(rng, false);
             }
             result => result?,
         };
-        let storage = Storage { condition: self.condition, log: log.get_handle(), store: self.store.clone() };
+        let storage = Storage {
+            condition: self.condition,
+            has_founding_permit,
+            log: log.get_handle(),
+            store: self.store.clone(),
+        };
         if self.condition != DiskCondition::Copied {
             self.condition = DiskCondition::Intact;
         }
@@ -65,6 +70,8 @@ impl DataDirectory {
 
 pub struct Machine {
     pub data_directory: DataDirectory,
+    /// The file beside the configuration, which a founder deletes when it has stored a replica.
+    pub has_founding_permit: bool,
     /// The wall clock's reading at simulated time 0. Changing it steps the clock.
     pub wall_clock_origin: Duration,
     /// With `None`, frames and syncs take no CPU time.
@@ -135,6 +142,7 @@ impl Machine {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             data_directory: DataDirectory::new(seed),
+            has_founding_permit: true,
             wall_clock_origin: WALL_CLOCK_ORIGIN,
             processor: None,
             is_unreachable_by_clients: false,
@@ -171,7 +179,7 @@ impl Machine {
     /// Fails if the disk still has a fault.
     pub(super) fn start(&mut self, rng: &mut SmallRng, time: Duration, config: Config) -> Result<(), StorageError> {
         self.is_powered = true;
-        let (log, storage) = self.data_directory.open(rng)?;
+        let (log, storage) = self.data_directory.open(rng, self.has_founding_permit)?;
         assert!(self.may_be_damaged || storage.condition != DiskCondition::Damaged, "an undamaged log failed to open");
         let node = Node::recover(self.read_clocks(time), config, storage, Box::new(ProgramEngine::new(Lane::Inline)))
             .expect("a node recovers from a verified log");

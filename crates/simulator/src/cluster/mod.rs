@@ -291,6 +291,7 @@ impl Cluster {
         process.next_run_at = Duration::MAX;
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
         process.handle_inputs(now);
+        machine.has_founding_permit &= !process.node.has_stored_replica();
 
         let (mut events, mut response_count, mut response_departure) = (Vec::new(), 0, self.time);
         let mut get_departure = |byte_count| {

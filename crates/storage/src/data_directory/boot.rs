@@ -71,10 +71,10 @@ fn read_fingerprint(directory: &Path, marker_name: &str) -> io::Result<Fingerpri
 }
 
 fn remove_other_markers(directory: &Path, marker_name: &str) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        if entry.file_name().to_str().is_some_and(|name| name.starts_with(MARKER_PREFIX) && name != marker_name) {
-            fs::remove_file(entry.path())?;
+    let is_id = |suffix: &str| suffix.len() == 16 && u64::from_str_radix(suffix, 16).is_ok();
+    for (name, path) in files::list_directory(directory)? {
+        if name.strip_prefix(MARKER_PREFIX).is_some_and(is_id) && name != marker_name {
+            fs::remove_file(path)?;
         }
     }
     Ok(())

@@ -2,13 +2,15 @@
 //!
 //! It is one line of JSON, then the CRC-32 of that line in hexadecimal. Every format version keeps this framing and the
 //! field `format_version`, so that a release can tell a newer format from damage.
+//!
+//! It also names the log, and the state store has a copy of it, so that parts of different directories never combine.
 
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use vatline_model::NodeId;
 
-use super::DataDirectoryOptions;
+use super::{DataDirectoryOptions, LOG_NAME, STATE_NAME};
 use crate::{StorageError, files};
 
 /// Covers the layout of the directory and the keys of the state store. Log segments carry their own version.
@@ -25,16 +27,42 @@ struct Identity {
     format_version: u32,
     cluster_id: String,
     node_id: NodeId,
+    /// `None` until the directory has been opened once.
+    log_id: Option<u64>,
 }
 
-pub(super) fn write_identity(directory: &Path, options: &DataDirectoryOptions) -> Result<(), StorageError> {
-    let identity =
-        Identity { format_version: FORMAT_VERSION, cluster_id: options.cluster_id.clone(), node_id: options.node };
+pub(super) fn write_identity(
+    directory: &Path,
+    options: &DataDirectoryOptions,
+    log_id: Option<u64>,
+) -> Result<(), StorageError> {
+    let identity = Identity {
+        format_version: FORMAT_VERSION,
+        cluster_id: options.cluster_id.clone(),
+        node_id: options.node,
+        log_id,
+    };
     let json = serde_json::to_string(&identity).expect("an identity is serializable");
     files::write_durably(&directory.join(FILE_NAME), format!("{json}\n{}\n", format_checksum(&json)).as_bytes())
 }
 
-pub(super) fn check_identity(directory: &Path, options: &DataDirectoryOptions) -> Result<(), StorageError> {
+/// Checks that the log, whose id is `log_id`, and the state store belong to `directory`, or records that they do.
+pub(super) fn bind_parts(directory: &Path, options: &DataDirectoryOptions, log_id: u64) -> Result<(), StorageError> {
+    let state_path = directory.join(STATE_NAME);
+    let reason = "it belongs to another data directory";
+    match check_identity(directory, options)? {
+        None => [&state_path, directory].into_iter().try_for_each(|path| write_identity(path, options, Some(log_id))),
+        Some(expected_id) if expected_id != log_id => Err(StorageError::from_damage(&directory.join(LOG_NAME), reason)),
+        Some(_) => match check_identity(&state_path, options) {
+            Ok(Some(state_log_id)) if state_log_id == log_id => Ok(()),
+            Ok(_) | Err(StorageError::WrongIdentity { .. }) => Err(StorageError::from_damage(&state_path, reason)),
+            Err(error) => Err(error),
+        },
+    }
+}
+
+/// Returns the id of the log that belongs to `directory`, if it is recorded.
+pub(super) fn check_identity(directory: &Path, options: &DataDirectoryOptions) -> Result<Option<u64>, StorageError> {
     let path = directory.join(FILE_NAME);
     let contents = files::read_required(&path)?;
     let contents = String::from_utf8_lossy(&contents);
@@ -57,7 +85,7 @@ pub(super) fn check_identity(directory: &Path, options: &DataDirectoryOptions) -
             expected_node: options.node,
         });
     }
-    Ok(())
+    Ok(identity.log_id)
 }
 
 fn format_checksum(json: &str) -> String {

@@ -8,6 +8,7 @@
 //!   log/
 //!   state/
 //! damaged-<n>/     a former `active`, kept until an operator deletes it
+//! unknown-<n>/     files of other programs that were in the way of the state store
 //! ```
 
 mod boot;
@@ -16,18 +17,22 @@ mod identity;
 use std::{
     fs::{self, File, TryLockError},
     io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
 use vatline_model::NodeId;
 
 use crate::{
-    FileDisk, LogOptions, LogSequence, LogWriter, StateReader, StateStore, StorageError, files, open_log,
-    state::LsmStore,
+    FileDisk, LogOptions, LogSequence, LogWriter, StateReader, StateStore, StorageError, files,
+    log::parse_segment_name,
+    open_log,
+    state::{LsmStore, list_unknown_files},
 };
 
 const ACTIVE_NAME: &str = "active";
+const DAMAGED_PREFIX: &str = "damaged-";
+const UNKNOWN_PREFIX: &str = "unknown-";
 const LOG_NAME: &str = "log";
 const STATE_NAME: &str = "state";
 
@@ -76,8 +81,7 @@ impl DataDirectory {
         let lock = lock_directory(path)?;
         match Self::open_active(path, options, &lock) {
             Err(error @ StorageError::Damaged { .. }) if options.is_replicated => {
-                let mut candidates = (1..).map(|number| path.join(format!("damaged-{number}")));
-                let damaged_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
+                let damaged_path = find_unused_path(path, DAMAGED_PREFIX);
                 tracing::error!(%error, ?damaged_path, "moving damaged data aside to rejoin with an empty disk");
                 files::rename_durably(&path.join(ACTIVE_NAME), &damaged_path)?;
                 Ok(Self { condition: DiskCondition::Damaged, ..Self::open_active(path, options, &lock)? })
@@ -92,6 +96,12 @@ impl DataDirectory {
         boot::record_boot(&path.join(ACTIVE_NAME), false)
     }
 
+    /// Returns true if the directory at `path` has data that was moved aside as damaged.
+    pub fn has_damaged_data(path: &Path) -> Result<bool, StorageError> {
+        let entries = files::list_directory(path).map_err(StorageError::wrap_io("list", path))?;
+        Ok(entries.iter().any(|(name, _)| name.starts_with(DAMAGED_PREFIX)))
+    }
+
     fn open_active(path: &Path, options: &DataDirectoryOptions, lock: &File) -> Result<Self, StorageError> {
         let active_path = path.join(ACTIVE_NAME);
         if !fs::exists(&active_path).map_err(StorageError::wrap_io("look up", &active_path))? {
@@ -101,9 +111,11 @@ impl DataDirectory {
         identity::check_identity(&active_path, options)?;
         let is_copy = boot::detect_copy(&active_path)?;
 
+        move_unknown_files(path)?;
         let lock = lock.try_clone().map_err(StorageError::wrap_io("duplicate the lock of", path))?;
         let store = LsmStore::open(&active_path.join(STATE_NAME), options.cache_bytes, lock)?;
         let log = open_existing_log(&active_path.join(LOG_NAME), store.get_log_start()?)?;
+        identity::bind_parts(&active_path, options, log.log_id())?;
         // Replication reads all metadata first, and damage found here costs no further restart.
         let has_metadata = store.get_node_metadata()?.is_some() | !store.list_replica_metadata()?.is_empty();
         let condition = if !has_metadata && log.get_handle().get_durable_sequence() < LogSequence::FIRST {
@@ -133,6 +145,25 @@ fn lock_directory(path: &Path) -> Result<File, StorageError> {
     }
 }
 
+fn find_unused_path(directory: &Path, prefix: &str) -> PathBuf {
+    let mut candidates = (1..).map(|number| directory.join(format!("{prefix}{number}")));
+    candidates.find(|path| !path.exists()).expect("the range is unbounded")
+}
+
+/// An unknown file is not damage. Most are ignored, but the library of the state store tolerates none among its own.
+fn move_unknown_files(path: &Path) -> Result<(), StorageError> {
+    let state_path = path.join(ACTIVE_NAME).join(STATE_NAME);
+    let destination = find_unused_path(path, UNKNOWN_PREFIX);
+    for old_path in list_unknown_files(&state_path).map_err(StorageError::wrap_io("list", &state_path))? {
+        let new_path = destination.join(old_path.strip_prefix(&state_path).expect("the file is in the state store"));
+        tracing::warn!(?old_path, ?new_path, "moving an unknown file out of the state store");
+        fs::create_dir_all(new_path.parent().expect("new_path is inside destination"))
+            .and_then(|()| fs::rename(&old_path, &new_path))
+            .map_err(StorageError::wrap_io("move the unknown file", &old_path))?;
+    }
+    Ok(())
+}
+
 fn create_active(active_path: &Path, options: &DataDirectoryOptions) -> Result<(), StorageError> {
     let temporary_path = active_path.with_added_extension("tmp");
     if temporary_path.exists() {
@@ -143,17 +174,17 @@ fn create_active(active_path: &Path, options: &DataDirectoryOptions) -> Result<(
     let log_options = LogOptions { has_maintenance_thread: false, ..LogOptions::new(generate_id(&log_path)?) };
     open_log(Arc::new(FileDisk::new(log_path)), log_options, LogSequence::FIRST)?;
     LsmStore::create(&temporary_path.join(STATE_NAME))?;
-    identity::write_identity(&temporary_path, options)?;
+    identity::write_identity(&temporary_path, options, None)?;
     files::rename_durably(&temporary_path, active_path)
 }
 
-/// Unlike [`open_log`], it takes an empty or missing directory for damage.
+/// Unlike [`open_log`], it takes a directory without segments for damage.
 fn open_existing_log(log_path: &Path, log_start: LogSequence) -> Result<LogWriter, StorageError> {
-    match fs::read_dir(log_path).map(|mut entries| entries.next().is_some()) {
-        Ok(true) => open_log(Arc::new(FileDisk::new(log_path)), LogOptions::new(generate_id(log_path)?), log_start),
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(StorageError::wrap_io("list", log_path)(error)),
-        _ => Err(StorageError::from_damage(log_path, "the log has no segments")),
+    let entries = files::list_directory(log_path).map_err(StorageError::wrap_io("list", log_path))?;
+    if !entries.iter().any(|(name, _)| parse_segment_name(name).is_some()) {
+        return Err(StorageError::from_damage(log_path, "the log has no segments"));
     }
+    open_log(Arc::new(FileDisk::new(log_path)), LogOptions::new(generate_id(log_path)?), log_start)
 }
 
 /// Returns an unpredictable number. `path` is for the error message.

@@ -89,6 +89,6 @@ pub(super) fn format_segment_name(number: u64) -> String {
     format!("{number:012}.log")
 }
 
-pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
+pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
     name.strip_suffix(".log")?.parse().ok().filter(|&number| format_segment_name(number) == name)
 }

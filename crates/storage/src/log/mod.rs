@@ -21,6 +21,7 @@ mod segment;
 mod writer;
 
 pub use batch::{LogBatch, LogSequence, MAX_RECORD_BYTES};
+pub(crate) use format::parse_segment_name;
 pub use handle::LogHandle;
 pub use recovery::open_log;
 pub use writer::LogWriter;

@@ -43,6 +43,10 @@ impl LogWriter {
         Ok(Self { pool, maintenance_thread, segment, offset, written_sequence, buffer, has_failed: false })
     }
 
+    pub(crate) fn log_id(&self) -> u64 {
+        self.segment.log_id
+    }
+
     pub fn get_handle(&self) -> LogHandle {
         LogHandle::new(self.pool.clone())
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
 
 pub use checkpoint::Checkpoint;
-pub(crate) use lsm::LsmStore;
+pub(crate) use lsm::{LsmStore, list_unknown_files};
 pub use memory::MemoryStore;
 
 use crate::{LogSequence, StorageError};

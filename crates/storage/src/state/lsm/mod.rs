@@ -34,6 +34,7 @@ use lsm_tree::{
 };
 use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
 
+pub(crate) use self::tables::list_unknown_files;
 use self::{
     damage::convert_error,
     deletion::HeldTables,

@@ -74,6 +74,20 @@ pub(super) fn list_newest_tables(directory: &Path, count: usize) -> io::Result<V
     Ok(table_ids.iter().rev().take(count).map(|id| tables_path.join(id.to_string())).collect())
 }
 
+/// Returns the entries of the store `directory` that the library did not write, and would refuse or delete at startup.
+pub(crate) fn list_unknown_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_id = |name: &str| name.parse::<u64>().is_ok_and(|id| id.to_string() == name);
+    let mut paths = Vec::new();
+    for (name, path) in files::list_directory(&directory.join(lsm_tree::file::TABLES_FOLDER))? {
+        paths.extend((!is_id(&name) || path.is_dir()).then_some(path));
+    }
+    for (name, path) in files::list_directory(directory)? {
+        let resembles_manifest = name.strip_prefix('v').is_some_and(|suffix| !is_id(suffix));
+        paths.extend((resembles_manifest || name == lsm_tree::file::BLOBS_FOLDER).then_some(path));
+    }
+    Ok(paths)
+}
+
 /// Checks the list of tables against its checksum. The library stores that checksum without verifying it, and takes a
 /// directory without the file `current` for a new tree.
 pub(super) fn verify_manifest(directory: &Path) -> Result<(), StorageError> {

@@ -1,0 +1,82 @@
+//! Requests with a valid token for a vat that this node's map does not have.
+//!
+//! A vat is in the directory before any token for it exists. So either the map is behind, or the vat was created after
+//! the backup from which the cluster was restored. The directory decides, through a call that starts after the request
+//! arrived. Its answer is final: a later vat with the same id never has the token's object, whose id is random.
+
+use std::time::Duration;
+
+use vatline_model::{
+    ConnectionId, TimelineId,
+    client::{Response, ResponseBody},
+};
+
+use crate::{
+    Event,
+    context::Context,
+    exchanges::Exchanges,
+    message::{Command, ExchangeId},
+};
+
+const MAX_WAITING_REQUEST_COUNT: usize = 16_384;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each check is a log entry of the directory, so the requests of this interval share one.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_ELSEWHERE: ResponseBody = ResponseBody::NotLeader { leader: None };
+
+pub struct UnknownVatRequest {
+    pub connection: ConnectionId,
+    pub request_id: u64,
+    pub vat: TimelineId,
+    /// The response if the vat does not exist.
+    pub absence_response: ResponseBody,
+}
+
+impl UnknownVatRequest {
+    fn send_response(&self, context: &mut Context, body: ResponseBody) {
+        let response = Response { request_id: self.request_id, body };
+        context.events.push_back(Event::Respond { connection: self.connection, response });
+    }
+}
+
+#[derive(Default)]
+pub struct UnknownVats {
+    /// The requests that arrived before `call` started.
+    checked: Vec<UnknownVatRequest>,
+    waiting: Vec<UnknownVatRequest>,
+    call: Option<ExchangeId>,
+    next_check: Duration,
+}
+
+impl UnknownVats {
+    pub fn add_request(&mut self, context: &mut Context, request: UnknownVatRequest) {
+        if self.waiting.len() < MAX_WAITING_REQUEST_COUNT {
+            self.waiting.push(request);
+        } else {
+            request.send_response(context, RETRY_ELSEWHERE);
+        }
+        context.wake_now();
+    }
+
+    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
+        let timeline_count = context.map.timeline_count();
+        for requests in [&mut self.checked, &mut self.waiting] {
+            let known = requests.extract_if(.., |request| request.vat.0 < timeline_count);
+            known.for_each(|request| request.send_response(context, RETRY_ELSEWHERE));
+        }
+        if let Some(result) = exchanges.poll_call(context, &mut self.call) {
+            for request in self.checked.drain(..) {
+                let body = result.clone().map_or_else(ResponseBody::Refused, |_| request.absence_response.clone());
+                request.send_response(context, body);
+            }
+        }
+        if self.call.is_none() && !self.waiting.is_empty() {
+            if context.poll_timer(&mut self.next_check, CHECK_INTERVAL) {
+                self.checked = std::mem::take(&mut self.waiting);
+                self.call = Some(exchanges.start_call(context, Command::Synchronize, CHECK_TIMEOUT));
+            } else {
+                context.wake_at(self.next_check);
+            }
+        }
+    }
+}

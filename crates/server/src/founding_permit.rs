@@ -1,0 +1,77 @@
+//! The file that lets a node help to found its cluster, once.
+//!
+//! It is written with the cluster's configuration, and deleted when the node has stored its first replica. Permission is
+//! the presence of a file, so no loss of files can grant it. See `journal/founding.md`.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use vatline_model::{NodeId, admin::directory::LOST_TIMELINES_MESSAGE};
+use vatline_storage::{DataDirectory, DiskCondition, sync_directory};
+
+use crate::{
+    cluster_directory::check_replaceable,
+    config::{Config, read_text_file},
+    known_members::KnownMembers,
+};
+
+/// The default name of the file, beside `node.toml`.
+pub const FOUNDING_PERMIT_FILE: &str = "founding.permit";
+
+pub struct FoundingPermit(PathBuf);
+
+/// The text names the cluster and the node, so that it permits nothing to any other.
+pub fn format_permit(cluster_id: &str, node_id: NodeId) -> String {
+    format!(
+        "node_id={node_id} of cluster_id={cluster_id} has never held data. The node deletes this file; never put it back.\n"
+    )
+}
+
+/// Durably deletes the permit at `path`, if there is one.
+pub fn delete_permit(path: &Path) -> anyhow::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result.with_context(|| format!("cannot delete {}", path.display()))?,
+    }
+    Ok(std::path::absolute(path)?.parent().map_or(Ok(()), sync_directory)?)
+}
+
+impl FoundingPermit {
+    /// Returns the node's permit, if it has a valid one. It fails for a sole node that has neither a permit nor data.
+    pub fn load(
+        config: &Config,
+        known_members: &KnownMembers,
+        condition: DiskCondition,
+    ) -> anyhow::Result<Option<Self>> {
+        let Config { founding_permit_file: path, data_directory, node_id, .. } = config;
+        if path.exists() && read_text_file(path)?.trim() == format_permit(&config.cluster_id, *node_id).trim() {
+            check_replaceable(path).with_context(|| {
+                format!(
+                    "cannot delete {}: move it to a writable directory, and set founding_permit_file",
+                    path.display()
+                )
+            })?;
+            if !DataDirectory::has_damaged_data(data_directory)? {
+                return Ok(Some(Self(path.clone())));
+            }
+            delete_permit(path)?;
+        }
+        if matches!(condition, DiskCondition::Fresh | DiskCondition::Damaged) {
+            let cause = format!(
+                "data_directory={} has no data, and {} is spent or missing",
+                data_directory.display(),
+                path.display()
+            );
+            ensure!(known_members.has_other_member(*node_id), "{cause}: {LOST_TIMELINES_MESSAGE}");
+            tracing::info!("{cause}, so this node waits for the data of other nodes; see `vatline status`");
+        }
+        Ok(None)
+    }
+
+    pub fn delete_file(self) -> anyhow::Result<()> {
+        delete_permit(&self.0)
+    }
+}
