@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use vatline_model::{
-    ErrorCode, Failure, NodeId, TimelineId,
+    DeployNumber, ErrorCode, Failure, NodeId, TimelineId,
     admin::{
         AdminRequest,
         directory::{Application, DeployReply, DirectoryRequest},
@@ -94,6 +94,12 @@ impl Client {
                 result => return result,
             }
         }
+    }
+
+    /// Fails as [`Self::deploy`] would, or else returns the number that the deploy would get. It changes nothing.
+    pub async fn check_deploy(&self, application: Application) -> Result<DeployNumber, Error> {
+        let request = AdminRequest::Directory(DirectoryRequest::CheckDeploy { application });
+        self.send_admin_request(Destination::AnyNode, &request).await
     }
 
     async fn attempt_deploy(&self, request: &AdminRequest) -> Result<DeployReply, Error> {

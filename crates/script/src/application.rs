@@ -9,6 +9,7 @@ use vatline_model::{ClassId, DeployNumber, ErrorCode, Failure, Key, Lane};
 use crate::{
     Limits,
     layout::{self, Header},
+    migrations::Generations,
     native::Native,
     quickjs::{Atom, Context, Host, JsResult, Kind, OwnedAtom, Thrown, Value},
     stack_trace,
@@ -25,6 +26,7 @@ const SANDBOX_MODULES: &[(&str, &str)] = &[
     ("vatline:date", include_str!("js/date.js")),
     ("vatline:harden", include_str!("js/harden.js")),
     ("vatline:host", "export const host = globalThis.host; delete globalThis.host;"),
+    ("vatline:migrations", include_str!("js/migrations.js")),
     ("vatline:sandbox", include_str!("js/sandbox.js")),
 ];
 
@@ -97,6 +99,7 @@ define_helpers! {
     map_prototype = "mapPrototype",
     list_prototype = "listPrototype",
     harden = "harden",
+    run_migrations = "runMigrations",
     pin_shapes = "pinShapes",
     list_inherited_keys = "listInheritedKeys",
     set_inherited = "setInherited",
@@ -124,6 +127,9 @@ pub struct Class {
     pub prototype: Value,
     /// The header of an object that this deploy creates or upgrades.
     pub header: Header,
+    pub static_version: u32,
+    pub generations: Generations,
+    /// The method to call when the version of this class rises.
     pub migrate: Option<Value>,
     /// The declared fields, in initialization order.
     pub fields: Vec<Rc<FieldName>>,
@@ -292,22 +298,23 @@ fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: D
     context.add_module("vatline:application", imports);
     let modules = context.evaluate_module(c"vatline:application")?;
     helpers.harden.apply(std::slice::from_ref(&modules))?;
-    let load_class = |class: &bundle::Class| {
+    let load_class = |(class, declaration): (&bundle::Class, _)| {
         let constructor = modules.get_named(&format!("module{}", class.module_index))?.get_named(&class.export_name)?;
-        index_class(context, helpers, class, constructor, deploy)
+        index_class(context, helpers, bundle, (class, declaration), constructor, deploy)
     };
-    bundle.classes.iter().map(load_class).collect()
+    bundle.classes.iter().zip(&bundle.schema.declarations).map(load_class).collect()
 }
 
 fn index_class(
     context: &Context,
     helpers: &Helpers,
-    class: &bundle::Class,
+    bundle: &Bundle,
+    (class, declaration): (&bundle::Class, &bundle::Declaration),
     constructor: Value,
     deploy: DeployNumber,
 ) -> JsResult<Class> {
     let prototype = constructor.get_named("prototype")?;
-    let version = match constructor.get_named("version")?.get_kind() {
+    let static_version = match constructor.get_named("version")?.get_kind() {
         Kind::Undefined => 1,
         Kind::Number(version) if version >= 1.0 && f64::from(version as u32) == version => version as u32,
         _ => return Err(context.throw_type_error(&format!("{}.version must be a positive integer", class.name))),
@@ -338,11 +345,23 @@ fn index_class(
         members.insert(name.atom.as_atom().get_id(), Member::Field(name.clone()));
         fields.push(name);
     }
+    let generations = Generations::new(bundle, &class.name, static_version);
+    let (generation, version) = (generations.get_current().id, generations.get_current().get_header_version());
+    // Without a history, a class migrates for its whole hierarchy.
+    let has_migration = declaration.migration.is_some() || bundle.schema.histories.is_empty();
     Ok(Class {
         id: class.id,
         name: class.name.clone(),
-        header: Header { class_id: class.id.0, version, deploy, initializer_hash: hash_initializers(class) },
-        migrate: Some(prototype.get_named("migrate")?).filter(Value::is_object),
+        header: Header {
+            class_id: class.id.0,
+            version,
+            deploy,
+            initializer_hash: hash_initializers(class),
+            generation,
+        },
+        static_version,
+        generations,
+        migrate: Some(prototype.get_named("migrate")?).filter(|migrate| has_migration && migrate.is_object()),
         constructor,
         prototype,
         fields,

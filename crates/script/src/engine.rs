@@ -54,7 +54,7 @@ impl ScriptEngine {
     /// Describes the classes of the installed deploy.
     pub fn list_classes(&self) -> Vec<Class> {
         let classes = self.application.iter().flat_map(|application| &application.classes);
-        classes.map(|class| Class { name: class.name.clone(), id: class.id, version: class.header.version }).collect()
+        classes.map(|class| Class { name: class.name.clone(), id: class.id, version: class.static_version }).collect()
     }
 
     /// Returns the size of the JavaScript heap, in bytes.

@@ -7,19 +7,22 @@
 //! | | field name, 0xff | A counter cell: the value of a `Counter`, or the size of a collection |
 //! | `Entry`, object id, collection id, entry key | empty | An encoded value |
 //! | `Facet`, object id, facet id | empty | [`FacetRecord`] |
-//! | `ClassCount` | class name | A counter cell: the number of objects of the class in the timeline |
+//! | `ClassCount` | [`GenerationId::format_count_column`] | A counter cell: the number of such objects in the timeline |
 //!
 //! A declared field that has no initializer and is `undefined` has no column.
 
 use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
+use vatline_bundle::GenerationId;
 use vatline_model::{
     Bounds, CellValue, DeployNumber, FacetId, Key, KeySpace, ObjectId, Reference, RowAddress, TimelineId,
 };
 use vatline_value::MAX_SAFE_INTEGER;
 
 const FORMAT_VERSION: u8 = 1;
+/// The first byte of a header that ends in a generation other than 0.
+const GENERATION_HEADER_TAG: u8 = 2;
 pub const HEADER_COLUMN: &[u8] = b"";
 /// The only column of an entry or a facet.
 pub const VALUE_COLUMN: &[u8] = b"";
@@ -35,20 +38,33 @@ const STRING_KEY_TAG: u8 = 2;
 pub struct Header {
     #[serde(with = "postcard::fixint::le")]
     pub class_id: u32,
-    /// The class's `static version`.
+    /// See [`vatline_bundle::Generation::get_header_version`].
     pub version: u32,
     pub deploy: DeployNumber,
     /// Identifies the set of fields with initializers. If it differs from the class's, the object may lack one.
     pub initializer_hash: [u8; 4],
+    /// Determines the version of each class in the hierarchy.
+    #[serde(skip)]
+    pub generation: GenerationId,
 }
 
 impl Header {
+    /// Returns whether an object with one of the headers needs no upgrade to have the other.
+    pub fn has_same_shape(&self, other: &Self) -> bool {
+        Self { deploy: other.deploy, ..*self } == *other
+    }
+
     pub fn encode(&self) -> CellValue {
-        encode_tagged(FORMAT_VERSION, self)
+        match self.generation {
+            GenerationId(0) => encode_tagged(FORMAT_VERSION, self),
+            generation => encode_tagged(GENERATION_HEADER_TAG, &(self, generation)),
+        }
     }
 
     pub fn decode(cell: &[u8]) -> Option<Self> {
-        decode_tagged(FORMAT_VERSION, cell)
+        decode_tagged(FORMAT_VERSION, cell).or_else(|| {
+            decode_tagged(GENERATION_HEADER_TAG, cell).map(|(header, generation)| Self { generation, ..header })
+        })
     }
 }
 
@@ -206,8 +222,17 @@ mod tests {
 
     #[test]
     fn encodings_match_fixtures() {
-        let header = Header { class_id: 0x0403_0201, version: 2, deploy: DeployNumber(300), initializer_hash: [9; 4] };
+        let header = Header {
+            class_id: 0x0403_0201,
+            version: 2,
+            deploy: DeployNumber(300),
+            initializer_hash: [9; 4],
+            generation: GenerationId(0),
+        };
         let encoded = [1, 1, 2, 3, 4, 2, 0xac, 2, 9, 9, 9, 9];
+        assert_eq!((&header.encode()[..], Header::decode(&encoded)), (&encoded[..], Some(header)));
+        let header = Header { generation: GenerationId(7), ..header };
+        let encoded = [2, 1, 2, 3, 4, 2, 0xac, 2, 9, 9, 9, 9, 7];
         assert_eq!((&header.encode()[..], Header::decode(&encoded)), (&encoded[..], Some(header)));
 
         for (descriptor, encoded) in [

@@ -22,6 +22,7 @@ mod execution;
 mod layout;
 mod limits;
 pub mod memory;
+mod migrations;
 mod native;
 mod quickjs;
 mod random;

@@ -31,13 +31,23 @@ pub struct Arguments {
     /// The TypeScript module whose default export is the root class.
     #[arg(value_name = "APP.ts")]
     entry_path: PathBuf,
+    /// Only report whether the cluster would accept the deploy.
+    #[arg(long = "check")]
+    is_check: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
-pub async fn run(Arguments { entry_path, cluster }: Arguments) -> anyhow::Result<()> {
+pub async fn run(Arguments { entry_path, is_check, cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
     let application = build_application(&vatline_compiler::compile_file(&entry_path)?)?;
+    if is_check {
+        let version = client.with_timeout(DEPLOY_TIMEOUT).check_deploy(application).await.map_err(explain_error)?;
+        if cluster.is_json {
+            return print_json(&json!({"version": version}));
+        }
+        return print_line(format!("The cluster would accept this as version {version}. Nothing was deployed."));
+    }
     let reply = deploy_application(&client, application, &cluster.directory).await?;
     let root = format_token(&reply.root);
     if cluster.is_json {
@@ -71,7 +81,9 @@ pub async fn deploy_application(
     }
     if !reply.orphaned_classes.is_empty() {
         let classes = format_list(&reply.orphaned_classes, 20);
-        eprintln!("warning: objects of removed classes were created meanwhile; deploy these classes again: {classes}");
+        eprintln!(
+            "warning: objects of removed or changed classes were created meanwhile; deploy code that reads them: {classes}"
+        );
     }
     // The deploy has succeeded, and the token is printed too.
     write_root_token(cluster_directory, &reply.root).unwrap_or_else(|error| eprintln!("warning: {error:#}"));

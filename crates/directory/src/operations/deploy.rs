@@ -56,13 +56,12 @@ enum Step {
 pub struct Deployment {
     application: Application,
     root_object: ObjectId,
-    nonce: u64,
+    /// `None` for a check, which ends before it changes anything.
+    nonce: Option<u64>,
     /// The deploy that this one replaces.
     previous: DeployNumber,
     /// For replacing `previous`.
     plan: DeployPlan,
-    /// Whether it ends before it changes anything.
-    is_check: bool,
     /// The number of timelines at the start of the last search for objects that the new code cannot read.
     searched_timeline_count: Option<u32>,
     is_retiring: bool,
@@ -93,7 +92,7 @@ impl Deployment {
     pub fn start(
         context: &Context,
         exchanges: &mut Exchanges,
-        nonce: u64,
+        nonce: Option<u64>,
         application: Application,
         root_object: ObjectId,
     ) -> Self {
@@ -104,7 +103,6 @@ impl Deployment {
             root_object,
             nonce,
             previous: DeployNumber(0),
-            is_check: false,
             searched_timeline_count: None,
             is_retiring: false,
             step,
@@ -130,6 +128,15 @@ impl Deployment {
         };
         let root = sign_reference(context.map.deploy().expect("the deploy is in the map").root);
         Some(Ok(DeployReply { root, version: self.get_number(), unreachable_nodes, orphaned_classes }))
+    }
+
+    pub fn poll_check(
+        &mut self,
+        context: &mut Context,
+        exchanges: &mut Exchanges,
+        timelines: &impl Timelines,
+    ) -> Option<Result<DeployNumber, Failure>> {
+        Some(self.advance(context, exchanges, timelines).transpose()?.map(|_| self.get_number()))
     }
 
     fn get_number(&self) -> DeployNumber {
@@ -171,7 +178,7 @@ impl Deployment {
                 context.wake_now();
                 refuse_conflicts(&find_stored_generations(&self.plan, answers, unchecked))?;
                 match unchecked.first() {
-                    None if self.is_retiring || self.is_check => self.start_storing(context, exchanges),
+                    None if self.is_retiring || self.nonce.is_none() => self.start_storing(context, exchanges),
                     None => {
                         self.is_retiring = true;
                         self.start_class_check(context);
@@ -224,7 +231,7 @@ impl Deployment {
     }
 
     fn compare_with_previous(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> Result<(), Failure> {
-        if context.map.deploy().is_some_and(|deploy| deploy.nonce == self.nonce) {
+        if context.map.deploy().is_some_and(|deploy| Some(deploy.nonce) == self.nonce) {
             self.start_installation(context, exchanges);
             return Ok(());
         }
@@ -252,7 +259,7 @@ impl Deployment {
 
     fn start_installation(&mut self, context: &Context, exchanges: &mut Exchanges) {
         // A copy of this request on another node may have been the one that was stored.
-        if let Some(deploy) = context.map.deploy().filter(|deploy| deploy.nonce == self.nonce) {
+        if let Some(deploy) = context.map.deploy().filter(|deploy| Some(deploy.nonce) == self.nonce) {
             self.previous = DeployNumber(deploy.number.0 - 1);
         }
         let nodes = context.map.get_nodes();
@@ -262,11 +269,11 @@ impl Deployment {
     }
 
     fn start_storing(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
-        if self.is_check {
+        let Some(nonce) = self.nonce else {
             self.step = Step::Accepted;
             return context.wake_now();
-        }
-        let Self { previous, searched_timeline_count, nonce, root_object, .. } = *self;
+        };
+        let Self { previous, searched_timeline_count, root_object, .. } = *self;
         let command = Command::Deploy {
             previous,
             searched_timeline_count,

@@ -35,6 +35,7 @@ enum Operation {
     Status(ExchangeId),
     Locate(Locator),
     Deploy(Box<Deployment>),
+    DeployCheck(Box<Deployment>),
     /// A command whose reply is a `Progress`.
     Command(ExchangeId),
     /// Waits until the cache is current.
@@ -82,9 +83,20 @@ impl Operations {
                     if context.map.timeline_count() == 0 { self.seeds.clone() } else { context.map.get_nodes() };
                 Operation::Status(exchanges.start_survey(context, nodes, Question::Status, STATUS_TIMEOUT))
             }
-            DirectoryRequest::Deploy { id, application } => {
-                Operation::Deploy(Box::new(Deployment::start(context, exchanges, id, application, self.root_object)))
-            }
+            DirectoryRequest::Deploy { id, application } => Operation::Deploy(Box::new(Deployment::start(
+                context,
+                exchanges,
+                Some(id),
+                application,
+                self.root_object,
+            ))),
+            DirectoryRequest::CheckDeploy { application } => Operation::DeployCheck(Box::new(Deployment::start(
+                context,
+                exchanges,
+                None,
+                application,
+                self.root_object,
+            ))),
             DirectoryRequest::ReadCatalog { first_timeline, is_cached: false } => {
                 Operation::Catalog(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT), first_timeline)
             }
@@ -117,6 +129,9 @@ impl Operations {
                 Operation::Locate(locator) => locator.poll(context, exchanges, timelines).map(encode_result),
                 Operation::Deploy(deployment) => {
                     deployment.poll(context, exchanges, timelines, &self.sign_reference).map(encode_result)
+                }
+                Operation::DeployCheck(deployment) => {
+                    deployment.poll_check(context, exchanges, timelines).map(encode_result)
                 }
                 Operation::Catalog(id, first_timeline) => exchanges
                     .take_reply(context, *id)

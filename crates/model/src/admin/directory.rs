@@ -25,6 +25,8 @@ pub enum DirectoryRequest {
     /// Answered with a [`DeployReply`] when every reachable node has the code. A request with the `id` of the latest
     /// deploy is a repeat, and creates no version; so each deploy needs a new `id`, best a random one.
     Deploy { id: u64, application: Application },
+    /// Refused as `Deploy` would be, or else answered with the [`DeployNumber`] that it would get. It changes nothing.
+    CheckDeploy { application: Application },
     /// Starts to move `timeline` to `replicas`, the first of which is its preferred leader, unless it is there or on
     /// its way. Answered with a [`Progress`]; repeat the request until that is complete.
     MoveTimeline { timeline: TimelineId, replicas: Vec<NodeId> },
@@ -98,8 +100,8 @@ pub struct DeployReply {
     pub version: DeployNumber,
     /// Nodes that did not confirm. They install the code when they return.
     pub unreachable_nodes: Vec<NodeId>,
-    /// Dropped classes whose first objects were created while the deploy was in progress. Those objects are intact,
-    /// and unusable until their class is deployed again.
+    /// Dropped or changed classes whose first objects were created while the deploy was in progress. Those objects are intact,
+    /// and unusable until code that can read them is deployed again.
     pub orphaned_classes: Vec<String>,
 }
 

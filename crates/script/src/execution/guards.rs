@@ -4,7 +4,7 @@
 
 use std::slice;
 
-use vatline_bundle::{Guard, GuardId, Method, Parameter};
+use vatline_bundle::{Guard, GuardId, Method, Parameter, ValueType};
 use vatline_model::ErrorCode;
 
 use super::Runner;
@@ -44,10 +44,25 @@ impl Mismatch {
 
 type Check = Result<(), Mismatch>;
 
+/// Checks values against the guards of one table.
+struct Checker<'a, 'b> {
+    runner: &'a Runner<'b>,
+    guards: &'a [Guard],
+}
+
 impl Runner<'_> {
+    /// Returns whether `value` has the declared type of a field.
+    pub(super) fn has_type(&self, value: &Value, expected: &ValueType) -> JsResult<bool> {
+        match (Checker { runner: self, guards: &expected.0 }).check_value(ValueType::ROOT, value) {
+            Err(Mismatch::Thrown) => Err(Thrown),
+            result => Ok(result.is_ok()),
+        }
+    }
+
     pub(super) fn check_arguments(&self, class: &Class, method: &Method, arguments: &[Value]) -> JsResult<()> {
+        let checker = Checker { runner: self, guards: &self.application.bundle.guards };
         let check_parameter = |parameter: &Parameter, value: &Value| {
-            self.check_value(parameter.guard, value).map_err(|mismatch| {
+            checker.check_value(parameter.guard, value).map_err(|mismatch| {
                 self.fail_on_mismatch(mismatch.within(|| format!("{}.{}: {}", class.name, method.name, parameter.name)))
             })
         };
@@ -90,9 +105,11 @@ impl Runner<'_> {
             _ => self.fail(ErrorCode::InvalidArgument, message),
         }
     }
+}
 
+impl Checker<'_, '_> {
     fn check_value(&self, id: GuardId, value: &Value) -> Check {
-        let is_valid = match (self.application.bundle.get_guard(id), value.get_kind()) {
+        let is_valid = match (&self.guards[id.0 as usize], value.get_kind()) {
             (Guard::Any, _)
             | (Guard::Undefined, Kind::Undefined)
             | (Guard::Null, Kind::Null)
@@ -107,7 +124,7 @@ impl Runner<'_> {
             (Guard::NumberLiteral(expected), Kind::Number(actual)) => *expected == actual,
             (Guard::StringLiteral(expected), Kind::String) => value.with_text(|text| text == expected.as_bytes())?,
             (Guard::Reference { classes, .. }, Kind::Host(_)) => {
-                self.tables.get_reference(value).is_some_and(|reference| classes.contains(&reference.class))
+                self.runner.tables.get_reference(value).is_some_and(|reference| classes.contains(&reference.class))
             }
             (Guard::Union(members), _) => return self.check_union(id, members, value),
             (Guard::Array(element), Kind::Array) => return self.check_elements(value, 0, |_| Some(*element)),
@@ -129,7 +146,7 @@ impl Runner<'_> {
     }
 
     fn list_contents(&self, collection: &Value) -> JsResult<Value> {
-        self.application.helpers.list_contents.apply(slice::from_ref(collection))
+        self.runner.application.helpers.list_contents.apply(slice::from_ref(collection))
     }
 
     /// Reports the mismatch inside the only member of the right container type, or else the union itself.
@@ -141,8 +158,8 @@ impl Runner<'_> {
                 Err(mismatch @ Mismatch::Found { .. }) => {
                     (nested_mismatch, nested_count) = (Some(mismatch), nested_count + 1);
                     // Nested unions can take exponential time.
-                    self.context.budget().check_clock();
-                    self.context.check_interrupt()?;
+                    self.runner.context.budget().check_clock();
+                    self.runner.context.check_interrupt()?;
                 }
                 result => return result,
             }
@@ -165,14 +182,14 @@ impl Runner<'_> {
     fn check_properties(&self, object: &Value, properties: &[(String, GuardId)], rest: Option<GuardId>) -> Check {
         let mut other_keys = object.list_keys()?;
         for (name, guard) in properties {
-            let key = self.context.new_atom(name)?;
+            let key = self.runner.context.new_atom(name)?;
             other_keys.retain(|other| other.as_atom().get_id() != key.as_atom().get_id());
-            let value = object.get_own(key.as_atom())?.unwrap_or_else(|| self.context.new_undefined());
+            let value = object.get_own(key.as_atom())?.unwrap_or_else(|| self.runner.context.new_undefined());
             self.check_value(*guard, &value).map_err(|mismatch| mismatch.within(|| format!(".{name}")))?;
         }
         for key in &other_keys {
             let result = self.check_member(rest, &object.get(key.as_atom())?);
-            result.map_err(|mismatch| mismatch.within(|| format!(".{}", self.describe_key(key.as_atom()))))?;
+            result.map_err(|mismatch| mismatch.within(|| format!(".{}", self.runner.describe_key(key.as_atom()))))?;
         }
         Ok(())
     }

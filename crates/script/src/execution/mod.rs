@@ -25,6 +25,7 @@ mod scheduler;
 mod speculation;
 mod tables;
 mod unawaited;
+mod upgrades;
 
 use std::{
     cell::{Cell, RefCell, RefMut},

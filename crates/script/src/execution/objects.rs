@@ -1,4 +1,4 @@
-//! The life cycle of an object: creation, loading, upgrade and destruction.
+//! The life cycle of an object: creation, loading and destruction.
 
 use std::{
     cell::{Cell, RefCell},
@@ -33,8 +33,8 @@ pub struct Instance {
     pub fields: RefCell<Vec<Field>>,
     pub is_new: bool,
     pub is_destroyed: Cell<bool>,
-    /// The stored version, while the object needs an upgrade that has not begun.
-    outdated_version: Cell<Option<u32>>,
+    /// As the turn has it.
+    pub header: Cell<Header>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,12 +62,8 @@ impl Runner<'_> {
             let message = format!("the class of object={} is not in the deployed application", target.object);
             self.fail_unless_outdated(ErrorCode::MethodNotAllowed, message)
         })?;
-        let instance = self.add_instance(class_index, target.object, row, false)?;
+        let instance = self.add_instance(class_index, target.object, row, Some(header))?;
         self.context.budget().credit_object();
-        let current = &self.get_class(&instance).header;
-        if header.version < current.version || header.initializer_hash != current.initializer_hash {
-            instance.outdated_version.set(Some(header.version));
-        }
         Ok(instance)
     }
 
@@ -86,7 +82,7 @@ impl Runner<'_> {
         class_index: usize,
         object: ObjectId,
         row: RowAddress,
-        is_new: bool,
+        stored_header: Option<Header>,
     ) -> JsResult<Rc<Instance>> {
         let class = &self.application.classes[class_index];
         let index = self.tables.instances.borrow().len();
@@ -97,42 +93,13 @@ impl Runner<'_> {
             value: self.new_host_object(&class.prototype, Handle::Instance(index))?,
             row,
             fields: RefCell::new(Vec::with_capacity(class.fields.len().min(MAX_INITIAL_FIELD_CAPACITY))),
-            is_new,
+            is_new: stored_header.is_none(),
             is_destroyed: Cell::new(false),
-            outdated_version: Cell::new(None),
+            header: Cell::new(stored_header.unwrap_or(class.header)),
         });
         self.tables.instances.borrow_mut().push(instance.clone());
         self.tables.instance_indexes.borrow_mut().insert((instance.row.timeline, object), index);
         Ok(instance)
-    }
-
-    /// Upgrades an outdated object, unless that has begun already: a migration can cause calls of its own object.
-    /// Returns whether the upgrade ran.
-    pub(super) fn upgrade_object(&self, instance: &Rc<Instance>) -> Step<bool> {
-        let Some(stored_version) = instance.outdated_version.take() else { return Ok(false) };
-        self.run_frame(instance.clone(), Purpose::Upgrade, |_| self.start_upgrade(instance, stored_version))?;
-        Ok(true)
-    }
-
-    /// Initializes the fields that the object lacks, and returns the result of `migrate`.
-    fn start_upgrade(&self, instance: &Rc<Instance>, stored_version: u32) -> JsResult<Value> {
-        let class = self.get_class(instance);
-        // The version never decreases, so that no migration runs twice.
-        let header = Header { version: class.header.version.max(stored_version), ..class.header };
-        self.write_cell(&instance.row, HEADER_COLUMN, Some(header.encode()))?;
-        for name in &class.fields {
-            if let Some(initializer) = &name.initializer
-                && self.get_field(instance, name.atom.as_atom())?.is_none()
-            {
-                self.define_field(instance, name.atom.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
-            }
-        }
-        match &class.migrate {
-            Some(migrate) if stored_version < class.header.version => {
-                migrate.call(&instance.value, &[self.new_integer(stored_version.into())])
-            }
-            _ => Ok(self.context.new_undefined()),
-        }
     }
 
     /// Implements `create(constructor, arguments, placement)`.
@@ -204,7 +171,7 @@ impl Runner<'_> {
         } else if self.turn().read_cell(&row, HEADER_COLUMN)?.is_some() {
             return Ok(None);
         }
-        let instance = self.add_instance(class_index, object, row, true)?;
+        let instance = self.add_instance(class_index, object, row, None)?;
         self.write_cell(&instance.row, HEADER_COLUMN, Some(self.get_class(&instance).header.encode()))?;
         self.add_to_class_count(&instance, 1);
         Ok(Some(instance))
@@ -272,9 +239,9 @@ impl Runner<'_> {
         self.charge_write(3 * instance.row.key.len())
     }
 
-    fn add_to_class_count(&self, instance: &Instance, delta: i64) {
+    pub(super) fn add_to_class_count(&self, instance: &Instance, delta: i64) {
         let row = RowAddress { timeline: instance.row.timeline, key: Key::new(KeySpace::ClassCount) };
-        let column = self.get_class(instance).name.as_bytes();
-        self.turn().add_to_cell(&row, column, delta, None).expect("an addition without bounds cannot fail");
+        let column = instance.header.get().generation.format_count_column(&self.get_class(instance).name);
+        self.turn().add_to_cell(&row, column.as_bytes(), delta, None).expect("an addition without bounds cannot fail");
     }
 }

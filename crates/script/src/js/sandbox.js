@@ -10,6 +10,7 @@ import { host } from "vatline:host";
 
 export { findVariant, forwardSettlement, joinPromises, runScheduler, ticket } from "vatline:blocking";
 export { describeType, formatValue, referencePrototype } from "vatline:console";
+export { runMigrations } from "vatline:migrations";
 export { harden };
 
 export const counterPrototype = api.Counter.prototype;

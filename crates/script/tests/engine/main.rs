@@ -3,6 +3,7 @@
 mod blocking;
 mod calls;
 mod collections;
+mod deploys;
 mod facets;
 mod fetches;
 mod fields;

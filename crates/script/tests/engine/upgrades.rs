@@ -23,7 +23,7 @@ const SECOND: &str = "export default class Root extends Persistent {
 const MIGRATED: &str = "[5, 10, 10, 8, [1]]";
 
 #[test]
-fn migration_runs_once_after_initializers_and_in_memory_for_a_query() {
+fn migration_runs_once_after_initializers_also_for_a_query() {
     let mut harness = Harness::new(FIRST);
     let other = harness.call("make", &[]).unwrap();
     harness.deploy(SECOND);

@@ -1,0 +1,109 @@
+//! Upgrades an object that an earlier deploy wrote: runs the initializers of its new fields, and then its migrations.
+//!
+//! A query upgrades objects in memory only to find all that it needs. Its result is discarded, because an upgrade can
+//! depend on the time, on random numbers and on other objects. It runs again when the upgrades have committed.
+
+use std::rc::Rc;
+
+use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, format_field_name};
+use vatline_model::ErrorCode;
+
+use super::{Runner, Step, objects::Instance, scheduler::Purpose};
+use crate::{
+    application::Class,
+    layout::{Descriptor, HEADER_COLUMN, Header},
+    migrations::Upgrade,
+    quickjs::{JsResult, Value},
+};
+
+impl<'a> Runner<'a> {
+    /// Upgrades an outdated object, unless that has begun already: a migration can cause calls of its own object.
+    /// Returns whether the upgrade ran.
+    #[inline]
+    pub(super) fn upgrade_object(&self, instance: &Rc<Instance>) -> Step<bool> {
+        let is_current = instance.header.get().has_same_shape(&self.get_class(instance).header);
+        if is_current { Ok(false) } else { self.upgrade_outdated_object(instance) }
+    }
+
+    #[cold]
+    fn upgrade_outdated_object(&self, instance: &Rc<Instance>) -> Step<bool> {
+        let (class, stored) = (self.get_class(instance), instance.header.get());
+        let upgrade = self.plan_upgrade(class, &stored)?;
+        if stored.has_same_shape(&upgrade.header) {
+            return Ok(false);
+        }
+        let is_moving = stored.generation != upgrade.header.generation;
+        if is_moving {
+            self.add_to_class_count(instance, -1);
+        }
+        instance.header.set(upgrade.header);
+        if is_moving {
+            self.add_to_class_count(instance, 1);
+        }
+        self.write_cell(&instance.row, HEADER_COLUMN, Some(upgrade.header.encode()))?;
+        self.run_frame(instance.clone(), Purpose::Upgrade, |_| self.start_upgrade(instance, &upgrade))?;
+        let fields = &self.application.bundle.schema.declarations[instance.class_index].fields;
+        for field in fields.iter().filter(|field| upgrade.converts_field(field) && !instance.is_destroyed.get()) {
+            self.verify_conversion(instance, field, stored.version)?;
+        }
+        Ok(true)
+    }
+
+    fn plan_upgrade(&self, class: &'a Class, stored: &Header) -> JsResult<Upgrade<'a>> {
+        class.generations.plan_upgrade(stored, &class.header).ok_or_else(|| {
+            let message = format!(
+                "deploy={} created this {} while another deploy changed the class; deploy code that can read or migrate it",
+                stored.deploy, class.name
+            );
+            self.fail_unless_outdated(ErrorCode::MethodNotAllowed, message)
+        })
+    }
+
+    /// Initializes the fields that the object lacks, and returns the promise of its migrations.
+    fn start_upgrade(&self, instance: &Rc<Instance>, upgrade: &Upgrade) -> JsResult<Value> {
+        for name in &self.get_class(instance).fields {
+            if let Some(initializer) = &name.initializer
+                && self.get_field(instance, name.atom.as_atom())?.is_none()
+            {
+                self.define_field(instance, name.atom.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
+            }
+        }
+        let steps = upgrade.steps.iter().filter_map(|&(class, from_version)| {
+            let migrate = self.application.get_class(class)?.migrate.clone()?;
+            Some(self.context.new_array([migrate, self.new_integer(from_version.into())]))
+        });
+        let steps = self.context.new_array(steps.collect::<JsResult<Vec<_>>>()?)?;
+        self.application.helpers.run_migrations.apply(&[instance.value.clone(), steps])
+    }
+
+    /// The deploy only saw that a migration uses `field`. This fails unless the field now matches its declaration.
+    fn verify_conversion(&self, instance: &Rc<Instance>, field: &FieldShape, stored_version: u32) -> JsResult<()> {
+        let value = self.get_field(instance, self.context.new_atom(&field.name)?.as_atom())?;
+        let value = value.unwrap_or_else(|| self.context.new_undefined());
+        let name = format!("{}.{}", self.get_class(instance).name, format_field_name(&field.name));
+        let matches_bound = |declared: &Bound, stored: Option<i64>| match *declared {
+            Bound::Absent => stored.is_none(),
+            Bound::Constant(bound) => stored == Some(bound as i64),
+            Bound::Computed | Bound::Unknown => true,
+        };
+        let is_converted =
+            match (&field.content, self.tables.get_attachment(&value).map(|attachment| attachment.descriptor)) {
+                (Content::Value(expected), None) => {
+                    self.has_type(&self.copy_value(&value, &|| name.clone())?, expected)?
+                }
+                (Content::Counter { min, max }, Some(Descriptor::Counter { min: stored_min, max: stored_max })) => {
+                    matches_bound(min, stored_min) && matches_bound(max, stored_max)
+                }
+                (Content::Map { .. }, Some(Descriptor::Map(_))) | (Content::List(_), Some(Descriptor::List(_))) => true,
+                _ => value.is_undefined() && field.origin == FieldOrigin::None,
+            };
+        if is_converted {
+            return Ok(());
+        }
+        let message = format!(
+            "{name} does not have the type {} after the migration from version {stored_version}; convert it in `migrate`",
+            field.content
+        );
+        Err(self.fail(ErrorCode::InvalidValue, message))
+    }
+}

@@ -1,0 +1,304 @@
+//! Sequences of deploys, each compared with the stored objects as the directory does it.
+
+use vatline_bundle::DeployPlan;
+use vatline_model::{
+    DeployNumber, Engine, ErrorCode, KeySpace, Lane, Reference, admin::directory::Application, decode_counter,
+};
+use vatline_script::ScriptEngine;
+
+use crate::harness::*;
+
+const ROOT: &str = "export default class Root extends Persistent { make() { return create(Item, []); } }";
+
+struct Cluster {
+    harness: Harness,
+    deployed: Option<Application>,
+}
+
+/// Returns the source of the class `Item`.
+fn format_item(members: &str) -> String {
+    format!("export class Item extends Persistent {{ {members}\n read() {{ return {{ ...this }}; }} }}")
+}
+
+impl Cluster {
+    fn new(classes: &str) -> Self {
+        let mut cluster = Self { harness: Harness::new(&format!("{classes}\n{ROOT}")), deployed: None };
+        cluster.deploy(classes);
+        cluster
+    }
+
+    fn plan_deploy(&self, classes: &str) -> Result<DeployPlan, String> {
+        let number = DeployNumber(self.harness.engine.get_deploy().0 + 1);
+        let mut application = compile_source(&format!("{classes}\n{ROOT}")).to_application();
+        let mut engine = ScriptEngine::new(Lane::Background);
+        engine.install_deploy(number, &application.bundle).unwrap();
+        application.classes = engine.list_classes();
+        DeployPlan::new(&application, self.deployed.as_ref(), number).map_err(|error| error.to_string())
+    }
+
+    fn install_plan(&mut self, plan: DeployPlan) {
+        let engine = &mut self.harness.engine;
+        engine.install_deploy(DeployNumber(engine.get_deploy().0 + 1), &plan.application.bundle).unwrap();
+        self.deployed = Some(plan.application);
+    }
+
+    fn try_deploy(&mut self, classes: &str) -> Result<(), String> {
+        let plan = self.plan_deploy(classes)?;
+        let has_objects = |column: &str| {
+            let mut rows =
+                self.harness.store.rows.iter().filter(|(address, _)| address.key.is_in(KeySpace::ClassCount));
+            rows.any(|(_, row)| decode_counter(row.get_column(column.as_bytes())) > 0)
+        };
+        match plan.unreadable_generations.iter().find(|generation| has_objects(&generation.count_column)) {
+            Some(generation) => return Err(generation.conflicts.join("\n")),
+            None => self.install_plan(plan),
+        }
+        Ok(())
+    }
+
+    #[track_caller]
+    fn deploy(&mut self, classes: &str) {
+        self.try_deploy(classes).unwrap();
+    }
+
+    #[track_caller]
+    fn expect_refusal(&mut self, classes: &str, expected: &str) {
+        let result = self.try_deploy(classes);
+        assert!(result.as_ref().is_err_and(|message| message.contains(expected)), "{classes}\ngave {result:?}");
+    }
+
+    fn create_item(&mut self) -> Reference {
+        self.harness.call_for_reference("make", &[])
+    }
+
+    #[track_caller]
+    fn expect_fields(&mut self, item: Reference, expected_json: &str) {
+        expect_json(self.harness.call_on(item, "read", &[]), expected_json);
+    }
+}
+
+/// Returns a cluster with one object of an `Item` that has `members`.
+fn store_item(members: &str) -> (Cluster, Reference) {
+    let mut cluster = Cluster::new(&format_item(members));
+    let item = cluster.create_item();
+    (cluster, item)
+}
+
+#[test]
+fn a_change_that_would_misread_objects_is_refused_only_if_there_are_objects() {
+    for (old_members, new_members, expected) in [
+        ("sold = false;", "isSold = false;", "removes Item.sold and adds Item.isSold"),
+        ("sold = false;", "#sold = false;", "removes Item.sold and adds Item.#sold"),
+        ("", "fee: number; constructor() { super(); this.fee = 1; }", "Item.fee is new and has no initializer"),
+        ("", "constructor() { super(); this.fee = 1; }", "Item.fee is new"),
+        ("", "constructor(public fee: number) { super(); }", "set `static version = 2` in Item, and assign it"),
+        ("n = new Counter();", "n = new Counter(0, { min: 0 });", "from Counter to Counter with { min: 0 }"),
+        ("n = new Counter(0, { max: 2 * 5 });", "n = new Counter(0, { max: 20 });", "{ max: 10 } to"),
+        (
+            "n = new Counter();",
+            "n: Counter; constructor(max = 1) { super(); this.n = new Counter(0, { max }); }",
+            "computed",
+        ),
+        ("n = 0;", "n = new Counter();", "from number to Counter"),
+        ("n = 0;", "n = 0n;", "Item.n changes from number to bigint"),
+        ("n = Date.now();", "n = new Date();", "from number to Date"),
+        ("n?: number;", "n: number; constructor() { super(); this.n = 1; }", "from number | undefined to number"),
+        ("state: 'a' | 'b' = 'a';", "state: 'a' | 'c' = 'a';", "Item.state changes"),
+        ("terms = { rate: 1 };", "terms = { rate: 1, cap: 2 };", "Item.terms changes"),
+        ("terms: { sold?: true }[] = [];", "terms: { isSold?: true }[] = [];", "Item.terms changes"),
+        ("pair: [number] = [1];", "pair: [number, number] = [1, 2];", "Item.pair changes"),
+        ("owner?: Ref<Item>;", "owner?: Ref<Root>;", "Item.owner changes"),
+        ("m = new Map<string, number>();", "m = new Map<number, number>();", "Item.m changes"),
+        ("m = new PersistentMap<string, number>();", "m = new PersistentMap<string, bigint>();", "convert its entries"),
+        ("m = new PersistentList<number>();", "m = new PersistentMap<number, number>();", "Item.m changes"),
+        ("a = 1;", "a = 1; b = 0; migrate() { this.b = this.a; }", "does not set it in the objects of version 1"),
+        ("a = 1;", "static version = 2; b = 1; migrate() {}", "copy or delete the removed field in Item.migrate"),
+        ("static version = 2; a = 1;", "static version = 2; a = 1; migrate() { this.a *= 2; }", "Item.migrate is new"),
+        (
+            "static version = 2; a = 1; migrate(from: number) { if (from < 2) this.a = 2; }",
+            "static version = 3; b = 1; migrate(from: number) { if (from < 2) this.b = 2; }",
+            "removes Item.a and adds Item.b",
+        ),
+    ] {
+        store_item(old_members).0.expect_refusal(&format_item(new_members), expected);
+        Cluster::new(&format_item(old_members)).deploy(&format_item(new_members));
+    }
+}
+
+#[test]
+fn a_change_that_reads_objects_correctly_is_accepted() {
+    let tree = "type Tree = { children: Tree[] };";
+    let convert = "function convert(item: any) { item.n = BigInt(item.n); }";
+    for (old_members, new_members) in [
+        ("a = 1; b = 2;", "a = 1;"),
+        ("a = 1;", "a = 2; b = 2; c?: string; d!: number; constructor(public e = 1, public f?: number) { super(); }"),
+        ("n = 0;", "n: number | string | null = null;"),
+        ("n?: number;", "n = 0;"),
+        ("list = [];", "list: string[] = [];"),
+        ("state: 'a' | 'b' = 'a';", "state: string = 'a';"),
+        ("terms = { rate: 1 };", "terms: { rate: number; cap?: number } = { rate: 1 };"),
+        ("tree?: Tree;", "tree?: { children: Tree[]; label?: string };"),
+        ("n = new Counter(0, { min: -1000 });", "n: Counter = new Counter(5, { min: -1e3, max: Infinity });"),
+        ("n = 0;", "static version = 2; n = 0n; migrate() { this.#convert(); } #convert() { convert(this); }"),
+    ] {
+        let mut cluster = Cluster::new(&format!("{tree} {}", format_item(old_members)));
+        cluster.create_item();
+        cluster.deploy(&format!("{tree} {convert} {}", format_item(new_members)));
+    }
+}
+
+#[test]
+fn every_shape_that_objects_may_have_is_compared() {
+    let (mut cluster, item) = store_item("sold = true;");
+    cluster.deploy(&format_item(""));
+    cluster.expect_refusal(&format_item("isSold = false;"), "removes Item.sold and adds Item.isSold");
+    cluster.deploy(&format_item("static version = 2; migrate() {}"));
+    cluster.expect_fields(item, r#"{"sold": true}"#);
+    cluster.expect_refusal(&format_item("static version = 2; sold = 0; migrate() {}"), "from boolean to number");
+}
+
+#[test]
+fn a_migration_can_be_removed_once_no_object_needs_it() {
+    let (mut cluster, item) = store_item("price = 5;");
+    cluster.deploy(&format_item("static version = 2; price = 0; migrate() { this.price *= 10; }"));
+    let without_migration = format_item("static version = 2; price = 0;");
+    let without_step = format_item("static version = 3; price = 0; fee = 0; migrate() { this.fee = 1; }");
+    cluster.expect_refusal(&without_migration, "removes the migration of Item to version 2");
+    cluster.expect_refusal(&without_step, "Item.migrate no longer sets Item.price");
+    cluster.expect_fields(item, r#"{"price": 50}"#);
+    cluster.deploy(&without_migration);
+    cluster.deploy(&without_step);
+    cluster.expect_fields(item, r#"{"price": 50, "fee": 1}"#);
+}
+
+#[test]
+fn each_object_migrates_once_through_rollbacks() {
+    let first = "cents = 5;";
+    let second = "cents = 5; mills = 0; migrate(from: number) { if (from < 2) this.mills += this.cents * 10; }";
+    let third = "cents = 5; mills = 0; fee = 0;
+        migrate(from: number) { if (from < 2) this.mills += this.cents * 10; if (from < 3) this.fee++; }";
+    let format_version = |version, members| format_item(&format!("static version = {version}; {members}"));
+    let (mut cluster, migrated) = store_item(first);
+    let [called, untouched] = [(); 2].map(|()| cluster.create_item());
+    cluster.deploy(&format_version(2, second));
+    cluster.expect_fields(migrated, r#"{"cents": 5, "mills": 50}"#);
+
+    cluster.expect_refusal(&format_item(first), "lowers Item.version from 2 to 1");
+    cluster.deploy(&format_version(2, first));
+    cluster.deploy(&format_version(2, "cents = 5; getCents() { return this.cents; }"));
+    cluster.expect_fields(called, r#"{"cents": 5}"#);
+    cluster.expect_fields(migrated, r#"{"cents": 5, "mills": 50}"#);
+    let created = cluster.create_item();
+
+    cluster.deploy(&format_version(2, second));
+    cluster.expect_fields(called, r#"{"cents": 5, "mills": 50}"#);
+    cluster.deploy(&format_version(3, third));
+    cluster.expect_fields(migrated, r#"{"cents": 5, "mills": 50, "fee": 1}"#);
+    cluster.deploy(&format_version(3, second));
+    cluster.expect_fields(created, r#"{"cents": 5, "mills": 50}"#);
+    cluster.deploy(&format_version(3, third));
+    for item in [migrated, called, untouched, created] {
+        cluster.expect_fields(item, r#"{"cents": 5, "mills": 50, "fee": 1}"#);
+    }
+}
+
+#[test]
+fn a_rollback_that_cannot_read_migrated_objects_must_convert_them_back() {
+    let (mut cluster, item) = store_item("cents = 5;");
+    let untouched = cluster.create_item();
+    cluster.deploy(&format_item(
+        "static version = 2; mills = 0; migrate() { this.mills = this.cents * 10; delete this.cents; }",
+    ));
+    cluster.expect_fields(item, r#"{"mills": 50}"#);
+    cluster.expect_refusal(&format_item("static version = 2; cents = 0;"), "removes Item.mills and adds Item.cents");
+    cluster.deploy(&format_item(
+        "static version = 3; cents = 0;
+         migrate(from: number) { if (from === 2) { this.cents = this.mills / 10; delete this.mills; } }",
+    ));
+    [item, untouched].into_iter().for_each(|item| cluster.expect_fields(item, r#"{"cents": 5}"#));
+}
+
+fn format_hierarchy(base_members: &str, item_members: &str) -> String {
+    format!(
+        "class Base extends Persistent {{ steps: string[] = []; read() {{ return this.steps; }} {base_members} }}
+         class Item extends Base {{ {item_members} }}"
+    )
+}
+
+#[test]
+fn each_class_of_a_hierarchy_migrates_once_with_its_own_version() {
+    let base = |version| {
+        format!(
+            "static version = {version}; async migrate(from) {{ await getRef(this).read(); this.steps.push('Base ' + from); }}"
+        )
+    };
+    let item = |version| {
+        format!(
+            "static version = {version}; async migrate(from) {{ await super.migrate?.(from); this.steps.push('Item ' + from); }}"
+        )
+    };
+    let mut cluster = Cluster::new(&format_hierarchy("", &item(2)));
+    let [eager, lazy] = [(); 2].map(|()| cluster.create_item());
+    cluster.deploy(&format_hierarchy(&base(2), &item(2)));
+    cluster.expect_fields(eager, r#"["Base 1"]"#);
+    cluster.deploy(&format_hierarchy(&base(2), &item(3)));
+    cluster.expect_fields(eager, r#"["Base 1", "Item 2"]"#);
+    cluster.expect_fields(lazy, r#"["Base 1", "Item 2"]"#);
+}
+
+#[test]
+fn an_inherited_version_or_migration_runs_once() {
+    let (version, migrate) = ("static version = 2;", "migrate(from) { this.steps.push('from ' + from); }");
+    for (base_members, item_members) in
+        [(version, migrate), (migrate, version), (&format!("{version} {migrate}"), version)]
+    {
+        let mut cluster = Cluster::new(&format_hierarchy("", ""));
+        let item = cluster.create_item();
+        cluster.deploy(&format_hierarchy(base_members, item_members));
+        cluster.expect_fields(item, r#"["from 1"]"#);
+    }
+}
+
+#[test]
+fn a_new_base_class_with_a_migration_needs_a_migration_of_the_subclass() {
+    let (mut cluster, item) = store_item("");
+    let base = "static version = 2; migrate() { throw new Error('the object never had version 1 of Base'); }";
+    cluster.expect_refusal(&format_hierarchy(base, ""), "Item has the new base class Base");
+    cluster.deploy(&format_hierarchy(base, "static version = 2; migrate() { this.steps.push('Item'); }"));
+    cluster.expect_fields(item, r#"["Item"]"#);
+}
+
+#[test]
+fn a_migration_that_does_not_convert_its_field_aborts_until_it_is_corrected() {
+    for (old_field, new_field, correction) in [
+        ("n = new Counter();", "n = new Counter(0, { min: 0 });", "new Counter(await this.n.get(), { min: 0 })"),
+        ("n = [1];", "n = [1n];", "this.n.map(BigInt)"),
+        ("", "n: number; constructor() { super(); this.n = 1; }", "1"),
+    ] {
+        let format_source = |value| {
+            format_item(&format!(
+                "static version = 2; {new_field} async migrate() {{ this.n = {value}; }} touch() {{}}"
+            ))
+        };
+        let (mut cluster, item) = store_item(old_field);
+        cluster.deploy(&format_source("this.n"));
+        expect_failure(
+            cluster.harness.call_on(item, "touch", &[]),
+            ErrorCode::InvalidValue,
+            "Item.n does not have the type",
+        );
+        cluster.deploy(&format_source(correction));
+        cluster.harness.call_on(item, "touch", &[]).unwrap();
+    }
+}
+
+#[test]
+fn an_object_that_escaped_the_search_is_refused_until_the_code_can_read_it() {
+    let mut cluster = Cluster::new(&format_item("sold = true;"));
+    let plan = cluster.plan_deploy(&format_item("isSold = false;")).unwrap();
+    let item = cluster.create_item();
+    cluster.install_plan(plan);
+    expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::MethodNotAllowed, "another deploy changed");
+    cluster.deploy(&format_item("sold = false;"));
+    cluster.expect_fields(item, r#"{"sold": true}"#);
+}
