@@ -7,6 +7,7 @@
 mod admission;
 mod backup;
 mod cells;
+mod channels;
 mod commit;
 mod contention;
 mod deploys;

@@ -89,6 +89,10 @@ impl Transactions {
         durability: Durability,
     ) {
         self.release_reservations(host, &mut transaction);
+        if self.is_message_unconsumed(host, &transaction) {
+            transaction.invalidate_cache();
+            return self.resume(host, transaction);
+        }
         self.abandon_job(&mut transaction);
         self.executor.resume_repeats(&transaction);
         self.executor.backlog.remove_call(&transaction);
@@ -121,6 +125,16 @@ impl Transactions {
                 }
             }
         }
+    }
+
+    /// Only the position in the root's rows lets a channel continue. The executor can learn of a commit before the root
+    /// has applied it, and an attempt in doubt can still abort.
+    fn is_message_unconsumed(&self, host: &mut Host, transaction: &Transaction) -> bool {
+        let Origin::Delivery { claim: Claim::Inbox { source, position, .. } } = transaction.origin else {
+            return false;
+        };
+        let leader = self.leaders.get(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
+        leader.is_some_and(|leader| leader.read_inbox_position(host, source) < position)
     }
 
     pub(super) fn release_reservations(&mut self, host: &mut Host, transaction: &mut Transaction) {

@@ -1,0 +1,47 @@
+//! The pace of channels: acknowledgements, and backpressure on senders.
+
+use std::time::Duration;
+
+use vatline_model::TimelineId;
+use vatline_simulator::{Simulation, cluster::Crash, workload::Step};
+
+use crate::support::*;
+
+/// Returns a send from `A` to `B`, whose handler also writes in `other_timeline`.
+fn create_cross_timeline_send(simulation: &mut Simulation, other_timeline: TimelineId) -> Step {
+    let handler = simulation.generator.create_program(vec![append(B, 1), append(other_timeline, 1)]);
+    Step::Send { sender: get_field(A, 0).object, destination: B, delay_ms: 0, handler }
+}
+
+fn count_undelivered(simulation: &Simulation) -> u64 {
+    sum_reports(simulation, None, |report| report.undelivered_message_count)
+}
+
+#[test]
+fn cross_timeline_handler_is_acknowledged_without_a_second_shipment() -> TestResult {
+    let mut simulation = start_cluster()?;
+    for expected_length in 1..=6 {
+        let send = create_cross_timeline_send(&mut simulation, C);
+        let (_, task) = simulation.submit_call(A, vec![send]);
+        expect_commit(&mut simulation, task)?;
+        simulation.run_for(Duration::from_millis(50))?;
+        assert_eq!(count_undelivered(&simulation), 0);
+        assert_eq!(get_length(&mut simulation, C, 1)?, expected_length);
+    }
+    simulation.verify()
+}
+
+#[test]
+fn cross_timeline_handlers_run_once_and_in_order_after_a_crash_at_any_step() {
+    let submit = |simulation: &mut Simulation| {
+        let steps = (0..3).map(|_| create_cross_timeline_send(simulation, C)).collect();
+        simulation.submit_call(A, steps)
+    };
+    sweep_frames(submit, |simulation, interruption| {
+        simulation.cluster.crash_node(interruption.sender, Crash::Process);
+        expect_commit(simulation, interruption.task)?;
+        simulation.run_for(TIMEOUT)?;
+        assert_eq!([get_length(simulation, B, 1)?, get_length(simulation, C, 1)?], [3, 3]);
+        Ok(())
+    });
+}
