@@ -1,6 +1,11 @@
 //! Errors that reach a client.
 
+use std::{fmt::Write, time::Duration};
+
 use serde::{Deserialize, Serialize};
+
+/// Precedes the retry hint, which ends a message so that the layout of [`Failure`] stays that of stored data.
+const RETRY_DELAY_PREFIX: &str = "; retry_after_ms=";
 
 /// The order of the variants is part of the wire and disk formats: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,5 +53,18 @@ pub struct Failure {
 impl Failure {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), stack: None }
+    }
+
+    /// Adds a hint of how long the client should wait before it sends the request again.
+    pub fn with_retry_delay(mut self, delay: Duration) -> Self {
+        write!(self.message, "{RETRY_DELAY_PREFIX}{}", delay.as_millis()).expect("a string accepts every write");
+        self
+    }
+
+    /// Returns how long an overloaded node asks the client to wait.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        let (_, delay_ms) =
+            self.message.rsplit_once(RETRY_DELAY_PREFIX).filter(|_| self.code == ErrorCode::Overloaded)?;
+        delay_ms.parse::<u32>().ok().map(|delay_ms| Duration::from_millis(delay_ms.into()))
     }
 }

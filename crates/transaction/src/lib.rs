@@ -10,6 +10,7 @@
 //! applied to them in one step.
 
 mod admin;
+mod admission;
 mod aggregation;
 mod amendment;
 mod api;
@@ -80,9 +81,9 @@ impl Transactions {
         };
         let (shared, first_task) = (Shared::new(node, settings, draw_integer()), draw_integer());
         Self {
+            executor: Executor::new(&shared.settings, first_task, random_bytes),
             shared,
             leaders: FxHashMap::default(),
-            executor: Executor::new(first_task, random_bytes),
             inputs: Inputs::default(),
             expiry: None,
             interrupted_at: None,
@@ -147,6 +148,7 @@ impl Transactions {
         if self.expiry.is_none() {
             self.expire_results(host);
         }
+        self.review_queues(host);
         self.handle_inputs(host);
         while let Some(mut timers) = self.shared.timers.pop_due(host.now.monotonic) {
             self.drain_in_groups(host, &mut timers, Self::prefetch_timers, Self::handle_timer);
@@ -156,11 +158,13 @@ impl Transactions {
         self.run_steps(host, EARLY_SLICE_TIME, scale, Self::run_queue);
         // A hot row is locked while the messages of its batch wait here.
         let time_budget = if self.shared.is_relaying { MAX_RUN_TIME / 16 } else { MAX_RUN_TIME };
-        let mut unprefetched_count = self.executor.iter_admitted().len();
+        let mut started_count = 0;
         self.run_steps(host, time_budget, scale, |this, host| {
-            if (1..=unprefetched_count).contains(&this.executor.iter_admitted().len()) {
-                this.prefetch_transactions(host);
-                unprefetched_count = this.executor.iter_admitted().len().saturating_sub(PREFETCH_GROUP_SIZE);
+            if !this.executor.has_resumed_turn() {
+                if started_count % PREFETCH_GROUP_SIZE == 0 {
+                    this.prefetch_transactions(host);
+                }
+                started_count += 1;
             }
             this.run_transaction(host)
         });
@@ -176,7 +180,8 @@ impl Transactions {
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.
     pub fn get_deadline(&self) -> Duration {
         let has_work = self.executor.has_ready_work() || !self.shared.loopback.is_empty() || !self.inputs.is_empty();
-        self.shared.timers.get_deadline().filter(|_| !has_work).unwrap_or_default()
+        let timer_deadline = self.shared.timers.get_deadline().filter(|_| !has_work).unwrap_or_default();
+        timer_deadline.min(self.executor.get_review_deadline())
     }
 
     pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, Output> {

@@ -86,7 +86,7 @@ impl Transactions {
 
     /// Starts to load the rows that the next transactions read first.
     pub(crate) fn prefetch_transactions(&self, host: &Host) {
-        let transactions = || self.executor.iter_admitted().take(PREFETCH_GROUP_SIZE);
+        let transactions = || self.executor.iter_admitted();
         let leaders = self.prefetch_leaders(transactions().map(|(target, _)| target.timeline));
         let mut rows = RowList::new();
         for (target, claim) in transactions() {

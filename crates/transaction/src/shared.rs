@@ -11,6 +11,7 @@ use vatline_model::{NodeId, Now, admin::transaction::TransactionReport, client::
 
 use crate::{
     Output, Requester, Settings,
+    admission::Backpressure,
     aggregation::Aggregation,
     clock::Clock,
     gathering::GatheredVotes,
@@ -43,6 +44,7 @@ pub(crate) struct Shared {
     pub long_query_deadline: Duration,
     pub history_bytes: usize,
     pub node_count: usize,
+    pub backpressure: Backpressure,
     pub aggregation: Aggregation,
     pub gathered_votes: GatheredVotes,
     /// The batches that an acceptor here has recently named to a member, with the time.
@@ -68,6 +70,7 @@ impl Shared {
             long_query_deadline: Duration::ZERO,
             history_bytes: 0,
             node_count: 0,
+            backpressure: Backpressure::default(),
             aggregation: Aggregation::default(),
             gathered_votes: GatheredVotes::default(),
             named_batches: BTreeMap::new(),

@@ -1,4 +1,4 @@
-//! Accepts or refuses requests and messages, and creates their transactions.
+//! Turns requests and messages into transactions.
 
 use std::{io::Read, time::Duration};
 
@@ -34,28 +34,31 @@ impl Transactions {
     pub(crate) fn handle_request(&mut self, host: &mut Host, requester: Requester, request: ClientRequest) {
         match request {
             ClientRequest::Call { kind, id, target, method, arguments, acknowledged } => {
-                let Some(epoch) = self.admit_request(host, requester, target.timeline) else { return };
-                if let Err(failure) = self.check_arrival(host, &target, &method) {
-                    return self.shared.respond(requester, ResponseBody::Refused(failure));
-                }
-                let retention = match id {
+                let timeline = target.timeline;
+                let Some(epoch) = self.require_leadership(host, requester, timeline) else { return };
+                let (retention, session) = match id {
                     TransactionId::Numbered { session, .. } if kind != CallKind::Retained => {
-                        self.acknowledge_results(host, target.timeline, session, &acknowledged);
-                        Retention::UntilAcknowledged
+                        (Retention::UntilAcknowledged, Some(session))
                     }
-                    _ => Retention::UntilExpired,
+                    _ => (Retention::UntilExpired, None),
                 };
                 let kind = if kind == CallKind::CreateRoot { InvocationKind::CreateRoot } else { InvocationKind::Call };
                 let origin =
                     Origin::Call { requester, claim: Claim::Outcome { id: OutcomeId::new(&id, &target), retention } };
-                self.start_transaction(host, epoch, Target { kind, reference: target, method, arguments }, origin);
+                let target = Target { kind, reference: target, method, arguments };
+                let transaction = self.create_transaction(host, epoch, target, origin, Duration::MAX);
+                if self.admit_transaction(host, transaction)
+                    && let Some(session) = session
+                {
+                    self.acknowledge_results(host, timeline, session, &acknowledged);
+                }
             }
             ClientRequest::Query { target, method, arguments, timeout } => {
                 let target = Target { kind: InvocationKind::Query, reference: target, method, arguments };
                 self.start_query(host, requester, target, timeout);
             }
             ClientRequest::Outcome { target, id } => {
-                let Some(epoch) = self.admit_request(host, requester, target.timeline) else { return };
+                let Some(epoch) = self.require_leadership(host, requester, target.timeline) else { return };
                 let claim = Claim::Outcome { id: OutcomeId::new(&id, &target), retention: Retention::Cancellation };
                 let target = Target {
                     kind: InvocationKind::Call,
@@ -63,8 +66,12 @@ impl Transactions {
                     method: String::new(),
                     arguments: Bytes::new(),
                 };
-                self.start_transaction(host, epoch, target, Origin::Outcome { requester, claim }).forced_failure =
+                let origin = Origin::Outcome { requester, claim };
+                let mut transaction = self.create_transaction(host, epoch, target, origin, Duration::MAX);
+                transaction.forced_failure =
                     Some(Failure::new(ErrorCode::Cancelled, "an outcome request for this id arrived before the call"));
+                // It runs no application code and ends a client's uncertainty, so it neither waits nor is refused.
+                self.advance(host, transaction);
             }
             ClientRequest::Acknowledge { timeline, session, numbers } => {
                 self.handle_acknowledgement(host, requester, timeline, session, &numbers);
@@ -91,8 +98,9 @@ impl Transactions {
             return;
         }
         if !numbers.is_empty() && self.leaders[&timeline].open_outcomes(host).has_session(session) {
-            if self.admit_request(host, requester, timeline).is_none() {
-                return;
+            if host.timelines.is_backlogged(timeline) {
+                let failure = self.describe_overload(&format!("replication of timeline {timeline} is behind"));
+                return self.shared.respond(requester, ResponseBody::Refused(failure));
             }
             self.acknowledge_results(host, timeline, session, numbers);
         }
@@ -100,18 +108,20 @@ impl Transactions {
     }
 
     pub(crate) fn start_query(&mut self, host: &mut Host, requester: Requester, target: Target, timeout: Duration) {
-        let Some(epoch) = self.admit_request(host, requester, target.reference.timeline) else { return };
+        let Some(epoch) = self.require_leadership(host, requester, target.reference.timeline) else { return };
         let timestamp = self.shared.clock.tick(host.now);
         let first_contacts = [(self.shared.node, timestamp)].into();
-        let snapshot = Box::new(Snapshot { timestamp, first_contacts, deadline: host.now.monotonic + timeout });
-        self.start_transaction(host, epoch, target, Origin::Query { requester, snapshot });
+        let snapshot = Box::new(Snapshot { timestamp, first_contacts });
+        let transaction = self.create_transaction(host, epoch, target, Origin::Query { requester, snapshot }, timeout);
+        self.admit_transaction(host, transaction);
     }
 
     /// Messages are never refused: each channel has only one running.
     pub(crate) fn start_delivery(&mut self, host: &mut Host, epoch: Epoch, (claim, message): (Claim, Message)) {
         let Message { target: reference, method, arguments, .. } = message;
         let target = Target { kind: InvocationKind::Call, reference, method, arguments };
-        self.start_transaction(host, epoch, target, Origin::Delivery { claim });
+        let transaction = self.create_transaction(host, epoch, target, Origin::Delivery { claim }, Duration::MAX);
+        self.admit_transaction(host, transaction);
     }
 
     /// Returns the epoch if this node serves `timeline`, and otherwise answers the request.
@@ -142,33 +152,6 @@ impl Transactions {
         }
     }
 
-    fn admit_request(&mut self, host: &mut Host, requester: Requester, timeline: TimelineId) -> Option<Epoch> {
-        let epoch = self.require_leadership(host, requester, timeline)?;
-        let settings = &self.shared.settings;
-        let oldest = self.executor.admitted.front();
-        let queue_delay = oldest.map_or(Duration::ZERO, |oldest| host.now.monotonic.saturating_sub(oldest.started_at));
-        let running_count = self.executor.get_running_count();
-        let reason = if queue_delay > settings.max_queue_delay {
-            format!("requests have waited for {queue_delay:?}")
-        } else if running_count >= settings.max_running_transactions {
-            format!("{running_count} transactions are running")
-        } else if self.executor.argument_bytes > settings.max_argument_bytes {
-            format!("the running transactions have argument_bytes={}", self.executor.argument_bytes)
-        } else if host.timelines.is_backlogged(timeline) {
-            format!("replication of timeline {timeline} is behind")
-        } else {
-            return Some(epoch);
-        };
-        let failure = self.describe_overload(&reason);
-        self.shared.respond(requester, ResponseBody::Refused(failure));
-        None
-    }
-
-    pub(super) fn describe_overload(&mut self, reason: &str) -> Failure {
-        self.shared.counters.overloaded_total += 1;
-        Failure::new(ErrorCode::Overloaded, format!("node {} is overloaded: {reason}", self.shared.node))
-    }
-
     fn acknowledge_results(&mut self, host: &mut Host, timeline: TimelineId, session: SessionId, numbers: &[u64]) {
         let Some(leader) = self.leaders.get_mut(&timeline).filter(|_| !numbers.is_empty()) else { return };
         for &number in numbers.iter().take(MAX_ACKNOWLEDGED_COUNT) {
@@ -177,13 +160,20 @@ impl Transactions {
         leader.request_commit(&mut self.shared, host, Urgency::Deferred);
     }
 
-    fn start_transaction(&mut self, host: &mut Host, epoch: Epoch, target: Target, origin: Origin) -> &mut Transaction {
+    fn create_transaction(
+        &mut self,
+        host: &mut Host,
+        epoch: Epoch,
+        target: Target,
+        origin: Origin,
+        timeout: Duration,
+    ) -> Box<Transaction> {
         let Target { kind, reference, method, arguments } = target;
         self.executor.argument_bytes += arguments.len();
         let mut seed = [0; 16];
         self.executor.seeds.read_exact(&mut seed).expect("the output of BLAKE3 is endless");
         let wall_time_ms = host.timelines.get_wall_time(host.now).as_millis() as u64;
-        let transaction = Transaction {
+        Box::new(Transaction {
             id: self.executor.create_task_id(),
             priority: self.shared.create_attempt_id(host.now),
             epoch,
@@ -200,6 +190,8 @@ impl Transactions {
             reserved: Vec::new(),
             exact_rows: Vec::new(),
             started_at: host.now.monotonic,
+            deadline: host.now.monotonic.saturating_add(timeout),
+            has_had_job: false,
             first_conflict_at: None,
             is_in_doubt: false,
             is_restarting: false,
@@ -209,7 +201,6 @@ impl Transactions {
             is_original: false,
             repeats: Vec::new(),
             window: None,
-        };
-        self.executor.admitted.push_back_mut(Box::new(transaction))
+        })
     }
 }

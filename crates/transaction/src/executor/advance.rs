@@ -16,23 +16,7 @@ use crate::{
 };
 
 impl Transactions {
-    /// Runs the next transaction that is ready. Returns false if there is none.
-    pub(crate) fn run_transaction(&mut self, host: &mut Host) -> bool {
-        let resumed = self.executor.resumed.pop_front().and_then(|id| self.executor.waiting.remove(&id));
-        let Some(transaction) = resumed.or_else(|| self.executor.admitted.pop_front()) else {
-            return !self.executor.resumed.is_empty();
-        };
-        self.advance(host, transaction);
-        true
-    }
-
-    fn advance(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
-        if transaction.round == 0
-            && transaction.can_be_shed()
-            && let Err(failure) = self.check_saturation(host, &transaction.invocation.method, transaction.started_at)
-        {
-            return self.refuse(host, transaction, failure);
-        }
+    pub(super) fn advance(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
         let root = transaction.get_root();
         let claim = transaction.get_claim();
         if let Some(claim) = &claim {
@@ -64,6 +48,9 @@ impl Transactions {
         }
         if let Some(failure) = transaction.forced_failure.clone() {
             return self.submit(host, transaction, Workspace::default(), Err(failure), Freshness::Current);
+        }
+        if let Err(failure) = transaction.check_deadline(host) {
+            return self.refuse(host, transaction, failure);
         }
         if transaction.is_restarting {
             return self.restart_query(host, transaction);

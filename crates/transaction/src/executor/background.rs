@@ -83,7 +83,6 @@ impl BackgroundJob {
 
 impl Transactions {
     pub(super) fn start_job(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
-        self.shared.counters.background_executions_total += 1;
         let (root, claim) = (transaction.get_root(), transaction.get_claim());
         let mut cache = std::mem::take(&mut transaction.cache);
         if let Some(Claim::Inbox { source, .. }) = claim {
@@ -91,9 +90,17 @@ impl Transactions {
             cache.rows.insert(RowAddress { timeline: root, key: key.clone() }, host.timelines.read_row(root, &key));
         }
         let job = BackgroundJob { id: JobId(transaction.id), invocation: transaction.invocation.clone(), claim, cache };
-        self.shared.outputs.push(Output::StartJob(Box::new(job)));
+        let (flow, is_repeated) = (transaction.get_flow(), std::mem::replace(&mut transaction.has_had_job, true));
         transaction.job = Some(Job { is_waiting: false, is_stale: false });
         self.suspend(host, transaction, Phase::InBackground);
+        self.queue_job(host, flow, Box::new(job), is_repeated);
+    }
+
+    /// Refuses the owner of a job that has not started.
+    pub(super) fn cancel_job(&mut self, host: &mut Host, job: BackgroundJob, failure: Failure) {
+        let Some(mut transaction) = self.take_job_owner(job.id) else { return };
+        (transaction.job, transaction.cache) = (None, job.cache);
+        self.refuse(host, transaction, failure);
     }
 
     pub fn handle_job_fetch(&mut self, host: &mut Host, job: JobId, needs: Needs) {
@@ -110,6 +117,7 @@ impl Transactions {
 
     pub fn handle_job_result(&mut self, host: &mut Host, result: JobResult) {
         let JobResult { id, execution, workspace, mut cache } = result;
+        self.release_thread(host, id);
         let Some(mut transaction) = self.take_job_owner(id) else { return };
         let is_stale = transaction.job.take().is_some_and(|job| job.is_stale) || transaction.is_restarting;
         if is_stale {

@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, time::Duration};
 use vatline_model::{Failure, TimelineId};
 
 use super::{Origin, Transaction};
-use crate::{Host, Transactions, wire::TaskId};
+use crate::{Host, Transactions, admission::AdmissionRule, wire::TaskId};
 
 /// The number of calls of each root that may wait for any time.
 const RETAINED_CALL_COUNT: usize = 4;
@@ -36,12 +36,10 @@ impl Transactions {
         let (root, now, calls) = (transaction.get_root(), host.now.monotonic, &mut self.executor.backlog.0);
         let entry = (root, *transaction.first_conflict_at.get_or_insert(now), transaction.id);
         calls.insert(entry);
-        let last_retained = calls.range((root, Duration::ZERO, TaskId(0))..entry).nth(RETAINED_CALL_COUNT - 1);
-        let delay = last_retained.map_or(Duration::ZERO, |&(_, time, _)| now - time);
-        if delay <= self.shared.settings.max_contention_delay {
-            return Ok(());
-        }
-        Err(self
-            .describe_overload(&format!("calls in timeline {root} have waited for contended objects for {delay:?}")))
+        let retained = calls.range((root, Duration::ZERO, TaskId(0))..entry).take(RETAINED_CALL_COUNT);
+        let (length, delay) = retained.fold((0, Duration::ZERO), |(length, _), &(_, time, _)| (length + 1, now - time));
+        AdmissionRule::new(self.shared.settings.max_contention_delay, RETAINED_CALL_COUNT)
+            .check_delay(delay, length, Duration::ZERO)
+            .map_err(|overload| self.describe_delay(&format!("contended objects in timeline {root}"), overload))
     }
 }

@@ -14,6 +14,7 @@ mod backlog;
 mod batch;
 mod fetching;
 mod forwarding;
+mod job_queue;
 mod linking;
 mod members;
 mod progress;
@@ -21,6 +22,7 @@ mod queue;
 mod repeats;
 mod retries;
 mod round;
+mod scheduling;
 mod shedding;
 mod source;
 mod waiting;
@@ -39,14 +41,25 @@ pub(crate) use linking::{Amendments, MemberLink};
 pub(crate) use progress::get_link_timeout;
 use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
-use vatline_model::{Epoch, Failure, Invocation, Lane, NodeId, Reference, RowAddress, TimelineId, Timestamp};
+use vatline_model::{
+    Epoch, Failure, Invocation, Lane, NodeId, Reference, RowAddress, TimelineId, Timestamp,
+    prefetch::PREFETCH_GROUP_SIZE,
+};
 
 use self::{
-    attempts::Attempt, backlog::Backlog, forwarding::HotHints, linking::Linking, queue::Queue, round::Round,
+    attempts::Attempt,
+    backlog::Backlog,
+    forwarding::HotHints,
+    job_queue::JobQueue,
+    linking::Linking,
+    queue::Queue,
+    round::Round,
+    scheduling::{QueuedTurn, create_turn_queue},
     shedding::Windows,
 };
 use crate::{
-    Requester,
+    Requester, Settings,
+    admission::FairQueue,
     cells::{Fetched, Works},
     claim::Claim,
     outcomes::{OutcomeId, Verdict},
@@ -81,7 +94,6 @@ enum Origin {
 struct Snapshot {
     timestamp: Timestamp,
     first_contacts: BTreeMap<NodeId, Timestamp>,
-    deadline: Duration,
 }
 
 #[derive(Debug)]
@@ -154,6 +166,9 @@ struct Transaction {
     /// Rows whose counters it reserves exclusively, because an addition was refused.
     exact_rows: Vec<RowAddress>,
     started_at: Duration,
+    /// The time after which nobody waits for its answer, so that it is not executed again.
+    deadline: Duration,
+    has_had_job: bool,
     /// Set if it is in the [`Backlog`].
     first_conflict_at: Option<Duration>,
     /// An attempt that included it may still commit.
@@ -196,13 +211,15 @@ pub(crate) struct Executor {
     next_task: u64,
     /// The source of the seeds of invocations.
     seeds: BufReader<blake3::OutputReader>,
-    /// Transactions that have not run yet, in order of arrival.
-    admitted: VecDeque<Box<Transaction>>,
+    /// Transactions that have not run yet, and resumed ones whose vat has exceeded its share.
+    turns: FairQueue<QueuedTurn>,
+    jobs: JobQueue,
+    next_review_at: Duration,
     /// Transactions that have run.
     waiting: FxHashMap<TaskId, Box<Transaction>>,
-    /// Those of `waiting` that can run again. They go before `admitted`, since they may hold locks.
+    /// Those of `waiting` that can run again. They go before `turns`, since they may hold locks.
     resumed: VecDeque<TaskId>,
-    /// The size of the arguments of `admitted` and `waiting`.
+    /// The size of the arguments of `turns` and `waiting`.
     argument_bytes: usize,
     /// The first waiting call with each id.
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
@@ -217,11 +234,13 @@ pub(crate) struct Executor {
 }
 
 impl Executor {
-    pub fn new(first_task: u64, seeds: blake3::OutputReader) -> Self {
+    pub fn new(settings: &Settings, first_task: u64, seeds: blake3::OutputReader) -> Self {
         Self {
             next_task: first_task,
             seeds: BufReader::with_capacity(SEED_BUFFER_BYTES, seeds),
-            admitted: VecDeque::new(),
+            turns: create_turn_queue(settings),
+            jobs: JobQueue::new(),
+            next_review_at: Duration::ZERO,
             waiting: FxHashMap::default(),
             resumed: VecDeque::new(),
             argument_bytes: 0,
@@ -238,16 +257,28 @@ impl Executor {
     }
 
     pub fn has_ready_work(&self) -> bool {
-        !(self.admitted.is_empty() && self.resumed.is_empty() && self.ready_queues.is_empty())
+        self.turns.has_ready_entry() || !self.resumed.is_empty() || !self.ready_queues.is_empty()
     }
 
-    /// Iterates over the target and the claim of the transactions that have not run yet, in order.
-    pub fn iter_admitted(&self) -> impl ExactSizeIterator<Item = (&Reference, Option<Claim>)> {
-        self.admitted.iter().map(|transaction| (&transaction.invocation.target, transaction.get_claim()))
+    /// Returns when the turns and jobs that cannot start must be looked at again.
+    pub fn get_review_deadline(&self) -> Duration {
+        if self.turns.len() > 0 || self.jobs.has_queued_job() { self.next_review_at } else { Duration::MAX }
+    }
+
+    /// Iterates over the target and the claim of the new transactions that are likely to run next.
+    pub fn iter_admitted(&self) -> impl Iterator<Item = (&Reference, Option<Claim>)> {
+        self.turns.iter_next(PREFETCH_GROUP_SIZE).filter_map(|turn| match turn {
+            QueuedTurn::New(transaction) => Some((&transaction.invocation.target, transaction.get_claim())),
+            QueuedTurn::Resumed(_) => None,
+        })
+    }
+
+    pub fn has_resumed_turn(&self) -> bool {
+        !self.resumed.is_empty()
     }
 
     pub fn get_running_count(&self) -> usize {
-        self.admitted.len() + self.waiting.len()
+        self.turns.len() + self.waiting.len()
     }
 
     fn create_task_id(&mut self) -> TaskId {

@@ -4,7 +4,7 @@ use vatline_commit::Conclusion;
 use vatline_model::{RowAddress, TimelineId};
 
 use super::{Phase, Transaction, admission::describe_unavailable, answers::Durability};
-use crate::{Host, Transactions, cells::Works, router::Health, wire::Refusal};
+use crate::{Host, Transactions, admission::PROGRESS_INTERVAL, cells::Works, router::Health, wire::Refusal};
 
 impl Transactions {
     pub(super) fn conclude_transaction(
@@ -68,9 +68,9 @@ impl Transactions {
                 }
                 Refusal::OutboxFull { destination } => {
                     let failure = self.describe_overload(&format!(
-                        "the outbox of timeline {timeline} for timeline {destination} is full"
+                        "the handlers in timeline {destination} are behind with the messages of timeline {timeline}"
                     ));
-                    return self.refuse(host, transaction, failure);
+                    return self.refuse(host, transaction, failure.with_retry_delay(PROGRESS_INTERVAL));
                 }
             }
         }

@@ -6,16 +6,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{Failure, Key, Reference, RowAddress, TimelineId};
+use vatline_model::{Failure, RowAddress, TimelineId};
 
 use super::{Origin, Transaction};
-use crate::{Host, Transactions, router::Health, wire::TaskId};
+use crate::{Host, Transactions, wire::TaskId};
 
 const TARGET_DELAY: Duration = Duration::from_millis(200);
-/// A node on which calls wait this long to execute has no time to find out which of them need a full queue.
-const MAX_TRIAL_DELAY: Duration = Duration::from_millis(5);
-/// The delay from which the calls on a hot object are refused, so that the other turns of its leader are not.
-const MAX_TARGET_DELAY: Duration = Duration::from_millis(20);
 const MIN_WINDOW: u32 = 128;
 const MAX_WINDOW_COUNT: usize = 16;
 
@@ -100,44 +96,9 @@ impl Transactions {
         }
     }
 
-    /// Returns the reason to refuse a call before its first execution: the node is saturated, and calls of the same
-    /// method have filled a window. Executing each call of a burst only to refuse it would delay all other turns.
-    /// `waiting_since` is the arrival of the oldest call that has not executed.
-    pub(super) fn check_saturation(
-        &mut self,
-        host: &Host,
-        method: &str,
-        waiting_since: Duration,
-    ) -> Result<(), Failure> {
-        let now = host.now.monotonic;
-        if now <= waiting_since + MAX_TRIAL_DELAY {
-            return Ok(());
-        }
-        let mut windows = self.executor.windows.0.iter();
-        // The window of a lost timeline stays full, and its calls fail at once anyway.
-        let is_healthy = |hot: &RowAddress| self.shared.router.get_health(hot.timeline) == Health::Healthy;
-        match windows.find(|(hot, window)| window.is_full(now) && window.method == method && is_healthy(hot)) {
-            Some((hot, _)) => Err(self.describe_full_queue(hot.timeline)),
-            None => Ok(()),
-        }
-    }
-
-    /// Returns the reason to refuse a call that has just arrived. A root that is also the hot leader can be too slow to
-    /// fill its window, since calls enter it only when they execute.
-    pub(super) fn check_arrival(&mut self, host: &Host, target: &Reference, method: &str) -> Result<(), Failure> {
-        let Some(waiting_since) = self.executor.admitted.front().map(|oldest| oldest.started_at) else { return Ok(()) };
-        if host.now.monotonic > waiting_since + MAX_TARGET_DELAY {
-            let address = RowAddress { timeline: target.timeline, key: Key::from_object(target.object) };
-            let window = self.executor.windows.0.get(&address);
-            if window.is_some_and(|window| window.outstanding_count > 0 && window.method == method) {
-                return Err(self.describe_full_queue(target.timeline));
-            }
-        }
-        self.check_saturation(host, method, waiting_since)
-    }
-
     fn describe_full_queue(&mut self, timeline: TimelineId) -> Failure {
         self.describe_overload(&format!("the queue of a contended object in timeline {timeline} is full"))
+            .with_retry_delay(TARGET_DELAY / 4)
     }
 
     /// Counts a new call against the window of the hot row that it is heading for, or returns the reason to refuse it.

@@ -1,7 +1,5 @@
 //! How a transaction waits, and what its timer does in each [`Phase`].
 
-use vatline_model::{ErrorCode, Failure};
-
 use super::{JobId, Origin, Phase, Transaction};
 use crate::{Host, Output, Transactions, timers::Timer, wire::TaskId};
 
@@ -58,10 +56,9 @@ impl Transactions {
             self.executor.waiting.insert(id, transaction);
             return;
         }
-        if let Origin::Query { snapshot, .. } = &transaction.origin
-            && host.now.monotonic > snapshot.deadline
+        if matches!(transaction.origin, Origin::Query { .. })
+            && let Err(failure) = transaction.check_deadline(host)
         {
-            let failure = Failure::new(ErrorCode::Timeout, "the query did not finish within its timeout");
             return self.refuse(host, transaction, failure);
         }
         match std::mem::replace(&mut transaction.phase, Phase::Ready) {

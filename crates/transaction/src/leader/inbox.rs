@@ -1,13 +1,14 @@
 //! The receiving side of channels. The messages of one channel run one after another, each in a transaction that also
 //! advances the channel's position.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use vatline_model::{Message, TimelineId, Urgency};
 
 use super::{Gated, Leader};
 use crate::{
     Host,
+    admission::PROGRESS_INTERVAL,
     claim::{Claim, get_inbox_key},
     codec::decode_row,
     shared::Shared,
@@ -19,6 +20,7 @@ use crate::{
 pub(super) struct Inbox {
     running: Position,
     waiting: VecDeque<(Position, Message)>,
+    acknowledged_at: Duration,
 }
 
 impl Leader {
@@ -32,13 +34,17 @@ impl Leader {
     ) -> Option<(Claim, Message)> {
         let is_idle = !self.inboxes.contains_key(&source);
         let running = self.read_inbox_position(host, source);
-        let inbox = self.inboxes.entry(source).or_insert(Inbox { running, waiting: VecDeque::new() });
+        let inbox = self.inboxes.entry(source).or_insert(Inbox {
+            running,
+            waiting: VecDeque::new(),
+            acknowledged_at: host.now.monotonic,
+        });
         let last = inbox.waiting.back().map_or(inbox.running, |(position, _)| *position);
         inbox.waiting.extend(messages.into_iter().filter(|(position, _)| *position > last));
         if is_idle { self.take_next_message(shared, host, source) } else { None }
     }
 
-    /// Returns the next message after the running one has finished, or acknowledges the channel if there is none.
+    /// Returns the next message after the running one has finished, and acknowledges if there is none or it is time to.
     pub fn take_next_message(
         &mut self,
         shared: &mut Shared,
@@ -46,11 +52,17 @@ impl Leader {
         source: TimelineId,
     ) -> Option<(Claim, Message)> {
         let inbox = self.inboxes.get_mut(&source)?;
-        if let Some((position, message)) = inbox.waiting.pop_front() {
+        let next = inbox.waiting.pop_front().map(|(position, message)| {
             let previous = std::mem::replace(&mut inbox.running, position);
-            return Some((Claim::Inbox { source, previous, position, deploy: message.deploy }, message));
+            (Claim::Inbox { source, previous, position, deploy: message.deploy }, message)
+        });
+        if next.is_none() {
+            self.inboxes.remove(&source);
+        } else if host.now.monotonic >= inbox.acknowledged_at + PROGRESS_INTERVAL {
+            inbox.acknowledged_at = host.now.monotonic;
+        } else {
+            return next;
         }
-        self.inboxes.remove(&source);
         let request =
             Request::Delivered { destination: self.timeline, position: self.read_inbox_position(host, source) };
         self.after_commit(
@@ -59,7 +71,7 @@ impl Leader {
             Urgency::Immediate,
             Gated::Send { timeline: source, request, is_deferrable: false },
         );
-        None
+        next
     }
 
     pub fn read_inbox_position(&self, host: &mut Host, source: TimelineId) -> Position {

@@ -140,6 +140,7 @@ impl Leader {
     /// Tells the waiting clients that their requests may or may not commit.
     pub fn stop(self, shared: &mut Shared, successor: Option<NodeId>) {
         self.notify_executors(shared);
+        self.close_channels(shared);
         shared.history_bytes -= self.history.get_byte_count();
         for (_, gated) in self.gated {
             if let Gated::Respond(requester, _) = gated {

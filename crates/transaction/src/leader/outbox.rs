@@ -58,6 +58,7 @@ fn get_outbox_key(destination: TimelineId, position: Position) -> Key {
 impl Leader {
     pub(super) fn restore_channel(&mut self, shared: &mut Shared, host: &mut Host, size: ChannelSize) {
         self.channels.insert(size.destination, Channel { message_count: size.message_count, ..Channel::default() });
+        shared.backpressure.resize_backlog(host.now.monotonic, size.destination, size.message_count);
         self.ship_messages(shared, host, size.destination);
     }
 
@@ -65,10 +66,17 @@ impl Leader {
         self.channels.values().map(|channel| channel.message_count as u64).sum()
     }
 
-    pub(super) fn is_outbox_full(&self, shared: &Shared, destination: TimelineId) -> bool {
-        self.channels
-            .get(&destination)
-            .is_some_and(|channel| channel.message_count >= shared.settings.max_outbox_messages)
+    /// Returns true if calls must not send to `destination` now.
+    pub(super) fn is_outbox_full(&self, shared: &Shared, host: &Host, destination: TimelineId) -> bool {
+        let is_at_limit = |channel: &Channel| channel.message_count >= shared.settings.max_outbox_messages;
+        self.channels.get(&destination).is_some_and(is_at_limit)
+            || shared.backpressure.check_sender(host.now.monotonic, destination).is_err()
+    }
+
+    pub(super) fn close_channels(&self, shared: &mut Shared) {
+        for (&destination, channel) in &self.channels {
+            shared.backpressure.resize_backlog(Duration::ZERO, destination, -channel.message_count);
+        }
     }
 
     pub(super) fn store_sends(
@@ -91,7 +99,7 @@ impl Leader {
                     get_outbox_key(destination, position),
                     encode_row(&(position, message)),
                 );
-                self.resize_channel(host, destination, 1);
+                self.resize_channel(shared, host, destination, 1);
             }
         }
     }
@@ -128,10 +136,18 @@ impl Leader {
         }
         channel.acknowledged = channel.shipped[delivered_count - 1];
         channel.reship_count = 0;
-        for &position in &std::mem::take(&mut channel.shipped)[..delivered_count] {
+        let age = Duration::from_nanos(shared.clock.tick(host.now).0.saturating_sub(channel.shipped[0].timestamp.0));
+        shared.backpressure.record_delivery(host.now.monotonic, destination, delivered_count, age);
+        for position in channel.shipped.drain(..delivered_count) {
             host.timelines.write_row(self.timeline, get_outbox_key(destination, position), Row::default());
         }
-        self.resize_channel(host, destination, -(delivered_count as i64));
+        if !channel.shipped.is_empty() {
+            // The receiver has the rest of the shipment and is making progress.
+            channel.shipped_at = host.now.monotonic;
+            let timeout = get_reship_timeout(shared, channel);
+            self.schedule(shared, host, timeout, LeaderTimer::Reship(destination));
+        }
+        self.resize_channel(shared, host, destination, -(delivered_count as i64));
         self.request_commit(shared, host, Urgency::Deferred);
         self.ship_messages(shared, host, destination);
     }
@@ -151,7 +167,8 @@ impl Leader {
         self.ship_messages(shared, host, destination);
     }
 
-    fn resize_channel(&mut self, host: &mut Host, destination: TimelineId, delta: i64) {
+    fn resize_channel(&mut self, shared: &mut Shared, host: &mut Host, destination: TimelineId, delta: i64) {
+        shared.backpressure.resize_backlog(host.now.monotonic, destination, delta);
         let channel = self.channels.entry(destination).or_default();
         let is_new = channel.message_count == 0;
         channel.message_count += delta;

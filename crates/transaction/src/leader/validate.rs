@@ -27,9 +27,9 @@ impl Leader {
         priority: Priority,
         freshness: Freshness,
     ) -> Result<(), Refusal> {
-        let refusable = work.sends.iter().filter(|sending| sending.is_from_call && sending.due_ms.is_none());
+        let refusable = work.sends.iter().filter(|sending| sending.is_from_call);
         let mut destinations = refusable.map(|sending| sending.message.target.timeline);
-        if let Some(destination) = destinations.find(|&destination| self.is_outbox_full(shared, destination)) {
+        if let Some(destination) = destinations.find(|&destination| self.is_outbox_full(shared, host, destination)) {
             return Err(Refusal::OutboxFull { destination });
         }
         // The class counts have the highest key.

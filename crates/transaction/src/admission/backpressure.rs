@@ -1,0 +1,83 @@
+//! Slows the calls that send messages to a vat whose handlers are behind.
+//!
+//! It applies only while the handlers make progress. Senders to an unavailable vat keep committing, and their messages
+//! wait on disk.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use vatline_model::TimelineId;
+
+use super::{AdmissionRule, Overload};
+
+/// A busy channel acknowledges its progress at this interval. A message that is acknowledged sooner is not late.
+pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_MESSAGE_DELAY: Duration = Duration::from_secs(1);
+const MIN_BACKLOG_LENGTH: usize = 8;
+/// Above the limit, each delivered message admits this many new ones. A backlog from an outage thus shrinks without
+/// stopping the senders.
+const CREDIT_PER_DELIVERY: f64 = 0.875;
+/// Bounds of the time without an acknowledgement after which a destination counts as stalled.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+struct Destination {
+    rule: AdmissionRule,
+    message_count: i64,
+    credit: f64,
+    acknowledged_at: Duration,
+    stalled_at: Duration,
+    throttled_until: Duration,
+}
+
+/// The undelivered messages of all timelines that this node leads, by destination.
+#[derive(Default)]
+pub(crate) struct Backpressure(FxHashMap<TimelineId, Destination>);
+
+impl Backpressure {
+    /// Adds `delta` to the number of undelivered messages for `destination`.
+    pub fn resize_backlog(&mut self, now: Duration, destination: TimelineId, delta: i64) {
+        let state = self.0.entry(destination).or_insert_with(|| Destination {
+            rule: AdmissionRule::new(MAX_MESSAGE_DELAY, MIN_BACKLOG_LENGTH),
+            message_count: 0,
+            credit: 0.0,
+            acknowledged_at: now,
+            stalled_at: now + MIN_STALL_TIMEOUT,
+            throttled_until: Duration::ZERO,
+        });
+        state.message_count += delta;
+        if delta > 0 && state.credit > 0.0 {
+            state.credit -= delta as f64;
+        }
+        if state.message_count == 0 {
+            self.0.remove(&destination);
+        }
+    }
+
+    /// Records that `destination` has handled `message_count` messages, of which the oldest was sent `age` ago.
+    pub fn record_delivery(&mut self, now: Duration, destination: TimelineId, message_count: usize, age: Duration) {
+        let Some(state) = self.0.get_mut(&destination) else { return };
+        let interval = now - std::mem::replace(&mut state.acknowledged_at, now);
+        let was_stalled = now > state.stalled_at;
+        state.stalled_at = now + (interval * 4).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
+        if was_stalled {
+            return state.rule.reset_rate();
+        }
+        state.rule.record_service(interval, message_count as f64);
+        state.credit = state.credit.min(MIN_BACKLOG_LENGTH as f64) + message_count as f64 * CREDIT_PER_DELIVERY;
+        if age >= PROGRESS_INTERVAL {
+            state.throttled_until = state.stalled_at;
+        }
+    }
+
+    /// Decides on a call that sends to `destination`.
+    pub fn check_sender(&self, now: Duration, destination: TimelineId) -> Result<(), Overload> {
+        match self.0.get(&destination) {
+            Some(state) if now < state.throttled_until && state.credit <= 0.0 => {
+                let delay = state.rule.estimate_delay(state.message_count as f64);
+                state.rule.check_delay(delay, state.message_count as usize, Duration::ZERO)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! A queue that shares execution time between vats, and applies the [`AdmissionRule`] to each vat's own delay.
+//!
+//! Each flow has a virtual time, the cost of its turns so far, and the flow whose next turn would end at the lowest runs
+//! next. A flow that was idle starts at the present virtual time. One that has not run since the queue was last
+//! empty goes first.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use rustc_hash::FxHashMap;
+use vatline_model::TimelineId;
+
+use super::{AdmissionRule, Overload};
+
+/// The interval at which waiting entries are checked again, with what has been measured since their arrival.
+pub(crate) const REVIEW_INTERVAL: Duration = Duration::from_millis(5);
+/// A longer time between two passes is a stall of the process, which says nothing about the load.
+const MAX_CLOCK_STEP: Duration = Duration::from_millis(50);
+/// The service rate is trusted after this cost, in seconds. One slow turn must not refuse a burst of quick ones.
+const MIN_OBSERVED_COST: f64 = 0.01;
+/// The weight of the latest sample in [`FairQueue::initial_cost`].
+const INITIAL_COST_WEIGHT: f64 = 1.0 / 16.0;
+/// The mean cost of a flow is taken over at most this many turns.
+const MAX_SAMPLE_COUNT: u32 = 1024;
+
+/// A vat's messages and its requests are separate flows, so that neither waits behind the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct FlowId {
+    pub timeline: TimelineId,
+    pub is_message: bool,
+}
+
+struct Entry<T> {
+    item: T,
+    /// The age of the backlog at its arrival.
+    queued_at: Duration,
+    /// It has waited for too long to be refused quickly, so only a queue that stops refuses it.
+    is_accepted: bool,
+}
+
+struct Flow<T> {
+    /// Work that cannot be refused. It runs first.
+    required: VecDeque<T>,
+    refusable: VecDeque<Entry<T>>,
+    virtual_time: Duration,
+    /// In seconds.
+    mean_cost: f64,
+    sample_count: u32,
+    paused_time: Duration,
+    /// The number of entries that left during `paused_time`.
+    departure_count: u32,
+    /// It is in one of `fresh`, `served` and `paused`.
+    is_scheduled: bool,
+}
+
+impl<T> Flow<T> {
+    fn new(virtual_time: Duration, mean_cost: f64) -> Self {
+        Self {
+            required: VecDeque::new(),
+            refusable: VecDeque::new(),
+            virtual_time,
+            mean_cost,
+            sample_count: 0,
+            paused_time: Duration::ZERO,
+            departure_count: 0,
+            is_scheduled: false,
+        }
+    }
+
+    fn len(&self) -> usize {
+        self.required.len() + self.refusable.len()
+    }
+
+    fn get_finish_time(&self) -> Duration {
+        self.virtual_time + Duration::from_nanos((self.mean_cost * 1e9) as u64)
+    }
+
+    fn get_front(&self) -> Option<&T> {
+        self.required.front().or(self.refusable.front().map(|entry| &entry.item))
+    }
+}
+
+pub(crate) struct FairQueue<T> {
+    rule: AdmissionRule,
+    /// An empty flow stays until the backlog ends, so that it keeps its debt and its mean cost.
+    flows: FxHashMap<FlowId, Flow<T>>,
+    fresh: VecDeque<FlowId>,
+    /// By finish time. A key that a charge has outdated is corrected when it reaches the top.
+    served: BinaryHeap<Reverse<(Duration, FlowId)>>,
+    /// The flows whose first entry could not start in this pass.
+    paused: Vec<FlowId>,
+    virtual_time: Duration,
+    length: usize,
+    /// The sum of each flow's length times its mean cost.
+    queued_cost: f64,
+    observed_cost: f64,
+    /// The assumed cost of an entry whose flow has run nothing yet: the mean of the first turns of recent flows.
+    initial_cost: f64,
+    /// The time since the queue was last empty, without stalls.
+    backlog_age: Duration,
+    reviewed_at: Duration,
+    /// The monotonic time of the last pass.
+    passed_at: Duration,
+}
+
+impl<T> FairQueue<T> {
+    pub fn new(rule: AdmissionRule) -> Self {
+        Self {
+            rule,
+            flows: FxHashMap::default(),
+            fresh: VecDeque::new(),
+            served: BinaryHeap::new(),
+            paused: Vec::new(),
+            virtual_time: Duration::ZERO,
+            length: 0,
+            queued_cost: 0.0,
+            observed_cost: 0.0,
+            initial_cost: 0.0,
+            backlog_age: Duration::ZERO,
+            reviewed_at: Duration::ZERO,
+            passed_at: Duration::ZERO,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    /// Returns false if [`Self::pop`] can return nothing before the next pass.
+    pub fn has_ready_entry(&self) -> bool {
+        self.length > 0 && !(self.fresh.is_empty() && self.served.is_empty())
+    }
+
+    /// Iterates over the first entries of about the next `flow_count` flows to run.
+    pub fn iter_next(&self, flow_count: usize) -> impl Iterator<Item = &T> {
+        self.iter_ready_flows().take(flow_count).filter_map(|id| self.flows[&id].get_front())
+    }
+
+    fn iter_ready_flows(&self) -> impl Iterator<Item = FlowId> {
+        self.fresh.iter().copied().chain(self.served.iter().map(|Reverse((_, id))| *id))
+    }
+
+    /// Returns the cost by which a flow has exceeded its share.
+    pub fn get_debt(&self, id: FlowId) -> Duration {
+        self.flows.get(&id).map_or(Duration::ZERO, |flow| flow.virtual_time.saturating_sub(self.virtual_time))
+    }
+
+    /// Queues `item`, or returns it if the rule refuses it.
+    pub fn offer(&mut self, id: FlowId, item: T) -> Result<(), (T, Overload)> {
+        let queued_at = self.backlog_age;
+        if let Some(flow) = self.flows.get(&id).filter(|flow| flow.len() > 0)
+            && let Err(overload) = self.rule.check_delay(self.estimate_delay(flow, flow.len()), self.length, queued_at)
+        {
+            return Err((item, overload));
+        }
+        self.grow_flow(id).refusable.push_back(Entry { item, queued_at, is_accepted: false });
+        Ok(())
+    }
+
+    /// Queues `item` ahead of the refusable entries of its flow.
+    pub fn push_required(&mut self, id: FlowId, item: T) {
+        self.grow_flow(id).required.push_back(item);
+    }
+
+    /// Advances the clock, lets paused flows try again, and returns the entries that the rule now refuses.
+    pub fn begin_pass(&mut self, now: Duration) -> Vec<(T, Overload)> {
+        let step = now.saturating_sub(mem::replace(&mut self.passed_at, now)).min(MAX_CLOCK_STEP);
+        if self.length == 0 {
+            return Vec::new();
+        }
+        self.backlog_age += step;
+        if self.has_ready_entry() {
+            self.rule.record_service(step, 0.0);
+        }
+        for id in self.paused.drain(..) {
+            let flow = self.flows.get_mut(&id).expect("a paused flow exists");
+            flow.paused_time += step;
+            flow.virtual_time = flow.virtual_time.max(self.virtual_time);
+            self.served.push(Reverse((flow.virtual_time, id)));
+        }
+        if self.backlog_age < self.reviewed_at + REVIEW_INTERVAL { Vec::new() } else { self.review_entries() }
+    }
+
+    /// Removes the next entry for which `can_start` holds. The caller reports its cost to [`Self::record_service`].
+    pub fn pop(&mut self, mut can_start: impl FnMut(FlowId, &T) -> bool) -> Option<(FlowId, T)> {
+        while self.length > 0 {
+            let fresh = self.fresh.pop_front().map(|id| (Duration::MAX, id));
+            let (time, id) = fresh.or_else(|| self.served.pop().map(|Reverse(key)| key))?;
+            let flow = self.flows.get_mut(&id).expect("a scheduled flow exists");
+            if flow.get_finish_time() > time {
+                self.served.push(Reverse((flow.get_finish_time(), id)));
+                continue;
+            }
+            match flow.get_front() {
+                None => flow.is_scheduled = false,
+                Some(item) if !can_start(id, item) => self.paused.push(id),
+                Some(_) => {
+                    self.virtual_time = self.virtual_time.max(flow.virtual_time);
+                    flow.departure_count += 1;
+                    if flow.departure_count >= MAX_SAMPLE_COUNT {
+                        (flow.paused_time, flow.departure_count) = (flow.paused_time / 2, flow.departure_count / 2);
+                    }
+                    self.length -= 1;
+                    self.queued_cost -= flow.mean_cost;
+                    flow.is_scheduled = flow.len() > 1;
+                    if flow.is_scheduled {
+                        self.served.push(Reverse((flow.virtual_time, id)));
+                    }
+                    let item = flow.required.pop_front().or_else(|| Some(flow.refusable.pop_front()?.item))?;
+                    return Some((id, item));
+                }
+            }
+        }
+        None
+    }
+
+    /// Records the cost of an entry that [`Self::pop`] returned.
+    pub fn record_service(&mut self, id: FlowId, cost: Duration) {
+        self.rule.record_service(Duration::ZERO, cost.as_secs_f64());
+        self.observed_cost += cost.as_secs_f64();
+        self.charge_flow(id, cost);
+    }
+
+    /// Counts `cost` against the share of a flow, for work that did not wait in this queue.
+    pub fn charge_flow(&mut self, id: FlowId, cost: Duration) {
+        let flow = self.flows.entry(id).or_insert_with(|| Flow::new(self.virtual_time, self.initial_cost));
+        let is_first = flow.sample_count == 0;
+        flow.virtual_time += cost;
+        flow.sample_count = MAX_SAMPLE_COUNT.min(flow.sample_count + 1);
+        let change = (cost.as_secs_f64() - flow.mean_cost) / f64::from(flow.sample_count);
+        flow.mean_cost += change;
+        self.queued_cost += change * flow.len() as f64;
+        if is_first {
+            self.initial_cost += (cost.as_secs_f64() - self.initial_cost) * INITIAL_COST_WEIGHT;
+        }
+    }
+
+    /// Ends the backlog if the queue is empty. Call it when the owner has no other work, since it forgives all debts.
+    pub fn end_backlog(&mut self) {
+        if self.length > 0 || self.flows.is_empty() {
+            return;
+        }
+        self.flows.clear();
+        self.fresh.clear();
+        self.served.clear();
+        self.paused.clear();
+        self.rule.reset_rate();
+        (self.queued_cost, self.observed_cost) = (0.0, 0.0);
+        (self.backlog_age, self.reviewed_at) = (Duration::ZERO, Duration::ZERO);
+    }
+
+    /// Accounts for an entry that the caller adds to the returned flow.
+    fn grow_flow(&mut self, id: FlowId) -> &mut Flow<T> {
+        self.length += 1;
+        let (virtual_time, initial_cost) = (self.virtual_time, self.initial_cost);
+        let flow = self.flows.entry(id).or_insert_with(|| Flow::new(virtual_time, initial_cost));
+        self.queued_cost += flow.mean_cost;
+        if !mem::replace(&mut flow.is_scheduled, true) {
+            flow.virtual_time = flow.virtual_time.max(virtual_time);
+            (flow.paused_time, flow.departure_count) = (Duration::ZERO, 0);
+            if flow.sample_count == 0 {
+                self.fresh.push_back(id);
+            } else {
+                self.served.push(Reverse((flow.get_finish_time(), id)));
+            }
+        }
+        flow
+    }
+
+    /// Returns the time until the entry at `position` of `flow` starts.
+    fn estimate_delay(&self, flow: &Flow<T>, position: usize) -> Duration {
+        let pause_delay = (flow.paused_time / (flow.departure_count + 1)).saturating_mul(position as u32);
+        if self.observed_cost < MIN_OBSERVED_COST {
+            return pause_delay;
+        }
+        let debt = flow.virtual_time.saturating_sub(self.virtual_time).as_secs_f64();
+        // Every other flow gets as much service as this one in the meantime, unless it has less to run.
+        let shared_cost = (debt + flow.mean_cost * position as f64) * (self.fresh.len() + self.served.len()) as f64;
+        pause_delay.max(self.rule.estimate_delay(shared_cost.min(self.queued_cost)))
+    }
+
+    fn review_entries(&mut self) -> Vec<(T, Overload)> {
+        self.reviewed_at = self.backlog_age;
+        let (decision_time, longest_limit) = (self.rule.get_limit(Duration::MAX), self.rule.get_limit(Duration::ZERO));
+        let ids: Vec<_> = self.iter_ready_flows().collect();
+        let mut refused = Vec::new();
+        for id in ids {
+            // From the back, because each refusal shortens the queue for those before it.
+            for index in (0..self.flows[&id].refusable.len()).rev() {
+                let flow = &self.flows[&id];
+                let Entry { queued_at, is_accepted, .. } = flow.refusable[index];
+                let waiting_time = self.backlog_age - queued_at;
+                let delay = if is_accepted {
+                    waiting_time.saturating_sub(longest_limit)
+                } else {
+                    waiting_time + self.estimate_delay(flow, flow.required.len() + index)
+                };
+                let flow = self.flows.get_mut(&id).expect("a scheduled flow exists");
+                match self.rule.check_delay(delay, self.length - 1, queued_at) {
+                    Ok(()) => flow.refusable[index].is_accepted = waiting_time > decision_time,
+                    Err(overload) => {
+                        refused.extend(flow.refusable.remove(index).map(|entry| (entry.item, overload)));
+                        self.length -= 1;
+                        self.queued_cost -= flow.mean_cost;
+                    }
+                }
+            }
+        }
+        refused
+    }
+}

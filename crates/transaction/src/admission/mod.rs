@@ -1,0 +1,24 @@
+//! Decides which work waits and which is refused as `overloaded`.
+//!
+//! There is one rule, [`AdmissionRule`]: work is refused if the work ahead of it would delay it beyond a limit. Each
+//! place where work can accumulate applies it:
+//!
+//! | Queue | Work ahead | Owner |
+//! |---|---|---|
+//! | Turns for the protocol thread | Execution time, shared fairly between vats | [`FairQueue`] |
+//! | Turns for the background threads | The same | [`FairQueue`] |
+//! | Messages for one vat | Undelivered messages | [`Backpressure`] |
+//! | Calls that wait for locks | Older calls of the vat | `executor::backlog` |
+//!
+//! A shortage of anything else, such as replication bandwidth or memory, pauses a queue and so becomes delay. Work that
+//! has no client to refuse, such as a message, waits instead.
+
+mod backpressure;
+mod fair_queue;
+mod rule;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use backpressure::{Backpressure, PROGRESS_INTERVAL};
+pub(crate) use fair_queue::{FairQueue, FlowId, REVIEW_INTERVAL};
+pub(crate) use rule::{AdmissionRule, Overload};

@@ -1,0 +1,171 @@
+//! The queues in virtual time, under open-loop load.
+
+use std::{ops::Range, time::Duration};
+
+use vatline_model::TimelineId;
+
+use super::*;
+
+const MAX_DELAY: Duration = Duration::from_millis(75);
+const SECOND: Duration = Duration::from_secs(1);
+const PASS_TIME: Duration = Duration::from_millis(1);
+
+/// Requests at a constant rate, spread evenly over `timelines`.
+#[derive(Clone)]
+struct Load {
+    timelines: Range<u32>,
+    cost: Duration,
+    /// The offered execution time per second.
+    utilization: f64,
+    period: Range<Duration>,
+}
+
+#[derive(Default)]
+struct Tally {
+    /// The arrival and the delay of each request that ran.
+    started: Vec<(Duration, Duration)>,
+    refusal_delays: Vec<Duration>,
+}
+
+impl Tally {
+    fn get_max_delay(&self, earliest_arrival: Duration) -> Duration {
+        self.started.iter().filter(|(arrival, _)| *arrival >= earliest_arrival).map(|(_, delay)| *delay).max().unwrap()
+    }
+}
+
+fn create_load(timelines: Range<u32>, cost_us: u64, utilization: f64, seconds: Range<u32>) -> Load {
+    let period = SECOND * seconds.start..SECOND * seconds.end;
+    Load { timelines, cost: Duration::from_micros(cost_us), utilization, period }
+}
+
+/// Runs one processor until the loads have ended and the queue is empty. `can_start` receives the time.
+fn run_loads(loads: &[Load], can_start: impl Fn(Duration, FlowId) -> bool) -> Vec<Tally> {
+    let mut queue = FairQueue::new(AdmissionRule::new(MAX_DELAY, 0).with_burst_allowance(SECOND));
+    let mut tallies: Vec<Tally> = loads.iter().map(|_| Tally::default()).collect();
+    let mut sent_counts = vec![0; loads.len()];
+    let mut now = Duration::ZERO;
+    while queue.len() > 0 || loads.iter().any(|load| now < load.period.end) {
+        let mut refused = queue.begin_pass(now);
+        for (index, load) in loads.iter().enumerate() {
+            loop {
+                let arrival = load.period.start + load.cost.mul_f64(f64::from(sent_counts[index]) / load.utilization);
+                if arrival > now || arrival >= load.period.end {
+                    break;
+                }
+                let timeline = TimelineId(load.timelines.start + sent_counts[index] % load.timelines.len() as u32);
+                refused.extend(queue.offer(FlowId { timeline, is_message: false }, (index, arrival)).err());
+                sent_counts[index] += 1;
+            }
+        }
+        refused.into_iter().for_each(|((index, arrival), _)| tallies[index].refusal_delays.push(now - arrival));
+        let pass_end = now + PASS_TIME;
+        while now < pass_end {
+            let Some((flow, (index, arrival))) = queue.pop(|flow, _| can_start(now, flow)) else {
+                queue.end_backlog();
+                now = pass_end;
+                break;
+            };
+            tallies[index].started.push((arrival, now - arrival));
+            now += loads[index].cost;
+            queue.record_service(flow, loads[index].cost);
+        }
+    }
+    tallies
+}
+
+#[test]
+fn overload_keeps_throughput_refuses_quickly_and_ends_with_its_cause() {
+    for (timeline_count, cost_us) in [(1, 900), (1, 100), (30, 900), (2000, 200)] {
+        for factor in [3.0, 10.0] {
+            let burst = create_load(0..timeline_count, cost_us, factor, 0..2);
+            let normal = create_load(0..timeline_count, cost_us, 0.5, 2..3);
+            let tallies = run_loads(&[burst.clone(), normal], |_, _| true);
+            let context = format!("timeline_count={timeline_count} cost_us={cost_us} factor={factor}");
+            assert!(burst.cost * tallies[0].started.len() as u32 > SECOND.mul_f64(1.9), "{context}");
+            assert!(*tallies[0].refusal_delays.iter().max().unwrap() < Duration::from_millis(100), "{context}");
+            assert!(tallies[0].get_max_delay(SECOND) < Duration::from_millis(100), "{context}");
+            assert!(tallies[1].get_max_delay(SECOND.mul_f64(2.5)) < Duration::from_millis(3), "{context}");
+        }
+    }
+}
+
+#[test]
+fn overloaded_vats_neither_delay_nor_refuse_a_vat_below_its_share() {
+    for (heavy_count, light_utilization) in [(1, 0.3), (300, 0.001)] {
+        // The light load begins when each heavy vat has run once, since nothing tells them apart before that.
+        let loads = [create_load(1..1 + heavy_count, 4000, 10.0, 0..5), create_load(0..1, 20, light_utilization, 2..5)];
+        let tallies = run_loads(&loads, |_, _| true);
+        assert_eq!(tallies[1].refusal_delays.len(), 0, "heavy_count={heavy_count}");
+        let max_delay = tallies[1].get_max_delay(SECOND * 2);
+        assert!(max_delay < Duration::from_millis(20), "heavy_count={heavy_count} max_delay={max_delay:?}");
+    }
+}
+
+#[test]
+fn overloaded_vats_get_equal_execution_time() {
+    let loads = [create_load(0..1, 2000, 10.0, 0..3), create_load(1..2, 100, 1.0, 0..3)];
+    let tallies = run_loads(&loads, |_, _| true);
+    let [slow, quick] = [0, 1].map(|index| loads[index].cost * tallies[index].started.len() as u32);
+    assert!((0.9..1.1).contains(&slow.div_duration_f64(quick)), "slow={slow:?} quick={quick:?}");
+}
+
+#[test]
+fn burst_that_drains_within_the_allowance_is_not_refused() {
+    let burst = Load { period: SECOND..SECOND + PASS_TIME, ..create_load(0..1, 50, 400.0, 0..0) };
+    let tallies = run_loads(&[create_load(0..100, 50, 0.4, 0..3), burst], |_, _| true);
+    assert_eq!(tallies[1].started.len(), 8000);
+    assert_eq!(tallies[0].refusal_delays.len(), 0);
+}
+
+#[test]
+fn paused_vat_is_refused_and_affects_no_other() {
+    let loads = [create_load(0..1, 100, 0.3, 0..4), create_load(1..2, 100, 0.3, 0..4)];
+    let tallies = run_loads(&loads, |now, flow| flow.timeline.0 == 1 || now > SECOND * 3);
+    let delays = &tallies[0].refusal_delays;
+    let slow_count = delays.iter().filter(|delay| **delay > Duration::from_millis(100)).count();
+    assert!(delays.len() > 8000 && slow_count < 20, "refusal_count={} slow_count={slow_count}", delays.len());
+    assert!(tallies[0].started.len() > 2900);
+    assert_eq!(tallies[1].refusal_delays.len(), 0);
+    assert!(tallies[1].get_max_delay(Duration::ZERO) < Duration::from_millis(3));
+}
+
+/// Offers and handles the given numbers of messages in each progress interval. Returns the number that were refused.
+fn run_channel(state: &mut (Backpressure, Duration, usize), offered: usize, capacity: usize, seconds: u32) -> usize {
+    let (backpressure, now, backlog) = state;
+    let (destination, mut refused_count) = (TimelineId(1), 0);
+    for _ in 0..seconds * 10 {
+        for _ in 0..offered {
+            if backpressure.check_sender(*now, destination).is_ok() {
+                backpressure.resize_backlog(*now, destination, 1);
+                *backlog += 1;
+            } else {
+                refused_count += 1;
+            }
+        }
+        *now += PROGRESS_INTERVAL;
+        let delivered_count = capacity.min(*backlog);
+        if delivered_count > 0 {
+            backpressure.record_delivery(*now, destination, delivered_count, PROGRESS_INTERVAL);
+            backpressure.resize_backlog(*now, destination, -(delivered_count as i64));
+            *backlog -= delivered_count;
+        }
+    }
+    refused_count
+}
+
+#[test]
+fn senders_are_held_to_the_rate_of_their_handlers() {
+    let mut state = Default::default();
+    let refused_count = run_channel(&mut state, 1000, 100, 10);
+    assert!((88_000..90_000).contains(&refused_count), "refused_count={refused_count}");
+    assert!((500..=1100).contains(&state.2), "backlog={}", state.2);
+}
+
+#[test]
+fn outage_of_the_destination_and_its_backlog_refuse_no_sender() {
+    let mut state = Default::default();
+    for (capacity, seconds) in [(100, 2), (0, 30), (100, 40)] {
+        assert_eq!(run_channel(&mut state, 50, capacity, seconds), 0, "capacity={capacity}");
+    }
+    assert_eq!(state.2, 0);
+}

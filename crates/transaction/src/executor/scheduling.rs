@@ -1,0 +1,136 @@
+//! Chooses the next turn for the protocol thread, and ends the transactions that the admission rule refuses.
+
+use std::time::Duration;
+
+use vatline_model::{ErrorCode, Failure, Lane};
+
+use super::{Origin, Transaction};
+use crate::{
+    Host, Settings, Transactions,
+    admission::{AdmissionRule, FairQueue, FlowId, Overload, REVIEW_INTERVAL},
+    claim::Claim,
+    wire::TaskId,
+};
+
+/// See [`AdmissionRule::with_burst_allowance`].
+const BURST_ALLOWANCE: Duration = Duration::from_secs(1);
+/// Added to the execution time of each turn, for its validation and its messages.
+const TURN_OVERHEAD: Duration = Duration::from_micros(10);
+/// The resumed turns of a vat that has exceeded its share by this much no longer go before the turns of other vats.
+const MAX_RESUMED_DEBT: Duration = Duration::from_millis(5);
+
+pub(super) enum QueuedTurn {
+    New(Box<Transaction>),
+    Resumed(TaskId),
+}
+
+pub(super) fn create_turn_queue(settings: &Settings) -> FairQueue<QueuedTurn> {
+    FairQueue::new(AdmissionRule::new(settings.max_queue_delay, 0).with_burst_allowance(BURST_ALLOWANCE))
+}
+
+impl Transaction {
+    pub(super) fn get_flow(&self) -> FlowId {
+        FlowId { timeline: self.get_root(), is_message: matches!(self.origin, Origin::Delivery { .. }) }
+    }
+
+    /// Fails once the client has stopped waiting.
+    pub(super) fn check_deadline(&self, host: &Host) -> Result<(), Failure> {
+        if host.now.monotonic <= self.deadline {
+            return Ok(());
+        }
+        Err(Failure::new(ErrorCode::Timeout, "the request did not finish within its timeout"))
+    }
+}
+
+impl Transactions {
+    /// Queues a new transaction, and returns false if it is refused instead.
+    pub(super) fn admit_transaction(&mut self, host: &mut Host, transaction: Box<Transaction>) -> bool {
+        let other_bytes = self.executor.argument_bytes - transaction.invocation.arguments.len();
+        let (flow, turn) = (transaction.get_flow(), QueuedTurn::New(transaction));
+        if flow.is_message {
+            self.executor.turns.push_required(flow, turn);
+        } else if other_bytes > self.shared.settings.max_argument_bytes {
+            self.shed_turn(host, turn, Overload::default());
+            return false;
+        } else if let Err((turn, overload)) = self.executor.turns.offer(flow, turn) {
+            self.shed_turn(host, turn, overload);
+            return false;
+        }
+        true
+    }
+
+    /// Refuses the queued turns and jobs that can no longer start in time. It precedes the inputs of each run.
+    pub(crate) fn review_queues(&mut self, host: &mut Host) {
+        self.executor.next_review_at = host.now.monotonic + REVIEW_INTERVAL;
+        for (turn, overload) in self.executor.turns.begin_pass(host.now.monotonic) {
+            self.shed_turn(host, turn, overload);
+        }
+        self.review_jobs(host);
+    }
+
+    fn shed_turn(&mut self, host: &mut Host, turn: QueuedTurn, overload: Overload) {
+        let QueuedTurn::New(transaction) = turn else { unreachable!("a resumed turn is not refusable") };
+        let leader = self.leaders.get(&transaction.get_root());
+        // The repeat of a finished call needs no execution, so its answer costs no more than a refusal.
+        if let (Some(leader), Some(Claim::Outcome { id, .. })) = (leader, transaction.get_claim())
+            && leader.open_outcomes(host).find_outcome(&id).is_some()
+        {
+            return self.advance(host, transaction);
+        }
+        let is_paused = leader.is_some() && host.timelines.is_backlogged(transaction.get_root());
+        let cause = if is_paused { "replication or free memory" } else { "execution" };
+        let failure = self.describe_delay(cause, overload);
+        self.refuse(host, transaction, failure);
+    }
+
+    /// Runs the next transaction that is ready. Returns false if there is none.
+    pub(crate) fn run_transaction(&mut self, host: &mut Host) -> bool {
+        let executor = &mut self.executor;
+        if let Some(id) = executor.resumed.pop_front() {
+            let Some(transaction) = executor.waiting.remove(&id) else { return true };
+            let flow = transaction.get_flow();
+            if transaction.reserved.is_empty() && executor.turns.get_debt(flow) > MAX_RESUMED_DEBT {
+                executor.waiting.insert(id, transaction);
+                executor.turns.push_required(flow, QueuedTurn::Resumed(id));
+            } else {
+                let cost = self.run_turn(host, transaction);
+                self.executor.turns.charge_flow(flow, cost);
+            }
+            return true;
+        }
+        let has_room = executor.waiting.len() < self.shared.settings.max_running_transactions;
+        let can_start = |flow: FlowId, turn: &QueuedTurn| {
+            matches!(turn, QueuedTurn::Resumed(_)) || (has_room && !host.timelines.is_backlogged(flow.timeline))
+        };
+        let Some((flow, turn)) = executor.turns.pop(can_start) else {
+            executor.turns.end_backlog();
+            return false;
+        };
+        let transaction = match turn {
+            QueuedTurn::New(transaction) => Some(transaction),
+            QueuedTurn::Resumed(id) => executor.waiting.remove(&id),
+        };
+        let cost = transaction.map_or(Duration::ZERO, |transaction| self.run_turn(host, transaction));
+        self.executor.turns.record_service(flow, cost);
+        true
+    }
+
+    /// Returns the cost. Time above the engine's budget is a stall of the process, for which no vat should pay.
+    fn run_turn(&mut self, host: &mut Host, transaction: Box<Transaction>) -> Duration {
+        let start = host.engine.get_busy_time();
+        self.advance(host, transaction);
+        TURN_OVERHEAD + (host.engine.get_busy_time() - start).min(Lane::INLINE_CPU_BUDGET)
+    }
+
+    /// Returns the refusal of a request that would wait too long for `cause`, with a retry hint.
+    pub(super) fn describe_delay(&mut self, cause: &str, overload: Overload) -> Failure {
+        let (delay_ms, limit_ms) = (overload.delay.as_millis(), overload.limit.as_millis());
+        self.describe_overload(&format!("the wait for {cause} has delay_ms={delay_ms}, above limit_ms={limit_ms}"))
+            .with_retry_delay(overload.get_retry_delay())
+    }
+
+    pub(super) fn describe_overload(&mut self, reason: &str) -> Failure {
+        self.shared.counters.overloaded_total += 1;
+        Failure::new(ErrorCode::Overloaded, format!("node {} is overloaded: {reason}", self.shared.node))
+    }
+}
