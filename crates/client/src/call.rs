@@ -6,14 +6,14 @@ use std::{
 };
 
 use vatline_model::{
-    Token, TransactionId,
+    ErrorCode, Token, TransactionId,
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
 use vatline_value::{Value, validate_transaction_id};
 
 use crate::{
     Client, Error,
-    client::{check_request_size, decode_result},
+    client::{check_request_size, decode_result, encode_timeout},
     delivery::Delivery,
 };
 
@@ -42,6 +42,8 @@ pub struct PreparedCall {
     timeout: Duration,
     /// The number that this call took from the client's session.
     session_number: Option<u64>,
+    /// The id is new or was refused. Any other may have an outcome, so the retry budget does not apply to it.
+    is_unstarted: bool,
     may_be_proposed: bool,
     is_answered: bool,
     /// The cluster drops an acknowledged result, and would answer a repeat as if it had been `undefined`.
@@ -84,10 +86,12 @@ impl Client {
             }
         };
         let call = Call { kind: options.kind, id, target, method: method.to_owned(), arguments, acknowledged };
+        let timeout = options.timeout.unwrap_or(self.timeout);
         Ok(PreparedCall {
             client: self.clone(),
-            request: RequestBody::Call(call),
-            timeout: options.timeout.unwrap_or(self.timeout),
+            request: RequestBody::TimedCall { call, timeout_ms: encode_timeout(timeout) },
+            timeout,
+            is_unstarted: session_number.is_some(),
             session_number,
             may_be_proposed: false,
             is_answered: false,
@@ -120,9 +124,18 @@ impl PreparedCall {
 
     async fn fetch_response(&mut self) -> Result<ResponseBody, Error> {
         let root = self.call().target.reference.timeline;
-        let router = &self.client.shared.router;
+        let (router, retry_budget) = (&self.client.shared.router, &self.client.shared.retry_budget);
+        if self.is_unstarted && !self.may_be_proposed {
+            retry_budget.acquire_token(root, &self.call().method)?;
+        }
         let answer = Delivery::new(router, root, &self.request, &mut self.may_be_proposed).run(self.timeout).await;
+        retry_budget.record_answer(root, &self.call().method, &answer);
+        self.is_unstarted |= answer.as_ref().is_err_and(|error| error.get_retry_delay().is_some());
         let response = answer.map_err(|error| match error {
+            // The node has the same timeout, and can notice it first.
+            Error::Refused(failure) if failure.code == ErrorCode::Timeout => {
+                Error::Timeout { id: Some(self.id().clone()), timeout: self.timeout }
+            }
             Error::Timeout { timeout, .. } => Error::Timeout { id: Some(self.id().clone()), timeout },
             error => error,
         })?;
@@ -140,8 +153,7 @@ impl PreparedCall {
     }
 
     fn call(&self) -> &Call {
-        let RequestBody::Call(call) = &self.request else { unreachable!("prepare_call creates a call") };
-        call
+        self.request.get_call().expect("prepare_call creates a call")
     }
 }
 

@@ -13,8 +13,8 @@ use vatline_model::{
 use vatline_value::{Value, validate_transaction_id};
 
 use crate::{
-    CallOptions, ClientConfig, ConfigError, Error, Seed, connection::Connector, delivery::Delivery, router::Router,
-    session::Session,
+    CallOptions, ClientConfig, ConfigError, Error, Seed, connection::Connector, delivery::Delivery,
+    retry_budget::RetryBudget, router::Router, session::Session,
 };
 
 /// The limit of a request, including its repeats, unless [`Client::with_timeout`] changes it.
@@ -37,6 +37,7 @@ pub enum Outcome {
 pub(crate) struct Shared {
     pub router: Arc<Router>,
     pub session: Session,
+    pub retry_budget: RetryBudget,
     acknowledger_start: Once,
 }
 
@@ -59,7 +60,8 @@ impl Client {
         let hello = Hello { protocol_version: PROTOCOL_VERSION, operator_credential: config.operator_credential };
         let session = Session::new();
         let router = Router::new(Connector { tls, hello }, session.id, config.seeds);
-        let shared = Arc::new(Shared { router, session, acknowledger_start: Once::new() });
+        let shared =
+            Arc::new(Shared { router, session, retry_budget: RetryBudget::default(), acknowledger_start: Once::new() });
         Ok(Self { shared, timeout: DEFAULT_TIMEOUT })
     }
 
@@ -102,9 +104,12 @@ impl Client {
     pub async fn query(&self, target: Token, method: &str, arguments: &[Value]) -> Result<Value, Error> {
         let arguments = Value::encode_array(arguments)?;
         check_request_size(method.len() + arguments.len())?;
-        let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
+        let (timeline, timeout_ms) = (target.reference.timeline, encode_timeout(self.timeout));
+        self.shared.retry_budget.acquire_token(timeline, method)?;
         let request = RequestBody::Query { target, method: method.to_owned(), arguments, timeout_ms };
-        match self.send_to_leader(target.reference.timeline, &request).await {
+        let answer = self.send_to_leader(timeline, &request).await;
+        self.shared.retry_budget.record_answer(timeline, method, &answer);
+        match answer {
             Ok(ResponseBody::QueryResult(result)) => decode_result(&result),
             Ok(response) => Err(Error::from_response(response)),
             // The node has the same timeout, and can notice it first.
@@ -190,6 +195,10 @@ pub(crate) fn check_request_size(byte_count: usize) -> Result<(), Error> {
         return Err(Error::Refused(Failure::new(ErrorCode::LimitExceeded, message)));
     }
     Ok(())
+}
+
+pub(crate) fn encode_timeout(timeout: Duration) -> u32 {
+    timeout.as_millis().try_into().unwrap_or(u32::MAX)
 }
 
 pub(crate) fn decode_result(encoded: &[u8]) -> Result<Value, Error> {

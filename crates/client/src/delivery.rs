@@ -105,7 +105,7 @@ impl<'a> Delivery<'a> {
 
     /// Only a call has an effect that a refusal would deny.
     fn can_refuse(&self) -> bool {
-        !matches!(self.request, RequestBody::Call(_)) || (!*self.may_be_proposed && self.outstanding.is_empty())
+        self.request.get_call().is_none() || (!*self.may_be_proposed && self.outstanding.is_empty())
     }
 
     /// Sends a copy or joins a search, and returns when to be called again if nothing else happens.
@@ -207,7 +207,8 @@ impl<'a> Delivery<'a> {
             }
             Some(ResponseBody::Refused(failure)) if is_transient(&failure) && !self.can_refuse() => {
                 let now = Instant::now();
-                self.resend_time = now + ((now - self.start_time) / 2).clamp(RESEND_DELAY, MAX_OVERLOAD_DELAY);
+                let backoff = ((now - self.start_time) / 2).clamp(RESEND_DELAY, MAX_OVERLOAD_DELAY);
+                self.resend_time = now + backoff.max(failure.get_retry_delay().unwrap_or_default());
                 return None;
             }
             Some(ResponseBody::Refused(failure)) => {

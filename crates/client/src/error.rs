@@ -38,6 +38,11 @@ impl Error {
         }
     }
 
+    /// Returns how long an overloaded node asks the caller to wait before it sends the request again.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        if let Self::Refused(failure) = self { failure.get_retry_delay() } else { None }
+    }
+
     pub(crate) fn from_invalid_response(cause: impl ToString) -> Self {
         Self::InvalidResponse { cause: cause.to_string() }
     }

@@ -30,6 +30,7 @@ mod config;
 mod connection;
 mod delivery;
 mod error;
+mod retry_budget;
 mod router;
 mod session;
 

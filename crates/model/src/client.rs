@@ -11,7 +11,9 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{Failure, NodeId, SessionId, TimelineId, Token, TransactionId, append_encoded};
 
-pub const PROTOCOL_VERSION: u32 = 1;
+/// Version 2 adds [`RequestBody::TimedCall`].
+pub const PROTOCOL_VERSION: u32 = 2;
+pub const MIN_PROTOCOL_VERSION: u32 = 1;
 /// The maximum length of a frame's body, in bytes.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// Further acknowledged numbers of one request are ignored, and their results expire.
@@ -71,6 +73,14 @@ pub enum RequestBody {
     Ping,
     /// An [`crate::admin::AdminRequest`] in JSON. Answered with [`ResponseBody::Admin`].
     Admin(String),
+    /// A call that the node does not execute once `timeout_ms` have passed since its arrival.
+    TimedCall { call: Call, timeout_ms: u32 },
+}
+
+impl RequestBody {
+    pub fn get_call(&self) -> Option<&Call> {
+        if let Self::Call(call) | Self::TimedCall { call, .. } = self { Some(call) } else { None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

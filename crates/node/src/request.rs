@@ -31,14 +31,9 @@ pub(crate) fn authorize_request(
     body: RequestBody,
 ) -> Result<AuthorizedRequest, Failure> {
     let request = match body {
-        RequestBody::Call(Call { kind, id, target, method, arguments, acknowledged }) => {
-            if kind == CallKind::CreateRoot {
-                check_operator(is_operator)?;
-            }
-            let target = key.verify_token(&target)?;
-            validate_transaction_id(&id)?;
-            check_method(&method)?;
-            ClientRequest::Call { kind, id, target, method, arguments: key.import_arguments(arguments)?, acknowledged }
+        RequestBody::Call(call) => authorize_call(key, is_operator, call, Duration::MAX)?,
+        RequestBody::TimedCall { call, timeout_ms } => {
+            authorize_call(key, is_operator, call, Duration::from_millis(timeout_ms.into()))?
         }
         RequestBody::Query { target, method, arguments, timeout_ms } => {
             let (target, timeout) = (key.verify_token(&target)?, Duration::from_millis(timeout_ms.into()));
@@ -77,6 +72,30 @@ pub(crate) fn authorize_request(
         }
     };
     Ok(AuthorizedRequest::Transaction(request))
+}
+
+fn authorize_call(
+    key: &ClusterKey,
+    is_operator: bool,
+    call: Call,
+    timeout: Duration,
+) -> Result<ClientRequest, Failure> {
+    let Call { kind, id, target, method, arguments, acknowledged } = call;
+    if kind == CallKind::CreateRoot {
+        check_operator(is_operator)?;
+    }
+    let target = key.verify_token(&target)?;
+    validate_transaction_id(&id)?;
+    check_method(&method)?;
+    Ok(ClientRequest::Call {
+        kind,
+        id,
+        target,
+        method,
+        arguments: key.import_arguments(arguments)?,
+        acknowledged,
+        timeout,
+    })
 }
 
 fn check_operator(is_operator: bool) -> Result<(), Failure> {

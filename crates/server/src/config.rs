@@ -198,7 +198,7 @@ impl Default for ExecutionConfig {
     fn default() -> Self {
         let settings = vatline_node::Settings::default().transaction;
         Self {
-            background_thread_count: 4,
+            background_thread_count: settings.background_thread_count,
             max_queue_delay: settings.max_queue_delay,
             max_running_transactions: settings.max_running_transactions,
         }
@@ -364,6 +364,7 @@ impl Config {
         settings.replication.max_uncheckpointed_bytes =
             settings.replication.max_uncheckpointed_bytes.max(self.storage.checkpoint_bytes * 12 / 5);
         settings.replication.checkpoint_interval = self.storage.checkpoint_interval;
+        settings.transaction.background_thread_count = self.execution.background_thread_count;
         settings.transaction.max_queue_delay = self.execution.max_queue_delay;
         settings.transaction.max_running_transactions = self.execution.max_running_transactions;
         settings.directory.repair_delay = self.placement.repair_delay;

@@ -30,7 +30,7 @@ impl RequestSampler {
 
     pub fn record_request(&mut self, now: Instant, connection: ConnectionId, request: &Request) {
         if now >= self.next_sample_at
-            && matches!(request.body, RequestBody::Call(_) | RequestBody::Query { .. })
+            && matches!(request.body, RequestBody::Call(_) | RequestBody::TimedCall { .. } | RequestBody::Query { .. })
             && self.open_samples.len() < MAX_OPEN_SAMPLES
         {
             self.next_sample_at = now + SAMPLE_INTERVAL;

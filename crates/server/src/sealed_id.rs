@@ -53,7 +53,7 @@ impl IdKey {
     /// Replaces a sealed id in `request` with the numbered id.
     pub fn unseal_request(&self, request: &mut RequestBody) {
         let (target, id) = match request {
-            RequestBody::Call(call) => (&call.target, &mut call.id),
+            RequestBody::Call(call) | RequestBody::TimedCall { call, .. } => (&call.target, &mut call.id),
             RequestBody::Outcome { target, id } => (&*target, id),
             _ => return,
         };
@@ -62,7 +62,7 @@ impl IdKey {
         {
             *id = numbered_id;
             // As with any key, the result stays available to whoever repeats the call.
-            if let RequestBody::Call(call) = request {
+            if let RequestBody::Call(call) | RequestBody::TimedCall { call, .. } = request {
                 call.kind = CallKind::Retained;
             }
         }

@@ -99,6 +99,7 @@ impl Cluster {
             }
         };
         let mut settings = Settings::default();
+        settings.transaction.is_time_virtual = true;
         // All nodes share one wall clock, whose steps must take effect before the next heartbeat.
         settings.replication.max_clock_error = Duration::MAX;
         let config = Config {

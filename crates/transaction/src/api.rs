@@ -38,6 +38,7 @@ pub enum ClientRequest {
         method: String,
         arguments: Bytes,
         acknowledged: Vec<u64>,
+        timeout: Duration,
     },
     Query {
         target: Reference,
@@ -95,14 +96,17 @@ pub struct Settings {
     pub history_retention: Duration,
     /// How long a result is kept if it is not acknowledged.
     pub result_retention: Duration,
-    /// How long a new request may wait for its first execution before later ones are refused as `overloaded`.
+    /// The longest expected wait for a first execution under lasting overload. Other requests are refused.
     pub max_queue_delay: Duration,
     /// How long the oldest calls of a timeline may wait because of conflicts before newer ones with a conflict are
     /// refused as `overloaded`.
     pub max_contention_delay: Duration,
+    /// The number of started transactions at which further ones wait.
     pub max_running_transactions: usize,
-    /// The size of the arguments of all running transactions above which requests are refused as `overloaded`.
-    pub max_argument_bytes: usize,
+    /// The number of [`BackgroundJob`]s that the driver can run at once.
+    pub background_thread_count: usize,
+    /// Schedules turns as if each took the same time, so that their order does not depend on the machine.
+    pub is_time_virtual: bool,
     /// The number of conflicts on a row, each within 100 ms of the last, that turns group commit on for it.
     pub hot_conflict_count: u32,
     pub max_batch_members: usize,
@@ -136,10 +140,11 @@ impl Default for Settings {
             reservation_timeout: Duration::from_millis(500),
             history_retention: Duration::from_secs(2),
             result_retention: Duration::from_secs(24 * 3600),
-            max_queue_delay: Duration::from_millis(150),
+            max_queue_delay: Duration::from_millis(75),
             max_contention_delay: Duration::from_millis(750),
             max_running_transactions: 20_000,
-            max_argument_bytes: 256 << 20,
+            background_thread_count: 4,
+            is_time_virtual: false,
             hot_conflict_count: 4,
             max_batch_members: 1024,
             max_queued_members: 2048,

@@ -13,6 +13,7 @@ import {
   type Invocation,
 } from "./protocol.js";
 import { createStub, requireToken } from "./reference.js";
+import { RetryBudget } from "./retry-budget.js";
 import { Router } from "./router.js";
 import { Session } from "./session.js";
 import { waitAtMost } from "./timing.js";
@@ -66,7 +67,7 @@ export class Client {
     const session = new Session();
     const router = new Router(validateClientConfig(config), session.id);
     const decodeResult = (encoded: Buffer) => decodeValue(encoded, (token) => this.#createReference(token));
-    this.#context = { session, router, decodeResult };
+    this.#context = { session, router, retryBudget: new RetryBudget(), decodeResult };
     this.#timeoutMs = validateTimeout(timeoutMs);
     this.#acknowledgementTimer = setInterval(() => this.#flushAcknowledgements(), ACKNOWLEDGEMENT_INTERVAL_MS).unref();
   }
@@ -84,8 +85,14 @@ export class Client {
     const token = requireToken(target);
     validateTimeout(timeoutMs);
     return createStub(token, async (method, args) => {
-      const body = encodeQuery(createInvocation(token, method, args), timeoutMs);
-      const response = await deliverRequest(this.#context.router, { timeline: token.timeline, body }, timeoutMs);
+      const [invocation, { router, retryBudget }] = [createInvocation(token, method, args), this.#context];
+      retryBudget.acquireToken(invocation);
+      const request = { timeline: token.timeline, body: encodeQuery(invocation, timeoutMs) };
+      const response = await deliverRequest(router, request, timeoutMs).catch((error: unknown) => {
+        retryBudget.recordError(invocation, error);
+        throw error;
+      });
+      retryBudget.recordAnswer(invocation);
       if (response.type !== "query_result") throw convertFailedResponse(response);
       return this.#context.decodeResult(response.result);
     });

@@ -4,7 +4,7 @@
 // again while it is outstanding. So suspecting a node that is merely slow does not add to its load.
 
 import type { Connection } from "./connection.js";
-import { AbortedError, RefusedError, TimeoutError, isTransient, type Failure } from "./errors.js";
+import { AbortedError, RefusedError, TimeoutError, isTransient, parseRetryDelay, type Failure } from "./errors.js";
 import type { Response } from "./protocol.js";
 import type { Route, Router } from "./router.js";
 
@@ -169,10 +169,11 @@ class Delivery {
       this.#joinSearch();
     } else if (isTransient(response.failure.code) && !this.#canRefuse()) {
       const now = performance.now();
-      this.#resendTime = now + Math.min(Math.max((now - this.#startTime) / 2, RESEND_DELAY_MS), MAX_OVERLOAD_DELAY_MS);
+      const backoffMs = Math.min(Math.max((now - this.#startTime) / 2, RESEND_DELAY_MS), MAX_OVERLOAD_DELAY_MS);
+      this.#resendTime = now + Math.max(backoffMs, parseRetryDelay(response.failure) ?? 0);
       isResendDelayed = false;
     } else if (response.failure.code === "timeout") {
-      // The node has the same timeout for a query, and can notice it first.
+      // The node has the same timeout, and can notice it first.
       return this.#finish(new TimeoutError(response.failure.message, this.request.call?.id));
     } else {
       this.router.forgetUnknownRoute(this.#route);

@@ -14,6 +14,12 @@ export function isTransient(code: ErrorCode): boolean {
   return code === "overloaded" || code === "timeline_unavailable" || code === "timeout";
 }
 
+/** Returns the retry hint with which an overloaded node ends its message. */
+export function parseRetryDelay({ code, message }: Failure): number | undefined {
+  const match = code === "overloaded" ? /; retry_after_ms=(\d+)$/.exec(message) : null;
+  return match ? Number(match[1]) : undefined;
+}
+
 export abstract class VatlineError extends Error {
   readonly code: ErrorCode;
   /** Whether the same request, with the same id, can succeed later. */
@@ -41,6 +47,8 @@ export class AbortedError extends VatlineError {
 /** The request started nothing. If `isRetryable`, send it again later. */
 export class RefusedError extends VatlineError {
   readonly isRetryable = isTransient(this.code);
+  /** How long an overloaded node asks the caller to wait before it sends the request again. */
+  readonly retryDelayMs: number | undefined = parseRetryDelay(this);
 }
 
 /** No final answer arrived. A call, which has an `id`, may commit: send it again or ask for its outcome. */

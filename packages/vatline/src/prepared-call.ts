@@ -3,6 +3,7 @@
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
 import { RefusedError, VatlineError } from "./errors.js";
 import { encodeCall, type Invocation, type Response } from "./protocol.js";
+import type { RetryBudget } from "./retry-budget.js";
 import type { Router } from "./router.js";
 import type { Session } from "./session.js";
 import { formatTransactionId, parseTransactionId, type TransactionId } from "./transaction-id.js";
@@ -31,6 +32,7 @@ export class ResultExpiredError extends Error {
 export interface CallContext {
   router: Router;
   session: Session;
+  retryBudget: RetryBudget;
   decodeResult(encoded: Buffer): unknown;
 }
 
@@ -44,6 +46,8 @@ export class Call implements PreparedCall<unknown> {
   /** The number that this call took from the session. */
   readonly #sessionNumber: number | undefined;
   readonly #progress: { id: string; mayBeProposed: boolean };
+  /** The id is new or was refused. Any other may have an outcome, so the retry budget does not apply to it. */
+  #isUnstarted: boolean;
   /** The `send` that is in progress or has a final answer. */
   #answer: Promise<unknown> | undefined;
 
@@ -54,6 +58,7 @@ export class Call implements PreparedCall<unknown> {
       id === undefined ? { session: session.id, number: this.#sessionNumber! } : parseTransactionId(id);
     this.id = formatTransactionId(this.#transactionId);
     this.#progress = { id: this.id, mayBeProposed: false };
+    this.#isUnstarted = id === undefined;
     this.#context = context;
     this.#invocation = invocation;
     this.#isRetained = isRetained;
@@ -81,17 +86,21 @@ export class Call implements PreparedCall<unknown> {
   }
 
   async #fetchResult(): Promise<unknown> {
-    const { session, router, decodeResult } = this.#context;
+    const { session, router, retryBudget, decodeResult } = this.#context;
+    if (this.#isUnstarted && !this.#progress.mayBeProposed) retryBudget.acquireToken(this.#invocation);
     const { timeline } = this.#invocation.target;
     const acknowledged = this.#sessionNumber === undefined ? [] : session.takeAcknowledgements(timeline);
-    const body = encodeCall(this.#invocation, this.#transactionId, this.#isRetained, acknowledged);
+    const body = encodeCall(this.#invocation, this.#transactionId, this.#isRetained, acknowledged, this.#timeoutMs);
     let response: Response;
     try {
       response = await deliverRequest(router, { timeline, body, call: this.#progress }, this.#timeoutMs);
     } catch (error) {
       session.queueAcknowledgements(timeline, acknowledged);
+      retryBudget.recordError(this.#invocation, error);
+      this.#isUnstarted ||= error instanceof RefusedError && error.retryDelayMs !== undefined;
       throw error;
     }
+    retryBudget.recordAnswer(this.#invocation);
     const isOwnResult = this.#sessionNumber !== undefined && !this.#isRetained;
     if (isOwnResult && "isRetained" in response && response.isRetained) {
       session.queueAcknowledgements(timeline, [this.#sessionNumber]);

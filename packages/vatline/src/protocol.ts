@@ -6,7 +6,7 @@ import type { Failure } from "./errors.js";
 import type { Token } from "./token.js";
 import type { TransactionId } from "./transaction-id.js";
 
-const PROTOCOL_VERSION = 1;
+const PROTOCOL_VERSION = 2;
 export const MAX_FRAME_BYTES = 32 << 20;
 
 /** In the order of the wire format. */
@@ -33,12 +33,12 @@ export const ERROR_CODES: readonly ErrorCode[] = [
 ];
 
 const enum RequestType {
-  Call,
-  Query,
+  Query = 1,
   Outcome,
   Acknowledge,
   Topology,
   Ping,
+  TimedCall = 7,
 }
 
 export interface Invocation {
@@ -72,9 +72,11 @@ export function encodeCall(
   id: TransactionId,
   isRetained: boolean,
   acknowledged: number[],
+  timeoutMs: number,
 ): Buffer {
-  const writer = new ByteWriter().writeByte(RequestType.Call).writeByte(Number(isRetained));
-  return writeNumbers(writeInvocation(writeId(writer, id), invocation), acknowledged).finish();
+  const writer = new ByteWriter().writeByte(RequestType.TimedCall).writeByte(Number(isRetained));
+  writeNumbers(writeInvocation(writeId(writer, id), invocation), acknowledged);
+  return writer.writeVarint(Math.ceil(timeoutMs)).finish();
 }
 
 export function encodeQuery(invocation: Invocation, timeoutMs: number): Buffer {

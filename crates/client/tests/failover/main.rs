@@ -202,3 +202,24 @@ async fn configuration_loads_with_a_byte_order_mark_and_crlf() {
     let expected = ClientConfig { operator_credential: Some(mock::CREDENTIAL.into()), ..config };
     assert_eq!(ClientConfig::load(directory.path()).unwrap(), expected);
 }
+
+#[tokio::test]
+async fn retry_budget_limits_the_calls_of_an_overloaded_method() {
+    let cluster = MockCluster::start([Role::Overloaded; 3]).await;
+    let client = cluster.create_client();
+    for _ in 0..200 {
+        assert_eq!(send_call(&client).await.unwrap_err().get_retry_delay(), Some(Duration::from_secs(60)));
+    }
+    assert_eq!(cluster.list_receivers().len(), 33);
+
+    cluster.set_roles(LED_BY_1);
+    assert!(client.call(create_token(6), "echo", &[]).await.is_ok());
+    assert!(client.call(create_token(5), "other", &[]).await.is_ok());
+    assert!(send_call(&client).await.is_err());
+    // A call that may be a repeat is always sent, and its answer earns tokens.
+    let options = CallOptions { id: Some(TransactionId::Keyed("key".into())), ..CallOptions::default() };
+    assert!(client.prepare_call(create_token(5), "echo", &[], options).unwrap().send().await.is_ok());
+    for _ in 0..10 {
+        assert!(send_call(&client).await.is_ok());
+    }
+}

@@ -1,6 +1,6 @@
 //! Three nodes that speak the client protocol over TLS, and whose behavior a test sets.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rustls::pki_types::PrivatePkcs8KeyDer;
@@ -28,6 +28,8 @@ pub enum Role {
     /// Answers a call with `Interrupted`, and becomes a follower without a leader.
     Deposed,
     Refusing(ErrorCode),
+    /// Refuses calls with a retry hint of a minute.
+    Overloaded,
 }
 
 #[derive(Default)]
@@ -117,12 +119,12 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
 }
 
 fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<ResponseBody> {
-    if let RequestBody::Call(call) = &request {
+    if let RequestBody::TimedCall { call, .. } = &request {
         state.calls.push((node, call.clone()));
     }
     let role = &mut state.roles[node as usize - 1];
     Some(match (*role, request) {
-        (Role::Paused, _) | (Role::Isolated, RequestBody::Call(_)) => return None,
+        (Role::Paused, _) | (Role::Isolated, RequestBody::TimedCall { .. }) => return None,
         (_, RequestBody::Ping) => ResponseBody::Done,
         (_, RequestBody::Topology { first_timeline, .. }) => ResponseBody::Topology(Topology {
             nodes: state.seeds.iter().map(|seed| (seed.id, seed.address.clone())).collect(),
@@ -131,11 +133,14 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
         }),
         (Role::Follower(leader), _) => ResponseBody::NotLeader { leader: leader.map(NodeId) },
         (Role::Refusing(code), _) => ResponseBody::Refused(Failure::new(code, "refused by the mock")),
-        (Role::Deposed, RequestBody::Call(_)) => {
+        (Role::Overloaded, RequestBody::TimedCall { .. }) => ResponseBody::Refused(
+            Failure::new(ErrorCode::Overloaded, "refused by the mock").with_retry_delay(Duration::from_secs(60)),
+        ),
+        (Role::Deposed, RequestBody::TimedCall { .. }) => {
             *role = Role::Follower(None);
             ResponseBody::Interrupted { leader: None }
         }
-        (_, RequestBody::Call(call)) => {
+        (_, RequestBody::TimedCall { call, .. }) => {
             state.acknowledged.extend(call.acknowledged);
             ResponseBody::Committed { result: Some(call.arguments), is_retained: true }
         }

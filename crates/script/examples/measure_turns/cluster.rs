@@ -197,6 +197,7 @@ impl Cluster {
         let requester =
             Requester { connection: ConnectionId(target.timeline.0.into()), request_id: session.next_number };
         let request = ClientRequest::Call {
+            timeout: std::time::Duration::MAX,
             kind,
             id: TransactionId::Numbered { session: SessionId([1; 16]), number: session.next_number },
             target,

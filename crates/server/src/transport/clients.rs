@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use vatline_model::{
     ConnectionId, ErrorCode, Failure,
-    client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, Request, RequestBody, Response, ResponseBody, Welcome},
+    client::{
+        Hello, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, Request, Response, ResponseBody, Welcome,
+    },
 };
 
 use super::{
@@ -64,8 +66,10 @@ impl Transport {
         // The version comes first, because another version may lay out the rest differently.
         let (protocol_version, _) =
             postcard::take_from_bytes::<u32>(frame).map_err(|error| build_failure(error.to_string()))?;
-        if protocol_version != PROTOCOL_VERSION {
-            let message = format!("protocol_version={protocol_version} is not the node's, {PROTOCOL_VERSION}");
+        if !(MIN_PROTOCOL_VERSION..=PROTOCOL_VERSION).contains(&protocol_version) {
+            let message = format!(
+                "protocol_version={protocol_version} is not one of the node's, {MIN_PROTOCOL_VERSION} to {PROTOCOL_VERSION}"
+            );
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         }
         let hello: Hello = decode_message(frame).map_err(build_failure)?;
@@ -93,8 +97,7 @@ impl Transport {
                 Ok(None) => break,
                 Ok(Some(frame)) => match decode_message::<Request>(frame) {
                     Ok(request) => {
-                        let is_quick =
-                            frame.len() <= MAX_QUICK_CALL_BYTES && matches!(request.body, RequestBody::Call(_));
+                        let is_quick = frame.len() <= MAX_QUICK_CALL_BYTES && request.body.get_call().is_some();
                         stream.consume_frame();
                         self.report.client_requests_total += 1;
                         handler.handle_request(self.now, id, is_operator, request);

@@ -1,12 +1,18 @@
-//! Requests that would cost a node more than their sender may ask for.
+//! Which requests a node accepts, delays and refuses.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use vatline_model::{
-    SessionId, TimelineId,
+    MemoryBudget, SessionId, TimelineId,
     client::{RequestBody, ResponseBody},
 };
-use vatline_simulator::{Simulation, clients::Route, workload::Step};
+use vatline_simulator::{Simulation, checker::Violation, clients::Route, workload::Step};
 
 use crate::support::*;
 
@@ -29,14 +35,73 @@ fn acknowledgement_of_an_invented_session_writes_nothing() -> TestResult {
     simulation.verify()
 }
 
+/// Returns a cluster and the memory usage of its nodes, as a percentage of the limit.
+fn start_cluster_with_memory() -> Result<(Simulation, Arc<AtomicUsize>), Violation> {
+    let usage = Arc::new(AtomicUsize::new(0));
+    let reader = usage.clone();
+    let memory = MemoryBudget::new(1 << 40, move || (reader.load(Ordering::Relaxed) << 40) / 100);
+    let simulation = start_cluster_with(|settings| {
+        (settings.transaction.memory, settings.replication.memory) = (memory.clone(), memory);
+    })?;
+    Ok((simulation, usage))
+}
+
+fn count_refusals(simulation: &Simulation) -> u64 {
+    sum_reports(simulation, None, |report| report.overloaded_total)
+}
+
 #[test]
-fn running_arguments_are_bounded_and_released() -> TestResult {
-    let mut simulation = start_cluster_with(|settings| settings.transaction.max_argument_bytes = 1)?;
-    let submit = |index| simulation.submit_call(A, vec![Step::ExceedBudget, append(A, index), append(B, index)]).1;
-    let tasks: Vec<_> = (0..4).map(submit).collect();
-    wait_for_errors(&mut simulation, &tasks)?;
-    assert!(sum_reports(&simulation, None, |report| report.overloaded_total) > 0);
-    let (_, task) = submit_transfer(&mut simulation);
+fn short_shortage_of_memory_delays_small_calls_and_refuses_large_ones() -> TestResult {
+    let (mut simulation, usage) = start_cluster_with_memory()?;
+    usage.store(90, Ordering::Relaxed);
+    let (_, small_task) = submit_transfer(&mut simulation);
+    simulation.run_for(Duration::from_millis(300))?;
+    assert_eq!((count_refusals(&simulation), simulation.clients.pending_task_count()), (0, 1));
+    let (_, large_task) = simulation.submit_call(B, vec![Step::ExceedBudget; 10_000]);
+    simulation.run_for(Duration::from_millis(20))?;
+    assert!(count_refusals(&simulation) > 0);
+    usage.store(0, Ordering::Relaxed);
+    assert_eq!(wait_for_errors(&mut simulation, &[small_task, large_task])?, [None; 2]);
+    simulation.verify()
+}
+
+#[test]
+fn outcome_requests_and_repeats_are_answered_while_new_calls_are_refused() -> TestResult {
+    let (mut simulation, usage) = start_cluster_with_memory()?;
+    let (program, task) = submit_transfer(&mut simulation);
     expect_commit(&mut simulation, task)?;
+    usage.store(90, Ordering::Relaxed);
+    for _ in 0..30 {
+        submit_transfer(&mut simulation);
+        simulation.run_for(Duration::from_millis(50))?;
+    }
+    assert!(count_refusals(&simulation) > 0);
+    let task = simulation.clients.submit_outcome_request(simulation.time(), program);
+    assert_eq!(
+        simulation.wait_for_task(task, Duration::from_millis(20))?,
+        ResponseBody::Outcome { is_committed: true }
+    );
+    let task = simulation.clients.submit_repeat(simulation.time(), program);
+    expect_commit_within(&mut simulation, task, Duration::from_millis(100))?;
+    usage.store(0, Ordering::Relaxed);
+    simulation.verify()
+}
+
+#[test]
+fn messages_and_timers_wait_for_memory() -> TestResult {
+    let (mut simulation, usage) = start_cluster_with_memory()?;
+    let create_send = |index: u64| {
+        let handler = simulation.generator.create_program(vec![append(B, 1), append(C, 1)]);
+        Step::Send { sender: get_field(A, 0).object, destination: B, delay_ms: index % 2 * 100, handler }
+    };
+    let steps = (0..40).map(create_send).collect();
+    let (_, task) = simulation.submit_call(A, steps);
+    expect_commit(&mut simulation, task)?;
+    usage.store(90, Ordering::Relaxed);
+    simulation.run_for(TIMEOUT)?;
+    assert!(sum_reports(&simulation, None, |report| report.messages_delivered_total) <= 1);
+    usage.store(0, Ordering::Relaxed);
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!(get_length(&mut simulation, B, 1)?, 40);
     simulation.verify()
 }

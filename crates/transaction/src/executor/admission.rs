@@ -33,7 +33,7 @@ pub(crate) fn describe_unavailable(timeline: TimelineId) -> Failure {
 impl Transactions {
     pub(crate) fn handle_request(&mut self, host: &mut Host, requester: Requester, request: ClientRequest) {
         match request {
-            ClientRequest::Call { kind, id, target, method, arguments, acknowledged } => {
+            ClientRequest::Call { kind, id, target, method, arguments, acknowledged, timeout } => {
                 let timeline = target.timeline;
                 let Some(epoch) = self.require_leadership(host, requester, timeline) else { return };
                 let (retention, session) = match id {
@@ -46,7 +46,7 @@ impl Transactions {
                 let origin =
                     Origin::Call { requester, claim: Claim::Outcome { id: OutcomeId::new(&id, &target), retention } };
                 let target = Target { kind, reference: target, method, arguments };
-                let transaction = self.create_transaction(host, epoch, target, origin, Duration::MAX);
+                let transaction = self.create_transaction(host, epoch, target, origin, timeout);
                 if self.admit_transaction(host, transaction)
                     && let Some(session) = session
                 {
@@ -169,7 +169,6 @@ impl Transactions {
         timeout: Duration,
     ) -> Box<Transaction> {
         let Target { kind, reference, method, arguments } = target;
-        self.executor.argument_bytes += arguments.len();
         let mut seed = [0; 16];
         self.executor.seeds.read_exact(&mut seed).expect("the output of BLAKE3 is endless");
         let wall_time_ms = host.timelines.get_wall_time(host.now).as_millis() as u64;

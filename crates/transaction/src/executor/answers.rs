@@ -99,7 +99,6 @@ impl Transactions {
         if let Some(hot) = &transaction.window {
             self.executor.windows.record_finish(host, hot);
         }
-        self.executor.argument_bytes -= transaction.invocation.arguments.len();
         if !transaction.is_in_doubt {
             transaction.cache.vats.iter().for_each(|&(_, timeline)| host.placement.return_spare_vat(timeline));
         }

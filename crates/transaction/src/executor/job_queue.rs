@@ -8,7 +8,6 @@ use crate::{
     admission::{AdmissionRule, FairQueue, FlowId, Overload},
 };
 
-const THREAD_COUNT: usize = 4;
 const MAX_JOB_DELAY: Duration = Duration::from_secs(1);
 /// One job can take longer than [`MAX_JOB_DELAY`], so this many may wait for any time.
 const MIN_JOB_QUEUE_LENGTH: usize = 32;
@@ -51,13 +50,13 @@ impl Transactions {
     pub(super) fn release_thread(&mut self, host: &Host, job: JobId) {
         let JobQueue { queued, running } = &mut self.executor.jobs;
         for (_, flow, started_at) in running.extract_if(.., |(id, ..)| *id == job) {
-            let thread_count = THREAD_COUNT as u32;
+            let thread_count = self.shared.settings.background_thread_count as u32;
             queued.record_service(flow, (host.now.monotonic - started_at) / thread_count);
         }
     }
 
     fn start_queued_jobs(&mut self, host: &mut Host) {
-        let thread_count = THREAD_COUNT;
+        let thread_count = self.shared.settings.background_thread_count;
         while self.executor.jobs.running.len() < thread_count {
             let JobQueue { queued, running } = &mut self.executor.jobs;
             // A job cannot be preempted, so the last thread is kept for a vat that has none.

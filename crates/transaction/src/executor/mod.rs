@@ -219,8 +219,6 @@ pub(crate) struct Executor {
     waiting: FxHashMap<TaskId, Box<Transaction>>,
     /// Those of `waiting` that can run again. They go before `turns`, since they may hold locks.
     resumed: VecDeque<TaskId>,
-    /// The size of the arguments of `turns` and `waiting`.
-    argument_bytes: usize,
     /// The first waiting call with each id.
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     attempts: BTreeMap<AttemptId, Attempt>,
@@ -243,7 +241,6 @@ impl Executor {
             next_review_at: Duration::ZERO,
             waiting: FxHashMap::default(),
             resumed: VecDeque::new(),
-            argument_bytes: 0,
             originals: BTreeMap::new(),
             attempts: BTreeMap::new(),
             hot_hints: HotHints::default(),

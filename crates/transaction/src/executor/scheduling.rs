@@ -18,6 +18,7 @@ const BURST_ALLOWANCE: Duration = Duration::from_secs(1);
 const TURN_OVERHEAD: Duration = Duration::from_micros(10);
 /// The resumed turns of a vat that has exceeded its share by this much no longer go before the turns of other vats.
 const MAX_RESUMED_DEBT: Duration = Duration::from_millis(5);
+const MAX_SMALL_ARGUMENT_BYTES: usize = 4096;
 
 pub(super) enum QueuedTurn {
     New(Box<Transaction>),
@@ -45,11 +46,14 @@ impl Transaction {
 impl Transactions {
     /// Queues a new transaction, and returns false if it is refused instead.
     pub(super) fn admit_transaction(&mut self, host: &mut Host, transaction: Box<Transaction>) -> bool {
-        let other_bytes = self.executor.argument_bytes - transaction.invocation.arguments.len();
-        let (flow, turn) = (transaction.get_flow(), QueuedTurn::New(transaction));
+        let (flow, memory) = (transaction.get_flow(), &self.shared.settings.memory);
+        // Its arguments would hold the memory that it waits for.
+        let is_short_of_memory =
+            transaction.invocation.arguments.len() > MAX_SMALL_ARGUMENT_BYTES && memory.is_exhausted();
+        let turn = QueuedTurn::New(transaction);
         if flow.is_message {
             self.executor.turns.push_required(flow, turn);
-        } else if other_bytes > self.shared.settings.max_argument_bytes {
+        } else if is_short_of_memory {
             self.shed_turn(host, turn, Overload::default());
             return false;
         } else if let Err((turn, overload)) = self.executor.turns.offer(flow, turn) {
@@ -78,8 +82,12 @@ impl Transactions {
             return self.advance(host, transaction);
         }
         let is_paused = leader.is_some() && host.timelines.is_backlogged(transaction.get_root());
-        let cause = if is_paused { "replication or free memory" } else { "execution" };
-        let failure = self.describe_delay(cause, overload);
+        let memory = &self.shared.settings.memory;
+        let failure = if memory.is_exhausted() {
+            self.describe_overload(&memory.describe_shortage().message).with_retry_delay(overload.get_retry_delay())
+        } else {
+            self.describe_delay(if is_paused { "replication" } else { "execution" }, overload)
+        };
         self.refuse(host, transaction, failure);
     }
 
@@ -119,6 +127,9 @@ impl Transactions {
     fn run_turn(&mut self, host: &mut Host, transaction: Box<Transaction>) -> Duration {
         let start = host.engine.get_busy_time();
         self.advance(host, transaction);
+        if self.shared.settings.is_time_virtual {
+            return TURN_OVERHEAD;
+        }
         TURN_OVERHEAD + (host.engine.get_busy_time() - start).min(Lane::INLINE_CPU_BUDGET)
     }
 

@@ -1,6 +1,9 @@
 //! Notices which rows transactions conflict on. A row is hot while they keep doing so.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use vatline_model::{Key, KeySpace, Now, Row, RowAddress, TimelineId, admin::transaction::ContendedCell};
 
@@ -131,20 +134,48 @@ impl Contention {
         })
     }
 
+    /// Lists each field of an object once, with the sum over its rows, such as the entries of a collection.
     pub fn list_cells(&self, now: Now, timeline: TimelineId) -> impl Iterator<Item = ContendedCell> {
-        let recent = self.rows.iter().filter(move |(_, state)| now.monotonic < state.updated_at + REPORTED_TIME);
-        recent.flat_map(move |(key, state)| {
+        let mut counts: BTreeMap<(String, String), u64> = BTreeMap::new();
+        for (key, state) in self.rows.iter().filter(|(_, state)| now.monotonic < state.updated_at + REPORTED_TIME) {
             let object: String = key.iter().skip(1).take(12).map(|byte| format!("{byte:02x}")).collect();
-            state.columns.iter().map(move |column| ContendedCell {
-                timeline,
-                object: object.clone(),
-                field: describe_column(column),
-                transaction_count: state.total_count,
-            })
+            for field in state.columns.iter().map(|column| describe_column(column)).collect::<BTreeSet<_>>() {
+                *counts.entry((object.clone(), field)).or_default() += state.total_count;
+            }
+        }
+        counts.into_iter().map(move |((object, field), transaction_count)| ContendedCell {
+            timeline,
+            object,
+            field,
+            transaction_count,
         })
     }
 
     fn get_hot_state(&self, now: Now, key: &Key) -> Option<&RowState> {
         self.rows.get(key).filter(|state| state.is_hot_at(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_and_columns_with_the_same_description_are_one_cell() {
+        let (mut contention, now) = (Contention::default(), Now { monotonic: Duration::ZERO, wall: Duration::ZERO });
+        let object = Key::new(KeySpace::Object).with_suffix(&[1; 12]);
+        for entry in [b"a", b"b"] {
+            contention.record_conflict(
+                &Settings::default(),
+                now,
+                &object.clone().with_suffix(entry),
+                vec![Key::default()],
+            );
+        }
+        let channels = [1, 2].map(|destination| Key::from(&[0xff, 0xff, destination][..]));
+        contention.record_conflict(&Settings::default(), now, &object, channels.into());
+        let cells: Vec<_> =
+            contention.list_cells(now, TimelineId(1)).map(|cell| (cell.field, cell.transaction_count)).collect();
+        assert_eq!(cells, [(String::new(), 2), ("(messages)".into(), 1)]);
     }
 }

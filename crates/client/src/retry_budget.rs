@@ -1,0 +1,71 @@
+//! Limits the requests for a method of a vat while its node refuses them, because a refusal also costs the node time.
+//!
+//! After a refusal with a retry hint, a request needs a token or must come after the hinted delay. Each answer earns two
+//! tokens, so a client offers at most twice what the node accepts. Other requests are refused without being sent.
+
+use std::{collections::HashMap, hash::BuildHasher, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use vatline_model::{Failure, TimelineId, client::ResponseBody};
+
+use crate::Error;
+
+const INITIAL_TOKEN_COUNT: u32 = 32;
+const MAX_TOKEN_COUNT: u32 = 1024;
+const TOKENS_PER_ANSWER: u32 = 2;
+/// The limit ends this long after the hinted delay of the last refusal.
+const RECOVERY_TIME: Duration = Duration::from_millis(500);
+
+struct Throttle {
+    refusal: Failure,
+    retry_delay: Duration,
+    retry_time: Instant,
+    expiry_time: Instant,
+    token_count: u32,
+}
+
+/// The key is a hash of the timeline and the method.
+#[derive(Default)]
+pub(crate) struct RetryBudget(Mutex<HashMap<u64, Throttle>>);
+
+impl RetryBudget {
+    /// Fails with the node's last refusal if the request must not be sent.
+    pub fn acquire_token(&self, timeline: TimelineId, method: &str) -> Result<(), Error> {
+        let mut throttles = self.0.lock();
+        if throttles.is_empty() {
+            return Ok(());
+        }
+        let (key, now) = (throttles.hasher().hash_one((timeline, method)), Instant::now());
+        match throttles.get_mut(&key) {
+            None => {}
+            Some(throttle) if now >= throttle.expiry_time => drop(throttles.remove(&key)),
+            Some(throttle) if throttle.token_count > 0 => throttle.token_count -= 1,
+            Some(throttle) if now >= throttle.retry_time => throttle.retry_time = now + throttle.retry_delay,
+            Some(throttle) => return Err(Error::Refused(throttle.refusal.clone())),
+        }
+        Ok(())
+    }
+
+    pub fn record_answer(&self, timeline: TimelineId, method: &str, answer: &Result<ResponseBody, Error>) {
+        let mut throttles = self.0.lock();
+        if throttles.is_empty() && answer.is_ok() {
+            return;
+        }
+        let key = throttles.hasher().hash_one((timeline, method));
+        if let Err(Error::Refused(refusal)) = answer
+            && let Some(retry_delay) = refusal.get_retry_delay()
+        {
+            let now = Instant::now();
+            if throttles.len() == throttles.capacity() {
+                throttles.retain(|_, throttle| now < throttle.expiry_time);
+            }
+            let token_count = throttles.get(&key).map_or(INITIAL_TOKEN_COUNT, |throttle| throttle.token_count);
+            let (retry_time, expiry_time) = (now + retry_delay, now + retry_delay + RECOVERY_TIME);
+            throttles
+                .insert(key, Throttle { refusal: refusal.clone(), retry_delay, retry_time, expiry_time, token_count });
+        } else if let Some(throttle) = throttles.get_mut(&key).filter(|_| answer.is_ok()) {
+            throttle.token_count = MAX_TOKEN_COUNT.min(throttle.token_count + TOKENS_PER_ANSWER);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+// Limits the requests for a method of a vat while its node refuses them, because a refusal also costs the node time.
+//
+// After a refusal with a retry hint, a request needs a token or must come after the hinted delay. Each answer earns two
+// tokens, so a client offers at most twice what the node accepts. Other requests are refused without being sent.
+
+import { RefusedError } from "./errors.js";
+import type { Invocation } from "./protocol.js";
+
+const INITIAL_TOKEN_COUNT = 32;
+const MAX_TOKEN_COUNT = 1024;
+const TOKENS_PER_ANSWER = 2;
+/** The limit ends this long after the hinted delay of the last refusal. */
+const RECOVERY_TIME_MS = 500;
+
+interface Throttle {
+  refusal: RefusedError;
+  retryDelayMs: number;
+  retryTime: number;
+  expiryTime: number;
+  tokenCount: number;
+}
+
+function createKey({ target, method }: Invocation): string {
+  return `${target.timeline}/${method}`;
+}
+
+export class RetryBudget {
+  /** In the order of their last refusals. */
+  readonly #throttles = new Map<string, Throttle>();
+
+  /** Throws the node's last refusal if the request must not be sent. */
+  acquireToken(invocation: Invocation): void {
+    const throttle = this.#findThrottle(invocation);
+    if (throttle === undefined) return;
+    const now = performance.now();
+    if (now >= throttle.expiryTime) this.#throttles.delete(createKey(invocation));
+    else if (throttle.tokenCount > 0) throttle.tokenCount--;
+    else if (now >= throttle.retryTime) throttle.retryTime = now + throttle.retryDelayMs;
+    else throw throttle.refusal;
+  }
+
+  recordAnswer(invocation: Invocation): void {
+    const throttle = this.#findThrottle(invocation);
+    if (throttle) throttle.tokenCount = Math.min(MAX_TOKEN_COUNT, throttle.tokenCount + TOKENS_PER_ANSWER);
+  }
+
+  recordError(invocation: Invocation, refusal: unknown): void {
+    if (!(refusal instanceof RefusedError) || refusal.retryDelayMs === undefined) return;
+    const [key, now, retryDelayMs] = [createKey(invocation), performance.now(), refusal.retryDelayMs];
+    const tokenCount = this.#throttles.get(key)?.tokenCount ?? INITIAL_TOKEN_COUNT;
+    this.#throttles.delete(key);
+    for (const [otherKey, { expiryTime }] of this.#throttles) {
+      if (now < expiryTime) break;
+      this.#throttles.delete(otherKey);
+    }
+    const retryTime = now + retryDelayMs;
+    const expiryTime = retryTime + RECOVERY_TIME_MS;
+    this.#throttles.set(key, { refusal, retryDelayMs, retryTime, expiryTime, tokenCount });
+  }
+
+  #findThrottle(invocation: Invocation): Throttle | undefined {
+    return this.#throttles.size > 0 ? this.#throttles.get(createKey(invocation)) : undefined;
+  }
+}
