@@ -8,15 +8,16 @@ use tokio::{
     runtime::{Builder, Runtime},
     time::{Instant, sleep},
 };
-use vatline_client::{
-    CallOptions, Client, ClientConfig, Destination, Error, ErrorCode, NodeId, TimelineId, Token, Value,
-};
+use vatline_client::{CallOptions, Client, ClientConfig, Destination, Error, NodeId, TimelineId, Token, Value};
 use vatline_model::admin::{
     AdminRequest,
     directory::{Application, DirectoryRequest, Location},
 };
 
-use crate::progress::{finish_phase, start_phase};
+use crate::{
+    progress::{finish_phase, start_phase},
+    schedule::is_transient,
+};
 
 /// Long enough for an operator to bring back a timeline's majority.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -38,10 +39,7 @@ impl Cluster {
     pub async fn deploy(config: &ClientConfig, sources: &[(&str, &str)]) -> Result<Self> {
         let client = Client::new(config.clone())?.with_timeout(REQUEST_TIMEOUT);
         client.warm_connections().await.context("cannot reach the cluster")?;
-        let reply = client.deploy(compile_application(sources)?).await.context(
-            "cannot deploy the benchmark's application; a cluster that runs another application cannot be used",
-        )?;
-        Ok(Self { client, root: reply.root })
+        Ok(Self { root: deploy_sources(&client, sources).await?, client })
     }
 
     /// Commits a call exactly once. An abort that an outage caused is repeated under a new id.
@@ -71,13 +69,20 @@ impl Cluster {
     }
 }
 
+/// Returns the root object.
+pub async fn deploy_sources(client: &Client, sources: &[(&str, &str)]) -> Result<Token> {
+    let reply = client.deploy(compile_application(sources)?).await;
+    Ok(reply
+        .context("cannot deploy the benchmark's application; a cluster that runs another application cannot be used")?
+        .root)
+}
+
 pub fn compile_application(sources: &[(&str, &str)]) -> Result<Application> {
     Ok(vatline_compiler::compile_sources(sources)?.to_application())
 }
 
-/// Returns true for an error that says nothing about the application's state.
 pub fn is_caused_by_outage(error: &Error) -> bool {
-    matches!(error.code(), ErrorCode::TimelineUnavailable | ErrorCode::Overloaded | ErrorCode::Timeout)
+    is_transient(error.code())
 }
 
 /// Repeats a query or an outcome request through outages, for at most [`RETRY_TIMEOUT`].

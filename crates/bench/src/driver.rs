@@ -38,8 +38,8 @@ use crate::{
 /// Per worker. Further requests wait in a queue, at no cost, and that wait is part of their latency. Without the limit,
 /// the timers of a backlog keep a worker too busy to clear it.
 const MAX_OUTSTANDING_REQUEST_COUNT: u32 = 20_000;
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Request {
     pub target: Token,
@@ -51,6 +51,10 @@ pub struct Request {
 impl Request {
     pub fn call(target: Token, method: &'static str, arguments: impl IntoIterator<Item = Value>) -> Self {
         Self { target, method, arguments: arguments.into_iter().collect(), is_query: false }
+    }
+
+    pub fn query(target: Token, method: &'static str, arguments: impl IntoIterator<Item = Value>) -> Self {
+        Self { is_query: true, ..Self::call(target, method, arguments) }
     }
 }
 

@@ -17,6 +17,7 @@ use vatline_model::admin::AdminRequest;
 use crate::{
     driver::Observation,
     progress::{finish_phase, start_phase},
+    schedule::Traffic,
 };
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -100,6 +101,17 @@ pub async fn observe_run(client: &Client, name: &str, observation: &Observation)
         finish_phase(&bar);
     };
     tokio::join!(sample_nodes, show_progress).0
+}
+
+/// Returns the totals of the nodes that answer.
+pub async fn fetch_traffic(client: &Client) -> anyhow::Result<Traffic> {
+    let nodes: Vec<_> = client.list_nodes().await?.iter().map(|node| node.id).collect();
+    let reports = fetch_reports(&client.with_timeout(REPORT_TIMEOUT), &nodes).await;
+    let sum_counter = |pointer| reports.values().filter_map(|report| report.pointer(pointer)?.as_u64()).sum();
+    Ok(Traffic {
+        frame_count: sum_counter("/server/peer_frames_sent_total"),
+        entry_count: sum_counter("/replication/entries_proposed_total"),
+    })
 }
 
 fn get_process_cpu_seconds() -> f64 {

@@ -4,7 +4,9 @@
 //! - [`cluster`] is the hosts and the network, [`clients`] the clients, and [`Simulation`] the loop over both.
 //! - [`workload`], [`faults`] and [`checker`] know nothing of each other's choices.
 //! - [`scenario`] combines them: [`scenario::run_seed`] is one randomized run.
+//! - [`application`] runs the benchmarks' TypeScript applications on the same hosts.
 
+pub mod application;
 pub mod checker;
 pub mod clients;
 pub mod cluster;

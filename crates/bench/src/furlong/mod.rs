@@ -38,7 +38,7 @@ use crate::{
 };
 
 const MAX_SCALE: f64 = 100.0;
-const SOURCES: &[(&str, &str)] = &[
+pub const SOURCES: &[(&str, &str)] = &[
     ("app.ts", include_str!("../../applications/furlong/app.ts")),
     ("account.ts", include_str!("../../applications/furlong/account.ts")),
     ("catalog.ts", include_str!("../../applications/furlong/catalog.ts")),

@@ -232,7 +232,7 @@ impl Workload for Furlong {
                 Request::call(rights[right], "purchase", [accounts[buyer].into(), sends_statement.into()])
             }
             Operation::AuditSale(Order { right, buyer }) => {
-                Request { is_query: true, ..Request::call(rights[right], "auditSale", [accounts[buyer].into()]) }
+                Request::query(rights[right], "auditSale", [accounts[buyer].into()])
             }
         }
     }

@@ -38,7 +38,7 @@ impl Cluster {
             settings: self.options.settings.clone(),
         };
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
-        match machine.start(&mut self.rng, self.time, config) {
+        match machine.start(&mut self.rng, self.time, config, self.create_engine) {
             Ok(()) => self.request_run(node, self.time),
             Err(error) => tracing::info!(%error, "the node failed to start"),
         }

@@ -7,34 +7,45 @@ use std::{
 };
 
 use bytes::Bytes;
-use vatline_model::{DeployNumber, Engine, Lane};
+use vatline_model::{DeployNumber, Lane};
 use vatline_node::{BackgroundJob, Fetched, JobId, JobResult, Needs};
 
-use crate::workload::ProgramEngine;
+use super::EngineFactory;
 
 pub(super) enum JobProgress {
     Fetching(JobId, Needs),
     Finished(Box<JobResult>),
 }
 
-#[derive(Default)]
 pub(super) struct Jobs {
-    pub deploy: DeployNumber,
+    /// The installed deploy and its bundle.
+    pub deploy: Option<(DeployNumber, Bytes)>,
+    create_engine: EngineFactory,
     /// Dropping the channels ends a job's thread.
     blocked: BTreeMap<JobId, (Sender<Option<Fetched>>, Receiver<JobProgress>)>,
 }
 
 impl Jobs {
+    pub fn new(create_engine: EngineFactory) -> Self {
+        Self { deploy: None, create_engine, blocked: BTreeMap::new() }
+    }
+
     pub fn start(&mut self, job: BackgroundJob, is_blocking: bool) -> JobProgress {
-        let mut engine = ProgramEngine::new(Lane::Background);
-        engine.install_deploy(self.deploy, &Bytes::new()).expect("the program engine accepts every bundle");
+        let (deploy, create_engine) = (self.deploy.clone(), self.create_engine);
+        let load_engine = move || {
+            let mut engine = create_engine(Lane::Background);
+            if let Some((deploy, bundle)) = deploy {
+                engine.install_deploy(deploy, &bundle).expect("the inline engine has loaded this bundle");
+            }
+            engine
+        };
         if !is_blocking {
-            return JobProgress::Finished(Box::new(job.run(&mut engine, &mut |_| None)));
+            return JobProgress::Finished(Box::new(job.run(&mut *load_engine(), &mut |_| None)));
         }
         let id = job.id();
         let ((fetched_sender, fetched_receiver), (progress_sender, progress_receiver)) = (channel(), channel());
         thread::spawn(move || {
-            let result = job.run(&mut engine, &mut |needs| {
+            let result = job.run(&mut *load_engine(), &mut |needs| {
                 progress_sender.send(JobProgress::Fetching(id, needs)).ok()?;
                 fetched_receiver.recv().ok()?
             });

@@ -12,10 +12,9 @@ use vatline_storage::{
 };
 
 use super::{
-    Processor,
+    EngineFactory, Processor,
     jobs::{JobProgress, Jobs},
 };
-use crate::workload::ProgramEngine;
 
 /// The wall clock at the start of a simulation.
 pub const WALL_CLOCK_ORIGIN: Duration = Duration::from_secs(1_800_000_000);
@@ -177,17 +176,23 @@ impl Machine {
     }
 
     /// Fails if the disk still has a fault.
-    pub(super) fn start(&mut self, rng: &mut SmallRng, time: Duration, config: Config) -> Result<(), StorageError> {
+    pub(super) fn start(
+        &mut self,
+        rng: &mut SmallRng,
+        time: Duration,
+        config: Config,
+        create_engine: EngineFactory,
+    ) -> Result<(), StorageError> {
         self.is_powered = true;
         let (log, storage) = self.data_directory.open(rng, self.has_founding_permit)?;
         assert!(self.may_be_damaged || storage.condition != DiskCondition::Damaged, "an undamaged log failed to open");
-        let node = Node::recover(self.read_clocks(time), config, storage, Box::new(ProgramEngine::new(Lane::Inline)))
+        let node = Node::recover(self.read_clocks(time), config, storage, create_engine(Lane::Inline))
             .expect("a node recovers from a verified log");
         self.start_count += 1;
         self.process = Some(Process {
             node,
             log,
-            jobs: Jobs::default(),
+            jobs: Jobs::new(create_engine),
             inputs: VecDeque::new(),
             unwritten_batches: Vec::new(),
             is_syncing: false,

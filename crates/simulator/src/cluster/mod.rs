@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHasher;
 use vatline_model::{
-    NodeId,
+    Engine, Lane, NodeId,
     admin::directory::Member,
     client::{Request, Response, ResponseBody},
 };
@@ -30,7 +30,7 @@ pub use network::{Network, Noise};
 pub use processor::{Processor, Usage};
 
 use self::machine::{Input, Process};
-use crate::{draw_duration, queue::EventQueue};
+use crate::{draw_duration, queue::EventQueue, workload::ProgramEngine};
 
 /// The simulated cost of one iteration of a node's loop. Inputs that arrive within it share a flush.
 const MIN_LOOP_TIME: Duration = Duration::from_micros(20);
@@ -42,6 +42,8 @@ const CLIENT_FRAME_BYTES: usize = 200;
 const CLIENT_CONNECTION_COUNT: u32 = 20;
 const SUPERVISOR_DELAY: Duration = Duration::from_secs(1);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub type EngineFactory = fn(Lane) -> Box<dyn Engine>;
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -99,6 +101,9 @@ pub struct Cluster {
     pub key: ClusterKey,
     /// While it is `Some`, every frame that is sent is also added here.
     pub captured_frames: Option<Vec<Frame>>,
+    /// Whether the requests that wait for one iteration of a node share `CLIENT_CONNECTION_COUNT` frames.
+    pub are_requests_pipelined: bool,
+    create_engine: EngineFactory,
     options: ClusterOptions,
     initial_members: Vec<Member>,
     machines: Vec<Machine>,
@@ -116,12 +121,18 @@ pub fn get_member(node: NodeId) -> Member {
 }
 
 impl Cluster {
-    /// Starts all nodes.
-    pub fn new(mut rng: SmallRng, options: ClusterOptions) -> Self {
+    /// Starts all nodes, with the engine of the randomized workload.
+    pub fn new(rng: SmallRng, options: ClusterOptions) -> Self {
+        Self::with_engine(rng, options, |lane| Box::new(ProgramEngine::new(lane)))
+    }
+
+    pub fn with_engine(mut rng: SmallRng, options: ClusterOptions, create_engine: EngineFactory) -> Self {
         let mut cluster = Self {
             network: Network::new(options.network_latency),
             key: ClusterKey::new(rng.random()),
             captured_frames: None,
+            are_requests_pipelined: false,
+            create_engine,
             initial_members: (1..=options.node_count).map(NodeId).map(get_member).collect(),
             machines: (0..options.node_count).map(|_| Machine::new(rng.random())).collect(),
             options,
@@ -261,10 +272,17 @@ impl Cluster {
     }
 
     fn queue_input(&mut self, node: NodeId, input: Input) {
-        let now = self.time;
-        if let Some(processor) = &mut self.get_machine(node).processor {
+        let (now, are_requests_pipelined) = (self.time, self.are_requests_pipelined);
+        if let Machine { processor: Some(processor), process: Some(process), .. } = self.get_machine(node) {
+            let mut waiting_requests = process.inputs.iter().filter(|input| matches!(input, Input::Request { .. }));
             match &input {
                 Input::Frame { frame, .. } => processor.receive_frame(now, frame.len()),
+                Input::Request { .. }
+                    if are_requests_pipelined
+                        && waiting_requests.nth(CLIENT_CONNECTION_COUNT as usize - 1).is_some() =>
+                {
+                    processor.receive_bytes(now, CLIENT_FRAME_BYTES);
+                }
                 Input::Request { .. } => processor.receive_frame(now, CLIENT_FRAME_BYTES),
                 Input::LogSync(_) => processor.sync_log(now),
                 _ => {}
@@ -342,7 +360,7 @@ impl Cluster {
                 Effect::ResumeJob { job, fetched } => {
                     events.push(ProcessEvent::Input(Input::Job(process.jobs.resume(job, fetched))));
                 }
-                Effect::InstallDeploy { deploy, .. } => process.jobs.deploy = deploy,
+                Effect::InstallDeploy { deploy, bundle } => process.jobs.deploy = Some((deploy, bundle)),
                 Effect::UpdateMembers { .. } => {}
                 Effect::ClearCopyFlag => machine.data_directory.condition = DiskCondition::Intact,
             }

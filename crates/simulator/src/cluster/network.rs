@@ -23,6 +23,8 @@ pub struct Network {
     pub noise: Noise,
     /// The frame with this number (see [`Self::frame_count`]) arrives as late as any can.
     pub late_frame_number: Option<u64>,
+    /// While false, every trip takes exactly the mean latency.
+    pub has_jitter: bool,
     frame_count: u64,
     latency: Duration,
     /// Directed, so that a partition can be partial and one-way.
@@ -35,6 +37,7 @@ impl Network {
         Self {
             noise: Noise::default(),
             late_frame_number: None,
+            has_jitter: true,
             frame_count: 0,
             latency,
             blocked_links: FxHashSet::default(),
@@ -66,7 +69,7 @@ impl Network {
     }
 
     pub(super) fn draw_latency(&self, rng: &mut SmallRng) -> Duration {
-        self.latency.mul_f64(rng.random_range(0.5..1.5))
+        if self.has_jitter { self.latency.mul_f64(rng.random_range(0.5..1.5)) } else { self.latency }
     }
 
     /// Returns the arrival times of the frame and of its duplicate.

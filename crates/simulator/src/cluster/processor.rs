@@ -53,6 +53,11 @@ impl Processor {
         self.add_work(now, FRAME_TIME + BYTE_TIME * byte_count as u32);
     }
 
+    /// For bytes that are read together with an earlier frame.
+    pub(super) fn receive_bytes(&mut self, now: Duration, byte_count: usize) {
+        self.add_work(now, BYTE_TIME * byte_count as u32);
+    }
+
     /// Returns the time at which the frame leaves.
     pub(super) fn send_frame(&mut self, now: Duration, byte_count: usize) -> Duration {
         self.usage.sent_count += 1;

@@ -1,0 +1,31 @@
+//! The script engine without its clocks, so that a run does not depend on the speed of the host.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use vatline_model::{DeployNumber, Engine, Execution, Failure, Invocation, Lane, Turn};
+use vatline_script::{Limits, ScriptEngine};
+
+/// Reports no busy time.
+struct DeterministicEngine {
+    inner: ScriptEngine,
+}
+
+pub(super) fn create_script_engine(lane: Lane) -> Box<dyn Engine> {
+    let limits = Limits { cpu_time: Duration::MAX, ..Limits::for_lane(lane) };
+    Box::new(DeterministicEngine { inner: ScriptEngine::with_limits(lane, limits) })
+}
+
+impl Engine for DeterministicEngine {
+    fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
+        self.inner.execute(invocation, turn)
+    }
+
+    fn get_deploy(&self) -> DeployNumber {
+        self.inner.get_deploy()
+    }
+
+    fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
+        self.inner.install_deploy(deploy, bundle)
+    }
+}

@@ -1,0 +1,194 @@
+//! A simulated cluster that runs a TypeScript application on the production script engine, for the benchmarks.
+
+mod client;
+mod engine;
+
+use std::{ops::Range, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use vatline_bench::schedule::{
+    ANSWER_TIMEOUT, Reply, ScheduleRunner, ScheduledRequest, Traffic, compile_application, is_transient,
+};
+use vatline_model::{
+    NodeId, TimelineId, Token, TransactionId,
+    admin::{
+        AdminRequest,
+        directory::{DeployReply, DirectoryRequest},
+    },
+    client::{Call, CallKind, Request, RequestBody, ResponseBody},
+};
+use vatline_value::Value;
+
+use self::client::Client;
+use crate::{
+    cluster::{Cluster, ClusterOptions, Crash, Processor},
+    queue::EventQueue,
+};
+
+/// The client numbers its requests from 0.
+const OPERATOR_REQUEST_ID: u64 = u64::MAX;
+const OPERATOR_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+enum Fault {
+    Crash(NodeId),
+    Restart(NodeId),
+}
+
+pub struct ApplicationCluster {
+    pub cluster: Cluster,
+    client: Client,
+    rng: SmallRng,
+    /// The nodes that are down during a period of the next schedule.
+    outage: Option<(Vec<NodeId>, Range<Duration>)>,
+    /// The entries that crashed processes had proposed.
+    crashed_entry_count: u64,
+}
+
+impl ApplicationCluster {
+    pub fn new(seed: u64, options: ClusterOptions) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut cluster = Cluster::with_engine(SmallRng::from_rng(&mut rng), options, engine::create_script_engine);
+        cluster.are_requests_pipelined = true;
+        Self { cluster, client: Client::new(), rng, outage: None, crashed_entry_count: 0 }
+    }
+
+    /// Gives each machine the costs of one slow core.
+    pub fn with_processors(mut self) -> Self {
+        for node in self.cluster.list_nodes() {
+            self.cluster.get_machine(node).processor = Some(Processor::new(self.rng.random(), self.cluster.time()));
+        }
+        self
+    }
+
+    /// Runs the cluster without requests.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.cluster.time() + duration;
+        while self.cluster.time() < end {
+            self.cluster.step(end);
+        }
+    }
+
+    /// Returns the node that last answered a request for `timeline`.
+    pub fn get_leader(&self, timeline: TimelineId) -> NodeId {
+        self.client.get_route(timeline)
+    }
+
+    /// Repeats `body` until a node answers it. All nodes must be running.
+    fn send_operator_request(&mut self, body: &RequestBody) -> Result<ResponseBody> {
+        let (deadline, mut node) = (self.cluster.time() + ANSWER_TIMEOUT, NodeId(1));
+        loop {
+            self.cluster.send_request(node, true, Request { request_id: OPERATOR_REQUEST_ID, body: body.clone() });
+            let response = loop {
+                ensure!(self.cluster.time() < deadline, "node={node} did not answer within {ANSWER_TIMEOUT:?}");
+                match self.cluster.step(deadline) {
+                    Some(response) if response.request_id == OPERATOR_REQUEST_ID => break response.body,
+                    _ => {}
+                }
+            };
+            match response {
+                ResponseBody::NotLeader { leader } | ResponseBody::Interrupted { leader } => {
+                    node = leader.or(self.cluster.list_nodes().find(|&next| next > node)).unwrap_or(NodeId(1))
+                }
+                ResponseBody::Refused(failure) if is_transient(failure.code) => {}
+                response => return Ok(response),
+            }
+            self.run_for(OPERATOR_RETRY_DELAY);
+        }
+    }
+
+    fn read_placement(&mut self) -> Result<()> {
+        let request = RequestBody::Topology { first_timeline: TimelineId::DIRECTORY, timeline_count: u32::MAX };
+        match self.send_operator_request(&request)? {
+            ResponseBody::Topology(topology) => self.client.placement = topology.replicas,
+            response => bail!("a topology request got response={response:?}"),
+        }
+        Ok(())
+    }
+
+    fn count_entries(&self, node: NodeId) -> u64 {
+        self.cluster.get_report(node).map_or(0, |report| report.replication.entries_proposed_total)
+    }
+
+    fn inject_fault(&mut self, fault: Fault) {
+        match fault {
+            Fault::Crash(node) => {
+                self.crashed_entry_count += self.count_entries(node);
+                self.cluster.crash_node(node, Crash::Process);
+                self.client.handle_disconnect(self.cluster.time(), node);
+            }
+            Fault::Restart(node) => self.cluster.start_node(node),
+        }
+    }
+}
+
+impl ScheduleRunner for ApplicationCluster {
+    fn deploy_sources(&mut self, sources: &[(&str, &str)]) -> Result<Token> {
+        let deploy = DirectoryRequest::Deploy { id: self.rng.random(), application: compile_application(sources)? };
+        let root = match self
+            .send_operator_request(&RequestBody::Admin(serde_json::to_string(&AdminRequest::Directory(deploy))?))?
+        {
+            ResponseBody::Admin(json) => serde_json::from_str::<DeployReply>(&json)?.root,
+            response => bail!("the deploy got response={response:?}"),
+        };
+        let call = Call {
+            kind: CallKind::CreateRoot,
+            id: TransactionId::Keyed("create-root".into()),
+            target: root,
+            method: String::new(),
+            arguments: Value::encode_array(&[])?,
+            acknowledged: Vec::new(),
+        };
+        match self.send_operator_request(&RequestBody::Call(call))? {
+            ResponseBody::Committed { .. } => Ok(root),
+            response => bail!("the creation of the root object got response={response:?}"),
+        }
+    }
+
+    fn run_schedule(&mut self, requests: &mut dyn Iterator<Item = ScheduledRequest>) -> Result<Vec<Reply>> {
+        self.read_placement()?;
+        let (start, mut requests, mut faults) = (self.cluster.time(), requests.peekable(), EventQueue::new());
+        let (nodes, period) = self.outage.take().unwrap_or_default();
+        for node in nodes {
+            faults.push(start + period.start, Fault::Crash(node));
+            faults.push(start + period.end, Fault::Restart(node));
+        }
+        self.client.schedule_start = start;
+        loop {
+            let now = self.cluster.time();
+            while let Some((_, fault)) = faults.pop_until(now) {
+                self.inject_fault(fault);
+            }
+            while let Some(request) = requests.next_if(|request| start + request.send_time <= now) {
+                self.client.submit_request(request)?;
+            }
+            self.client.handle_timers(&mut self.cluster)?;
+            let next_send_time = requests.peek().map_or(Duration::MAX, |request| start + request.send_time);
+            let next_input_time = next_send_time.min(faults.get_next_time());
+            if next_input_time == Duration::MAX
+                && let Some(replies) = self.client.take_replies()
+            {
+                return Ok(replies);
+            }
+            if let Some(response) = self.cluster.step(next_input_time.min(self.client.get_next_timer())) {
+                self.client.handle_response(self.cluster.time(), response)?;
+            }
+        }
+    }
+
+    fn count_traffic(&mut self) -> Result<Traffic> {
+        let entry_count: u64 = self.cluster.list_nodes().map(|node| self.count_entries(node)).sum();
+        Ok(Traffic {
+            frame_count: self.cluster.network.frame_count(),
+            entry_count: entry_count + self.crashed_entry_count,
+        })
+    }
+
+    fn schedule_outage(&mut self, timeline: TimelineId, period: Range<Duration>) -> Result<()> {
+        let replicas = &self.client.placement[timeline.0 as usize];
+        let nodes: Vec<_> = self.cluster.list_nodes().filter(|node| !replicas.contains(node)).take(2).collect();
+        ensure!(nodes.len() == 2, "an outage needs 2 nodes without a replica of timeline={timeline}, got {nodes:?}");
+        self.outage = Some((nodes, period));
+        Ok(())
+    }
+}
