@@ -25,7 +25,8 @@ after an `await`. No promise passes between objects, and all jobs are drained af
 belong to the frame that the operation started or resumed. This needs no promise hook, no compiler transform and no
 `then` per call.
 
-**Operations run in strict order.** The obvious scheduler runs whichever call has its row and parks the others. Then
+**Operations run in strict order.** (Calls have since stopped interleaving: [call-order.md](call-order.md).)
+The obvious scheduler runs whichever call has its row and parks the others. Then
 `Promise.all([a.append(1), b.append(2)])` interleaves differently when `a` is remote, and a repeated execution can ask
 for other cells than the first. Here a blocked operation only probes the rest of the queue. A branch whose row is local
 reveals its own remote calls one round later than it could; prefetching covers the usual case.

@@ -35,9 +35,11 @@ pub const RUNTIME_EXPORTS: &[&str] = &[
     "destroy",
     "facet",
     "getRef",
+    "getRefStatus",
     "isSameObject",
     "revoke",
     "send",
+    "tryCall",
 ];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

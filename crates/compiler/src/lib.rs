@@ -2,7 +2,7 @@
 //!
 //! The passes run in this order:
 //! 1. `sources` and `graph` read and parse the entry module and its imports, and resolve names across modules.
-//! 2. `module_state` and `persistence` refuse code that cannot work, with its source position.
+//! 2. `module_state` and `persistence` refuse code that cannot work, with its source position. `failure_handlers` warns.
 //! 3. `classes` collects the subclasses of `Persistent`, and `guards` derives their argument guards.
 //! 4. `shapes` and `migrations` describe what each class stores and migrates, which a deploy compares.
 //! 5. `emit` removes the types and generates JavaScript.
@@ -13,6 +13,7 @@ mod blocking;
 mod classes;
 mod diagnostics;
 mod emit;
+mod failure_handlers;
 mod graph;
 mod guards;
 mod migrations;
@@ -38,22 +39,32 @@ use crate::{
 /// The specifier of the test API, which the test runner provides.
 pub const TEST_MODULE: &str = "vatline/test";
 
-/// Compiles the file at `entry_path` and its imports.
-pub fn compile_file(entry_path: &Path) -> Result<Bundle, CompileError> {
-    compile_file_with_inputs(entry_path).0
+/// Everything that compiling an application gives.
+pub struct Compilation {
+    pub result: Result<Bundle, CompileError>,
+    /// Code that is valid, but probably does not do what it was written for.
+    pub warnings: Vec<Diagnostic>,
+    /// The files that were read, for a caller that watches them.
+    pub input_paths: Vec<PathBuf>,
 }
 
-/// Like [`compile_file`], and also returns the files that it read, for a caller that watches them.
-pub fn compile_file_with_inputs(entry_path: &Path) -> (Result<Bundle, CompileError>, Vec<PathBuf>) {
-    match DiskSources::new(entry_path) {
-        Ok(mut sources) => (compile_application(&mut sources), sources.into_read_paths()),
+/// Compiles the file at `entry_path` and its imports.
+pub fn compile_file(entry_path: &Path) -> Result<Bundle, CompileError> {
+    compile_file_with_details(entry_path).result
+}
+
+pub fn compile_file_with_details(entry_path: &Path) -> Compilation {
+    let mut warnings = Vec::new();
+    let (result, input_paths) = match DiskSources::new(entry_path) {
+        Ok(mut sources) => (compile_application(&mut sources, &mut warnings), sources.into_read_paths()),
         Err(error) => (Err(error), vec![entry_path.to_owned()]),
-    }
+    };
+    Compilation { result, warnings, input_paths }
 }
 
 /// Compiles `(relative path, source text)` pairs. The first is the entry module.
 pub fn compile_sources(sources: &[(&str, &str)]) -> Result<Bundle, CompileError> {
-    compile_application(&mut MemorySources::new(sources)?)
+    compile_application(&mut MemorySources::new(sources)?, &mut Vec::new())
 }
 
 /// Compiles a test file and its imports. Tests run outside transactions, so the rules for applications do not apply.
@@ -64,7 +75,7 @@ pub fn compile_test_file(test_path: &Path) -> Result<Vec<Module>, CompileError> 
     emit::emit_modules(&graph, None)
 }
 
-fn compile_application(sources: &mut dyn Sources) -> Result<Bundle, CompileError> {
+fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>) -> Result<Bundle, CompileError> {
     let allocator = Allocator::default();
     let graph = Graph::load(&allocator, sources, &[RUNTIME_MODULE])?;
     let mut report = Report::default();
@@ -77,6 +88,7 @@ fn compile_application(sources: &mut dyn Sources) -> Result<Bundle, CompileError
     let (classes, guards) = class_table.describe_classes(&graph, &mut report);
     class_table.classes.iter().for_each(|class| migrations::check_migration_order(&graph, class, &mut report));
     report.into_result()?;
+    *warnings = failure_handlers::find_ineffective_handlers(&graph, &classes);
     let declarations = class_table.classes.iter().map(|class| shapes::describe_class(&graph, &class_table, class));
     let schema = Schema { declarations: declarations.collect(), histories: Vec::new() };
     let modules = emit::emit_modules(&graph, Some(&class_table))?;

@@ -27,6 +27,7 @@ const SANDBOX_MODULES: &[(&str, &str)] = &[
     ("vatline:harden", include_str!("js/harden.js")),
     ("vatline:host", "export const host = globalThis.host; delete globalThis.host;"),
     ("vatline:migrations", include_str!("js/migrations.js")),
+    ("vatline:restore", include_str!("js/restore.js")),
     ("vatline:sandbox", include_str!("js/sandbox.js")),
 ];
 
@@ -107,6 +108,8 @@ define_helpers! {
     list_contents = "listContents",
     create_map = "createMap",
     create_set = "createSet",
+    delete_property = "deleteProperty",
+    capture_state = "captureState",
     is_frozen = "isFrozen",
     get_date_time = "getDateTime",
     format_bigint = "formatBigInt",

@@ -26,6 +26,9 @@ define_natives! {
     Facet = "facet",
     Revoke = "revoke",
     Send = "send",
+    TryCall = "tryCall",
+    GetRefStatus = "getRefStatus",
+    IsHostObject = "isHostObject",
     NewCounter = "newCounter",
     CounterAdd = "counterAdd",
     CounterGet = "counterGet",
@@ -66,6 +69,6 @@ impl Native {
     pub fn is_async(self) -> bool {
         use Native::*;
         matches!(self, InvokeMethod | Create | Facet | Revoke | CounterGet | CounterSet | ListAppend | ListGetLength)
-            || matches!(self, MapGet | MapHas | MapGetSize | MapScan | ListSlice)
+            || matches!(self, MapGet | MapHas | MapGetSize | MapScan | ListSlice | GetRefStatus)
     }
 }

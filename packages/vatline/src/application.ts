@@ -17,4 +17,5 @@ export {
   EngineClass as PersistentMap,
 };
 export { refuseUse as create, refuseUse as destroy, refuseUse as facet, refuseUse as getRef };
-export { refuseUse as isSameObject, refuseUse as revoke, refuseUse as send };
+export { refuseUse as getRefStatus, refuseUse as isSameObject, refuseUse as revoke };
+export { refuseUse as send, refuseUse as tryCall };

@@ -79,6 +79,34 @@ export function revoke(facetRef: Ref): Promise<void>;
  */
 export function send<Target>(target: Ref<Target>, options?: { delayMs?: number }): Sender<Target>;
 
+/** The reason why a tried call failed. */
+export interface CallFailure {
+  code: ErrorCode;
+  message: string;
+  /** The name of the error that the application threw. */
+  name?: string;
+  /** The `data` property of that error. */
+  data?: unknown;
+}
+
+export type CallOutcome<Result> = { ok: true; value: Result } | { ok: false; error: CallFailure };
+
+type TriedMethod<Method> = Method extends (...args: infer Args) => infer Result
+  ? (...args: Args) => Promise<CallOutcome<Awaited<Result>>>
+  : NotAMethod;
+
+/** The methods of an object as calls that return their failure. */
+export type TriedRef<Target> = { readonly [Name in keyof Target as CallableName<Name>]-?: TriedMethod<Target[Name]> };
+
+/**
+ * Makes a call within the current transaction. If the call fails, all its effects are undone, including those of the
+ * calls that it made, and the transaction continues.
+ */
+export function tryCall<Target>(target: Ref<Target>): TriedRef<Target>;
+
+/** Returns whether calls through `target` can run. A facet of a destroyed object is `"destroyed"`. */
+export function getRefStatus(target: Ref): Promise<"active" | "revoked" | "destroyed">;
+
 /** A safe integer whose additions do not conflict with each other. It must be a field of an object. */
 export class Counter {
   /** The bounds are inclusive. Violating one aborts the transaction with `counter_out_of_bounds`. */

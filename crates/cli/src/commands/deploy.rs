@@ -40,7 +40,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { entry_path, is_check, cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
-    let application = build_application(&vatline_compiler::compile_file(&entry_path)?)?;
+    let application = build_application(&compile_with_warnings(&entry_path).result?)?;
     if is_check {
         let version = client.with_timeout(DEPLOY_TIMEOUT).check_deploy(application).await.map_err(explain_error)?;
         if cluster.is_json {
@@ -55,6 +55,15 @@ pub async fn run(Arguments { entry_path, is_check, cluster }: Arguments) -> anyh
     }
     eprintln!("Deployed version {}. The root's token follows; commands also accept `root` for it.", reply.version);
     print_line(root)
+}
+
+/// Compiles an application, and prints the compiler's warnings.
+pub fn compile_with_warnings(entry_path: &Path) -> vatline_compiler::Compilation {
+    let compilation = vatline_compiler::compile_file_with_details(entry_path);
+    for warning in &compilation.warnings {
+        eprintln!("warning: {}\n", warning.rendered);
+    }
+    compilation
 }
 
 /// Loads `bundle` in a local engine first, so that an error in its top-level code never reaches the cluster.

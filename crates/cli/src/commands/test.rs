@@ -41,7 +41,9 @@ pub fn run(Arguments { paths, entry_path, filter, seed, is_output_shown }: Argum
     let mut applications: BTreeMap<PathBuf, Application> = BTreeMap::new();
     let mut load_application = |path: &Path| match applications.entry(path.to_owned()) {
         Entry::Occupied(entry) => Ok(entry.get().clone()),
-        Entry::Vacant(entry) => Ok(entry.insert(build_application(&vatline_compiler::compile_file(path)?)?).clone()),
+        Entry::Vacant(entry) => {
+            Ok(entry.insert(build_application(&super::deploy::compile_with_warnings(path).result?)?).clone())
+        }
     };
     let (mut test_count, mut failure_count) = (0, 0);
     for path in find_test_files(&paths)? {

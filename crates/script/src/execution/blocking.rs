@@ -14,7 +14,8 @@ use std::cell::{Cell, RefCell};
 use super::{
     Runner,
     host::NativeResult,
-    scheduler::{Arguments, Frame, Operation, Resolver},
+    queue::Resolver,
+    scheduler::{Arguments, Frame, Operation},
 };
 use crate::quickjs::{JsResult, Kind, Thrown, Value};
 
@@ -132,15 +133,15 @@ impl Runner<'_> {
         let needs_promises = elements.is_empty() || !elements.iter().all(|element| element.is_same(&helpers.ticket));
         {
             let frame = self.get_current_frame()?;
-            let mut tasks = frame.tasks.borrow_mut();
-            let resolvers = tasks.iter_mut().rev().map(|task| &mut task.resolver);
+            let mut queue = frame.queue.borrow_mut();
+            let resolvers = queue.tasks.iter_mut().rev().map(|task| &mut task.resolver);
             let resolvers = resolvers.filter(|resolver| matches!(resolver, Resolver::Ticket));
             let tickets = elements.iter_mut().enumerate().rev().filter(|(_, element)| element.is_same(&helpers.ticket));
             for ((position, element), resolver) in tickets.zip(resolvers) {
                 *resolver = if needs_promises {
                     let resolve;
                     (*element, resolve) = self.context.new_promise()?;
-                    Resolver::Promise(resolve)
+                    Resolver::Promise { promise: element.clone(), resolve }
                 } else {
                     Resolver::Variant { position }
                 };

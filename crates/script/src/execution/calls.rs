@@ -9,7 +9,7 @@ use super::{
     host::NativeResult,
     objects::{Instance, Placement},
     scheduler::{Arguments, Operation},
-    tables::Handle,
+    tables::{Delivery, Handle},
 };
 use crate::{
     application::{Class, Method},
@@ -28,6 +28,7 @@ impl<'a> Runner<'a> {
                 target,
                 method: self.context.new_atom(&invocation.method)?,
                 arguments: self.decode_arguments(&invocation.arguments)?,
+                is_tried: false,
             },
             InvocationKind::CreateRoot => Operation::Create {
                 class_index: self.application.find_class_index(self.application.bundle.root_class).ok_or(Thrown)?,
@@ -41,23 +42,24 @@ impl<'a> Runner<'a> {
     /// Implements `ref.method(...)` and `send(ref).method(...)`.
     pub(super) fn invoke_method(&self, receiver: &Value, name: &Value, arguments: &[Value]) -> JsResult<NativeResult> {
         let method = name.to_atom()?;
-        match self.tables.get_handle(receiver) {
-            Some(Handle::Reference(index)) => {
-                let target = self.tables.references.borrow()[index].reference;
-                let arguments = self.copy_arguments(arguments, &|| self.describe_key(method.as_atom()))?;
-                Ok(NativeResult::Operation(Operation::Call { target, method, arguments }))
-            }
+        let (target, is_tried) = match self.tables.get_handle(receiver) {
+            Some(Handle::Reference(index)) => (self.tables.references.borrow()[index].reference, false),
             Some(Handle::Sender(index)) => {
-                let (target, delay_ms) = self.tables.senders.borrow()[index];
-                self.send_message(target, delay_ms, method.as_atom(), arguments)?;
-                Ok(NativeResult::Value(self.context.new_undefined()))
+                let (target, delivery) = self.tables.senders.borrow()[index];
+                if let Delivery::Message { delay_ms } = delivery {
+                    self.send_message(target, delay_ms, method.as_atom(), arguments)?;
+                    return Ok(NativeResult::Value(self.context.new_undefined()));
+                }
+                (target, true)
             }
             _ => {
                 let name = self.describe_key(method.as_atom());
-                Err(self
-                    .fail(ErrorCode::InvalidArgument, format!("{name} must be called on a reference: ref.{name}()")))
+                let message = format!("{name} must be called on a reference: ref.{name}()");
+                return Err(self.fail(ErrorCode::InvalidArgument, message));
             }
-        }
+        };
+        let arguments = self.copy_arguments(arguments, &|| self.describe_key(method.as_atom()))?;
+        Ok(NativeResult::Operation(Operation::Call { target, method, arguments, is_tried }))
     }
 
     pub(super) fn copy_arguments(
@@ -119,8 +121,12 @@ impl<'a> Runner<'a> {
                 return Err(self.fail(ErrorCode::InvalidArgument, message));
             }
         };
+        self.add_sender(target, Delivery::Message { delay_ms })
+    }
+
+    pub(super) fn add_sender(&self, target: Reference, delivery: Delivery) -> JsResult<Value> {
         let handle = Handle::Sender(self.tables.senders.borrow().len());
-        self.tables.senders.borrow_mut().push((target, delay_ms));
+        self.tables.senders.borrow_mut().push((target, delivery));
         self.new_host_object(&self.application.helpers.reference_prototype, handle)
     }
 

@@ -199,6 +199,9 @@ impl Runner<'_> {
         if annotation.prototypeless_offsets.contains(&offset) {
             value.remove_prototype()?;
         }
+        for index in annotation.holes.get(&offset).into_iter().flatten().cloned().flatten() {
+            self.application.helpers.delete_property.apply(&[value.clone(), self.new_integer(index.into())])?;
+        }
         Ok(match annotation.shared_ids.get(&offset) {
             Some(&id) => shared_objects.entry(id).or_insert(value).clone(),
             None => value,
@@ -300,10 +303,22 @@ impl Encoder<'_, '_> {
         Ok(())
     }
 
+    /// The format has room only for the `element_count` elements of `object`.
+    fn refuse_other_properties(&self, object: &Value, element_count: usize) -> Result<(), EncodeError> {
+        let keys = object.list_keys()?;
+        let Some(key) = keys.get(element_count) else { return Ok(()) };
+        let error =
+            EncodeError::new_invalid("a property of an array, a Date, a Map or a Set cannot be stored or passed");
+        Err(error.within(|| format!(".{}", self.runner.describe_key(key.as_atom()))))
+    }
+
     fn write_value(&mut self, value: &Value) -> Result<(), EncodeError> {
         let (helpers, kind) = (&self.runner.application.helpers, value.get_kind());
         if matches!(kind, Kind::Array | Kind::Bytes | Kind::Date | Kind::Map | Kind::Plain | Kind::Set) {
             self.record_object(value, kind)?;
+        }
+        if matches!(kind, Kind::Date | Kind::Map | Kind::Set) {
+            self.refuse_other_properties(value, 0)?;
         }
         match kind {
             Kind::Undefined => self.writer.write_undefined(),
@@ -348,7 +363,7 @@ impl Encoder<'_, '_> {
         Ok(EncodeError::new_invalid(match self.runner.tables.get_handle(value) {
             Some(Handle::Instance(_)) => format!("a {type_name} object is not a value: use getRef(this)"),
             Some(Handle::Attachment(_)) => format!("a {type_name} can only be a field of an object"),
-            Some(Handle::Sender(_)) => "the result of send() is not a value".into(),
+            Some(Handle::Sender(_)) => "the result of send() or tryCall() is not a value".into(),
             _ if type_name == "Promise" => "a promise cannot be stored or passed: await it first".into(),
             _ => format!("a value of type {type_name} cannot be stored or passed"),
         }))
@@ -364,7 +379,10 @@ impl Encoder<'_, '_> {
         self.ancestors.push(container.get_identity());
         match kind {
             Kind::Plain => self.write_properties(container)?,
-            Kind::Array => self.write_elements(container, Writer::write_array_header, |index| format!("[{index}]"))?,
+            Kind::Array => {
+                let count = self.write_elements(container, Writer::write_array_header, |index| format!("[{index}]"))?;
+                self.refuse_other_properties(container, count)?;
+            }
             _ => {
                 let contents = self.runner.application.helpers.list_contents.apply(slice::from_ref(container))?;
                 if kind == Kind::Set {
@@ -379,21 +397,28 @@ impl Encoder<'_, '_> {
         Ok(())
     }
 
+    /// Returns the number of elements, without the holes.
     fn write_elements(
         &mut self,
         array: &Value,
         write_header: fn(&mut Writer, usize),
         describe_index: fn(usize) -> String,
-    ) -> Result<(), EncodeError> {
-        let element_count = array.get_length()?;
-        write_header(self.writer, element_count as usize);
-        for index in 0..element_count {
+    ) -> Result<usize, EncodeError> {
+        let (length, offset, mut hole_count) = (array.get_length()?, self.writer.len(), 0);
+        write_header(self.writer, length as usize);
+        for index in 0..length {
             // A getter could change what has been encoded, or what the guards check afterwards.
             let element = array.get_own_element(index)?.ok_or_else(|| EncodeError::new_invalid(ACCESSOR_MESSAGE));
+            if element.as_ref().is_ok_and(Value::is_undefined)
+                && !array.has_own(self.runner.new_integer(index.into()).to_atom()?.as_atom())?
+            {
+                hole_count += 1;
+                self.graph.iter_mut().for_each(|graph| graph.add_hole(offset, index));
+            }
             let result = element.and_then(|element| self.write_value(&element));
             result.map_err(|error| error.within(|| describe_index(index as usize)))?;
         }
-        Ok(())
+        Ok(length as usize - hole_count)
     }
 
     fn write_properties(&mut self, object: &Value) -> Result<(), EncodeError> {

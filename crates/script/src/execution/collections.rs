@@ -226,11 +226,10 @@ impl Runner<'_> {
     ) -> Step<Value> {
         self.charge_heap(0)?;
         Ok(match operation {
-            CollectionOperation::Get(key) => match self.read_entry(collection, key)? {
-                Some(cell) => self.decode_entry(collection, key, &cell)?,
-                None => self.context.new_undefined(),
-            },
-            CollectionOperation::Has(key) => self.context.new_boolean(self.read_entry(collection, key)?.is_some()),
+            CollectionOperation::Get(key) | CollectionOperation::Has(key) => {
+                let cell = self.read_entry(collection, key)?;
+                self.finish_lookup(collection, operation, cell)?
+            }
             CollectionOperation::Write(key, cell) => {
                 let stored = self.read_entry(collection, key)?;
                 if stored.is_some() != cell.is_some() {
@@ -245,6 +244,20 @@ impl Runner<'_> {
             CollectionOperation::GetSize => self.new_integer(self.get_count(collection)),
             CollectionOperation::Scan(progress) => self.continue_scan(collection, progress)?,
         })
+    }
+
+    /// Returns the result of `get` or `has` for an entry whose value is `cell`.
+    pub(super) fn finish_lookup(
+        &self,
+        map: &Rc<Attachment>,
+        lookup: &CollectionOperation,
+        cell: Option<CellValue>,
+    ) -> JsResult<Value> {
+        match (lookup, cell) {
+            (CollectionOperation::Get(key), Some(cell)) => self.decode_entry(map, key, &cell),
+            (CollectionOperation::Get(_), None) => Ok(self.context.new_undefined()),
+            (_, cell) => Ok(self.context.new_boolean(cell.is_some())),
+        }
     }
 
     fn decode_entry(&self, collection: &Rc<Attachment>, key: &Key, cell: &[u8]) -> JsResult<Value> {

@@ -19,6 +19,8 @@ use crate::{
 pub struct Attachment {
     pub descriptor: Descriptor,
     pub owner: Rc<Instance>,
+    /// The position in [`super::Tables::attachments`].
+    index: usize,
     /// The field whose counter cell holds the count.
     field: RefCell<Option<Rc<FieldName>>>,
     /// The count while `field` is `None`.
@@ -41,10 +43,11 @@ impl Runner<'_> {
     /// Returns a new `Counter` or collection of the current object, which is not yet in a field.
     pub(super) fn create_attachment(&self, descriptor: Descriptor, count: i64) -> JsResult<Value> {
         let owner = self.get_current_frame()?.instance.clone();
-        let declared_keys = Some(RefCell::default());
+        let (index, declared_keys) = (self.tables.attachments.borrow().len(), Some(RefCell::default()));
         self.add_attachment(Attachment {
             descriptor,
             owner,
+            index,
             field: None.into(),
             unbound_count: count.into(),
             declared_keys,
@@ -58,7 +61,15 @@ impl Runner<'_> {
         name: &Rc<FieldName>,
     ) -> JsResult<Value> {
         let (owner, field) = (owner.clone(), Some(name.clone()).into());
-        self.add_attachment(Attachment { descriptor, owner, field, unbound_count: 0.into(), declared_keys: None })
+        let index = self.tables.attachments.borrow().len();
+        self.add_attachment(Attachment {
+            descriptor,
+            owner,
+            index,
+            field,
+            unbound_count: 0.into(),
+            declared_keys: None,
+        })
     }
 
     pub(super) fn get_attachment_prototype(&self, descriptor: Descriptor) -> &Value {
@@ -72,9 +83,22 @@ impl Runner<'_> {
 
     fn add_attachment(&self, attachment: Attachment) -> JsResult<Value> {
         let prototype = self.get_attachment_prototype(attachment.descriptor);
-        let handle = Handle::Attachment(self.tables.attachments.borrow().len());
+        let handle = Handle::Attachment(attachment.index);
         self.tables.attachments.borrow_mut().push(Rc::new(attachment));
         self.new_host_object(prototype, handle)
+    }
+
+    /// Must precede each change of `field` and `unbound_count`.
+    fn save_attachment(&self, attachment: &Attachment) {
+        self.record_undo(|| {
+            let attachment = self.tables.attachments.borrow()[attachment.index].clone();
+            let (field, count) = (attachment.field.borrow().clone(), attachment.unbound_count.get());
+            move |_: &Runner| {
+                attachment.field.replace(field);
+                attachment.unbound_count.set(count);
+                Ok(())
+            }
+        });
     }
 
     /// Moves the count to the counter cell of the field `name`.
@@ -103,6 +127,7 @@ impl Runner<'_> {
         if attachment.is_bound() {
             self.require_changeable(attachment)?;
         }
+        self.save_attachment(attachment);
         attachment.unbound_count.set(self.get_count(attachment));
         attachment
             .field
@@ -119,6 +144,7 @@ impl Runner<'_> {
 
     pub(super) fn set_count(&self, attachment: &Attachment, count: i64) -> JsResult<()> {
         let Some(name) = &*attachment.field.borrow() else {
+            self.save_attachment(attachment);
             attachment.unbound_count.set(count);
             return Ok(());
         };

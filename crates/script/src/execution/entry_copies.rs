@@ -27,10 +27,12 @@ struct EntryCopy {
     cell: RefCell<CellValue>,
 }
 
+type Copies = SmallVec<[Rc<EntryCopy>; 1]>;
+
 #[derive(Default)]
 pub struct EntryCopies {
     /// By the key of the entry's row, in the order of creation.
-    by_entry: BTreeMap<Key, SmallVec<[Rc<EntryCopy>; 1]>>,
+    by_entry: BTreeMap<Key, Copies>,
     by_identity: FxHashMap<(Option<CollectionId>, Option<usize>), Weak<EntryCopy>>,
 }
 
@@ -55,17 +57,35 @@ impl Runner<'_> {
         let copy = known_copy.upgrade().unwrap_or_else(|| {
             Rc::new(EntryCopy { collection: collection.clone(), value: value.clone(), cell: RefCell::default() })
         });
-        copy.cell.replace(CellValue::copy_from_slice(cell));
+        let previous_cell = copy.cell.replace(CellValue::copy_from_slice(cell));
         *known_copy = Rc::downgrade(&copy);
         by_entry.entry(key.clone()).or_default().push(copy);
+        self.record_copies_undo(key, || {
+            |copies: &mut Copies| drop(copies.pop().map(|copy| copy.cell.replace(previous_cell)))
+        });
         Ok(())
+    }
+
+    fn record_copies_undo<F: FnOnce(&mut Copies) + 'static>(&self, key: &Key, create_undo: impl FnOnce() -> F) {
+        self.record_undo(|| {
+            let (key, undo) = (key.clone(), create_undo());
+            move |runner: &Runner| {
+                undo(runner.entry_copies.borrow_mut().get_or_insert_default().by_entry.entry(key).or_default());
+                Ok(())
+            }
+        });
     }
 
     /// Forgets the copies of the entry `key`, which is set to `replacement` or deleted. A replacement derives from one
     /// copy: from itself if it is one, and otherwise from the latest. Changes of the others are lost.
     pub(super) fn release_entry_copies(&self, key: &Key, replacement: Option<&Value>) -> JsResult<()> {
         let copies = self.entry_copies.borrow_mut().as_mut().and_then(|copies| copies.by_entry.remove(key));
-        let (Some(copies), Some(replacement)) = (copies, replacement) else { return Ok(()) };
+        let Some(copies) = copies else { return Ok(()) };
+        self.record_copies_undo(key, || {
+            let released = copies.clone();
+            |copies: &mut Copies| *copies = released
+        });
+        let Some(replacement) = replacement else { return Ok(()) };
         let source = copies.iter().find(|copy| copy.value.is_same(replacement)).or(copies.last());
         let mut others = copies.iter().filter(|copy| source.is_none_or(|source| !Rc::ptr_eq(copy, source)));
         others.try_for_each(|copy| self.check_entry_copy(key, copy))

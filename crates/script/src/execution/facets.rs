@@ -7,7 +7,7 @@ use vatline_model::{ErrorCode, Reference};
 
 use super::{Runner, Step, scheduler::Operation};
 use crate::{
-    layout::{self, FacetRecord, VALUE_COLUMN},
+    layout::{self, FacetRecord, HEADER_COLUMN, VALUE_COLUMN},
     limits::MAX_FACET_DEPTH,
     quickjs::{JsResult, Kind, Thrown, Value},
 };
@@ -22,20 +22,40 @@ impl Runner<'_> {
         Ok(is_same_object(&self.require_target(first, "isSameObject")?, &self.require_target(second, "isSameObject")?))
     }
 
-    /// Checks that `target` is not revoked and allows `methods`. Returns the number of facets in its chain.
-    pub(super) fn check_facet(&self, target: &Reference, methods: &[String]) -> Step<usize> {
-        let (mut next_facet, mut depth, mut refused_method) = (target.facet, 0, None);
+    /// Implements `getRefStatus(target)`.
+    pub(super) fn get_reference_status(&self, target: &Reference) -> Step<&'static str> {
+        let exists = match self.tables.find_instance(target) {
+            Some(instance) => !instance.is_destroyed.get(),
+            None => self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN)?.is_some(),
+        };
+        self.charge_heap(0)?;
+        Ok(if exists { self.visit_facets(target, |_| {})?.map_or("revoked", |_| "active") } else { "destroyed" })
+    }
+
+    /// Visits the facet of `target` and its ancestors. Returns their number, or `None` if one has been revoked.
+    fn visit_facets(&self, target: &Reference, mut visit: impl FnMut(&FacetRecord)) -> Step<Option<usize>> {
+        let (mut next_facet, mut depth) = (target.facet, 0);
         while let Some(facet) = next_facet {
             let cell = self.turn().read_cell(&layout::get_facet_row(target, facet), VALUE_COLUMN)?;
-            let cell = cell.ok_or_else(|| {
-                let message = format!("this facet of {} has been revoked", self.describe_reference(target));
-                self.fail(ErrorCode::ReferenceRevoked, message)
-            })?;
+            let Some(cell) = cell else { return Ok(None) };
             let record = self.decode_facet(&cell)?;
-            refused_method =
-                refused_method.or(methods.iter().find(|method| !record.methods.contains(&method.as_str())));
+            visit(&record);
             (next_facet, depth) = (record.parent, depth + 1);
         }
+        Ok(Some(depth))
+    }
+
+    /// Checks that `target` is not revoked and allows `methods`. Returns the number of facets in its chain.
+    pub(super) fn check_facet(&self, target: &Reference, methods: &[String]) -> Step<usize> {
+        let mut refused_method = None;
+        let depth = self.visit_facets(target, |record| {
+            refused_method =
+                refused_method.or(methods.iter().find(|method| !record.methods.contains(&method.as_str())));
+        })?;
+        let depth = depth.ok_or_else(|| {
+            let message = format!("this facet of {} has been revoked", self.describe_reference(target));
+            self.fail(ErrorCode::ReferenceRevoked, message)
+        })?;
         if let Some(method) = refused_method {
             let message = format!("this facet of {} does not allow method {method:?}", self.describe_reference(target));
             return Err(self.fail(ErrorCode::MethodNotAllowed, message).into());

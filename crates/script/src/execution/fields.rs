@@ -15,12 +15,13 @@ use crate::{
     application::{FieldName, Member},
     layout::{self, Descriptor},
     limits::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, MAX_STORED_VALUE_BYTES},
-    quickjs::{Atom, JsResult, Kind, OwnedAtom, Value},
+    quickjs::{Atom, JsResult, Kind, OwnedAtom, Thrown, Value},
 };
 
 /// A declared field up to this size is written without checking the size of its object.
 const SMALL_FIELD_BYTES: usize = 256;
 
+#[derive(Clone)]
 pub struct Field {
     /// The id of the atom of `name`.
     key_id: u32,
@@ -28,6 +29,8 @@ pub struct Field {
     /// The cell, as the turn has it.
     stored: Option<CellValue>,
     content: Content,
+    /// The tried call whose undo log has this field, or 0.
+    saved_scope: u32,
 }
 
 #[derive(Clone)]
@@ -68,7 +71,37 @@ impl Instance {
 
 impl Runner<'_> {
     /// Returns the index of `key` in `instance.fields`, or `None` if `key` is a symbol or is inherited.
+    /// The caller may change the field or its value.
     fn find_field(&self, instance: &Instance, key: Atom) -> JsResult<Option<usize>> {
+        let index = self.find_or_read_field(instance, key)?;
+        if let Some((scope, index)) = self.undo_log.get_scope().zip(index)
+            && instance.fields.borrow()[index].saved_scope != scope
+        {
+            self.save_field(instance, index)?;
+            instance.fields.borrow_mut()[index].saved_scope = scope;
+        }
+        Ok(index)
+    }
+
+    #[cold]
+    fn save_field(&self, instance: &Instance, index: usize) -> JsResult<()> {
+        let (field, object) = (instance.fields.borrow()[index].clone(), instance.reference);
+        let restore_value = match &field.content {
+            Content::Dirty(Some(value)) if value.is_object() => {
+                Some(self.application.helpers.capture_state.apply(std::slice::from_ref(value))?)
+            }
+            _ => None,
+        };
+        self.record_undo(|| {
+            move |runner: &Runner| {
+                runner.tables.find_instance(&object).ok_or(Thrown)?.fields.borrow_mut()[index] = field;
+                restore_value.map_or(Ok(()), |restore| restore.apply(&[]).map(drop))
+            }
+        });
+        Ok(())
+    }
+
+    fn find_or_read_field(&self, instance: &Instance, key: Atom) -> JsResult<Option<usize>> {
         if let Some(index) = instance.fields.borrow().iter().position(|field| field.key_id == key.get_id()) {
             return Ok(Some(index));
         }
@@ -95,7 +128,7 @@ impl Runner<'_> {
         };
         self.charge_heap(0)?;
         let mut fields = instance.fields.borrow_mut();
-        fields.push(Field { key_id: key.get_id(), name, stored, content: Content::Undecoded });
+        fields.push(Field { key_id: key.get_id(), name, stored, content: Content::Undecoded, saved_scope: 0 });
         Ok(Some(fields.len() - 1))
     }
 

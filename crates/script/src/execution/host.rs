@@ -10,7 +10,7 @@ use super::{
     collections::{CollectionOperation, LIST},
     objects::Instance,
     scheduler::{Arguments, Operation},
-    tables::Handle,
+    tables::{Delivery, Handle},
     unawaited::Origin,
 };
 use crate::{
@@ -49,6 +49,8 @@ impl Host for Runner<'_> {
             Native::GetRef => self.new_reference(self.require_instance(first, "getRef")?.reference),
             Native::IsSameObject => Ok(context.new_boolean(self.compare_targets(first, second)?)),
             Native::Send => self.create_sender(first, second),
+            Native::TryCall => self.add_sender(self.require_target(first, "tryCall")?, Delivery::TriedCall),
+            Native::IsHostObject => Ok(context.new_boolean(first.get_host_handle().is_some())),
             Native::NewCounter => self.create_counter(first, second),
             Native::CounterAdd => self.add_to_counter(this, first).map(return_undefined),
             Native::NewMap => {
@@ -152,6 +154,9 @@ impl Runner<'_> {
             Native::Create => self.prepare_creation(first, second, third),
             Native::Facet => self.prepare_facet(first, second),
             Native::Revoke => self.prepare_revocation(first),
+            Native::GetRefStatus => {
+                self.require_target(first, "getRefStatus").map(|target| Operation::GetStatus { target })
+            }
             Native::MapGet => self.prepare_lookup(this, first, CollectionOperation::Get),
             Native::MapHas => self.prepare_lookup(this, first, CollectionOperation::Has),
             Native::MapGetSize => self.prepare_size_read(this),

@@ -1,10 +1,13 @@
-//! Preserves what the value format, a tree, cannot express: that several paths lead to one object, and that an object
-//! has no prototype.
+//! Preserves what the value format, a tree, cannot express: that several paths lead to one object, that an object has
+//! no prototype, and that an array has holes.
 //!
 //! A value is always encoded in full, so tools can show it without knowing any of this. If it needs an [`Annotation`],
 //! that precedes it in its cell. Fields that share objects are decoded together, and therefore encoded together.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -26,6 +29,8 @@ pub struct Annotation {
     pub linked_columns: Vec<Key>,
     pub shared_ids: BTreeMap<u32, SharedId>,
     pub prototypeless_offsets: BTreeSet<u32>,
+    /// The missing indexes, by the offset of their array.
+    pub holes: BTreeMap<u32, Vec<Range<u32>>>,
 }
 
 impl Annotation {
@@ -54,8 +59,8 @@ pub struct ObjectGraph {
     /// Names the cell that is being encoded.
     pub cell_index: u32,
     mutable_objects: SmallVec<[Occurrence; 4]>,
-    /// Pairs of a cell index and an offset.
-    prototypeless_objects: Vec<(u32, u32)>,
+    /// By cell index, and so far without the shared objects.
+    annotations: BTreeMap<u32, Annotation>,
 }
 
 impl ObjectGraph {
@@ -64,15 +69,20 @@ impl ObjectGraph {
     }
 
     pub fn add_prototypeless_object(&mut self, offset: usize) {
-        self.prototypeless_objects.push((self.cell_index, offset as u32));
+        self.annotations.entry(self.cell_index).or_default().prototypeless_offsets.insert(offset as u32);
+    }
+
+    pub fn add_hole(&mut self, array_offset: usize, index: u32) {
+        let holes = self.annotations.entry(self.cell_index).or_default().holes.entry(array_offset as u32).or_default();
+        match holes.last_mut() {
+            Some(last) if last.end == index => last.end += 1,
+            _ => holes.push(index..index + 1),
+        }
     }
 
     /// Returns the annotations by cell index. They depend on neither the addresses nor the order of the encodings.
     pub fn compute_annotations(&mut self, get_column: impl Fn(u32) -> Key) -> BTreeMap<u32, Annotation> {
-        let mut annotations = BTreeMap::<u32, Annotation>::new();
-        for &(cell_index, offset) in &self.prototypeless_objects {
-            annotations.entry(cell_index).or_default().prototypeless_offsets.insert(offset);
-        }
+        let mut annotations = std::mem::take(&mut self.annotations);
         self.mutable_objects.sort_unstable_by_key(|occurrence| occurrence.identity);
         let objects = self.mutable_objects.chunk_by(|first, second| first.identity == second.identity);
         let shared_objects: Vec<_> = objects.filter(|occurrences| occurrences.len() > 1).collect();
@@ -134,9 +144,10 @@ mod tests {
             linked_columns: vec![b"a"[..].into(), b"b"[..].into()],
             shared_ids: [(1, (0, 2))].into(),
             prototypeless_offsets: [1].into(),
+            holes: [(0, vec![1..2, 3..4])].into(),
         };
-        let cell = b"\x1e\x0b\0\0\0\x02\x01a\x01b\x01\x01\0\x02\x01\x01\x21\x30";
-        assert_eq!(&annotation.create_cell(b"\x21\x30")[..], cell);
-        assert_eq!(Annotation::split_cell(cell), Some((Some(annotation), &b"\x21\x30"[..])));
+        let cell = b"\x1e\x12\0\0\0\x02\x01a\x01b\x01\x01\0\x02\x01\x01\x01\0\x02\x01\x02\x03\x04\x24\x30\0\x80\0";
+        assert_eq!(&annotation.create_cell(b"\x24\x30\0\x80\0")[..], cell);
+        assert_eq!(Annotation::split_cell(cell), Some((Some(annotation), &b"\x24\x30\0\x80\0"[..])));
     }
 }

@@ -21,9 +21,11 @@ mod inspect;
 mod objects;
 mod opaque;
 mod prefetch;
+mod queue;
 mod scheduler;
 mod speculation;
 mod tables;
+mod try_call;
 mod unawaited;
 mod upgrades;
 
@@ -42,7 +44,9 @@ use vatline_model::{
 };
 
 pub use self::tables::Tables;
-use self::{entry_copies::EntryCopies, objects::Instance, scheduler::Frame, speculation::FieldSource};
+use self::{
+    entry_copies::EntryCopies, objects::Instance, scheduler::Frame, speculation::FieldSource, try_call::UndoLog,
+};
 use crate::{
     Limits,
     application::{Application, Class},
@@ -80,6 +84,7 @@ pub struct Runner<'a> {
     /// The number of operations that this speculative execution has abandoned at a missing row.
     abandoned_count: Cell<usize>,
     entry_copies: RefCell<Option<Box<EntryCopies>>>,
+    undo_log: UndoLog,
     /// The new object that the next call of `Persistent`'s constructor returns.
     unconstructed: Cell<Option<Rc<Instance>>>,
     /// Set when the invoked method returns.
@@ -132,6 +137,7 @@ impl<'a> Runner<'a> {
             current_frame: RefCell::new(None),
             reusable_task_count: Cell::new(0),
             parent: None,
+            undo_log: UndoLog::default(),
             entry_copies: RefCell::new(None),
             abandoned_count: Cell::new(0),
             unconstructed: Cell::new(None),

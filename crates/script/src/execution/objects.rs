@@ -203,8 +203,23 @@ impl Runner<'_> {
     /// Implements `destroy(this)`. Calls in progress can still use the fields.
     pub(super) fn destroy_object(&self, object: &Value) -> JsResult<()> {
         self.require_writable(|| "destroy an object".into())?;
-        self.require_instance(object, "destroy")?.is_destroyed.set(true);
+        let instance = self.require_instance(object, "destroy")?;
+        self.save_life_cycle(&instance);
+        instance.is_destroyed.set(true);
         Ok(())
+    }
+
+    /// Must precede the upgrade and the destruction of an object.
+    pub(super) fn save_life_cycle(&self, instance: &Rc<Instance>) {
+        self.record_undo(|| {
+            let (instance, is_destroyed, header) =
+                (instance.clone(), instance.is_destroyed.get(), instance.header.get());
+            move |_: &Runner| {
+                instance.is_destroyed.set(is_destroyed);
+                instance.header.set(header);
+                Ok(())
+            }
+        });
     }
 
     /// Passes the changes of all objects to the turn.

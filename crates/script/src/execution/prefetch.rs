@@ -33,7 +33,9 @@ impl Runner<'_> {
             self.speculate_calls(&frame)?;
         }
         self.prefetch_references(match blocked {
-            Operation::Call { target, .. } | Operation::Facet { target, .. } => Some(target),
+            Operation::Call { target, .. } | Operation::Facet { target, .. } | Operation::GetStatus { target } => {
+                Some(target)
+            }
             _ => None,
         });
         Ok(())
@@ -42,9 +44,8 @@ impl Runner<'_> {
     fn probe_tasks(&self, current_frame: &Frame) {
         let mut request_count = 0;
         for frame in current_frame.iter_stack() {
-            for task in frame.tasks.borrow().range(frame.probed_task_count.get()..) {
-                frame.probed_task_count.update(|count| count + 1);
-                request_count += usize::from(self.probe_operation(&task.operation).is_err());
+            while let Some(operation) = frame.queue.borrow_mut().take_unprobed() {
+                request_count += usize::from(self.probe_operation(operation).is_err());
                 if request_count == MAX_ROUND_ROW_COUNT {
                     return;
                 }
@@ -59,7 +60,7 @@ impl Runner<'_> {
             row.map_or(Ok(()), |row| self.turn().read_cell(&row, VALUE_COLUMN).map(drop))
         };
         match operation {
-            Operation::Call { target, .. } | Operation::Facet { target, .. } => {
+            Operation::Call { target, .. } | Operation::Facet { target, .. } | Operation::GetStatus { target } => {
                 let header = self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN);
                 probe_facet(target).and(header.map(drop))
             }

@@ -1,6 +1,6 @@
 //! Runs operations and tracks the calls in progress.
 //!
-//! Every operation that may need a row is a [`Task`] of the [`Frame`] that submitted it. A frame's tasks run strictly in
+//! Every operation that may need a row is a task of the [`Frame`] that submitted it. A frame's tasks run strictly in
 //! the order of their creation, and all promise jobs run between two tasks. A call runs to its end, with all calls that
 //! it makes, before the next task of its caller starts. So the frames form a stack, and calls never interleave.
 //!
@@ -10,11 +10,7 @@
 //! No promise passes between objects, so all pending jobs belong to the innermost frame. This is how the host knows the
 //! current object.
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::VecDeque,
-    rc::Rc,
-};
+use std::{cell::RefCell, rc::Rc};
 
 use smallvec::SmallVec;
 use vatline_model::{ErrorCode, Execution, InvocationKind, Reference};
@@ -25,6 +21,7 @@ use super::{
     collections::CollectionOperation,
     counters::Attachment,
     objects::{Instance, Placement},
+    queue::{Resolver, Task, TaskQueue},
     unawaited::Origin,
 };
 use crate::{
@@ -35,29 +32,13 @@ use crate::{
 pub type Arguments = SmallVec<[Value; 2]>;
 
 pub enum Operation {
-    Call { target: Reference, method: OwnedAtom, arguments: Arguments },
+    Call { target: Reference, method: OwnedAtom, arguments: Arguments, is_tried: bool },
     Create { class_index: usize, arguments: Arguments, placement: Placement },
     Facet { target: Reference, methods: Vec<String> },
     Revoke { facet: Reference },
+    GetStatus { target: Reference },
     Collection { collection: Rc<Attachment>, operation: CollectionOperation },
     Inspect { target: Reference },
-}
-
-pub struct Task {
-    pub operation: Operation,
-    pub resolver: Resolver,
-}
-
-/// Where the result of an operation goes.
-pub enum Resolver {
-    /// The operation has no result, and nothing waits for it.
-    None,
-    /// The function that resolves the promise that the caller holds.
-    Promise(Value),
-    /// The blocking variant waits for it, as one of several results.
-    Variant { position: usize },
-    /// The blocking variant is about to wait for it, or has left it behind after an exception.
-    Ticket,
 }
 
 pub enum Purpose {
@@ -72,12 +53,7 @@ pub struct Frame {
     pub instance: Rc<Instance>,
     purpose: Purpose,
     caller: Option<Rc<Frame>>,
-    /// The operations that the call has submitted and that have not started.
-    pub tasks: RefCell<VecDeque<Task>>,
-    /// The number of tasks at the front of `tasks` whose first rows have been requested.
-    pub probed_task_count: Cell<usize>,
-    /// The number of tasks at the front of `tasks` that lacked no row when they ran speculatively.
-    pub speculated_task_count: Cell<usize>,
+    pub queue: RefCell<TaskQueue>,
     /// The promises that the call must await, some of which it has awaited since.
     pub unawaited_promises: RefCell<Vec<(Value, Origin)>>,
     pub blocking: Blocking,
@@ -90,13 +66,6 @@ impl Frame {
     pub fn iter_stack(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |frame| frame.caller.as_deref())
     }
-
-    fn pop_task(&self) -> Option<Task> {
-        let task = self.tasks.borrow_mut().pop_front()?;
-        self.probed_task_count.update(|count| count.saturating_sub(1));
-        self.speculated_task_count.update(|count| count.saturating_sub(1));
-        Some(task)
-    }
 }
 
 impl Runner<'_> {
@@ -104,7 +73,7 @@ impl Runner<'_> {
     pub(super) fn submit_operation(&self, operation: Operation) -> JsResult<Value> {
         let (promise, resolve) = self.context.new_promise()?;
         self.require_await(&promise, self.get_origin(&operation))?;
-        self.queue_operation(operation, Resolver::Promise(resolve)).map(|()| promise)
+        self.queue_operation(operation, Resolver::Promise { promise: promise.clone(), resolve }).map(|()| promise)
     }
 
     /// Queues an operation without a result.
@@ -113,7 +82,7 @@ impl Runner<'_> {
     }
 
     pub(super) fn queue_operation(&self, operation: Operation, resolver: Resolver) -> JsResult<()> {
-        self.get_current_frame()?.tasks.borrow_mut().push_back(Task { operation, resolver });
+        self.get_current_frame()?.queue.borrow_mut().push(operation, resolver);
         // A task's memory is reused once it has run, so only the largest number of queued tasks counts.
         match self.reusable_task_count.get().checked_sub(1) {
             Some(count) => self.reusable_task_count.set(count),
@@ -124,11 +93,19 @@ impl Runner<'_> {
 
     /// Runs the first task of `frame`, which is the current one. Returns false if it has none.
     pub(super) fn run_next_task(&self, frame: &Frame) -> JsResult<bool> {
-        let Some(Task { operation, resolver }) = &mut frame.pop_task() else { return Ok(false) };
+        let Some(task) = &mut frame.queue.borrow_mut().pop() else { return Ok(false) };
         self.reusable_task_count.update(|count| count + 1);
-        match (self.run_operation(operation), resolver) {
+        let concurrent_write = frame.queue.borrow().find_concurrent_write(task);
+        let Task { operation, resolver, .. } = task;
+        let result = match (concurrent_write, &mut *operation) {
+            (Some(cell), Operation::Collection { collection, operation }) => {
+                self.finish_lookup(collection, operation, cell).map_err(Stop::from)
+            }
+            (_, operation) => self.run_operation(operation),
+        };
+        match (result, resolver) {
             (Err(Stop::Thrown), _) => return Err(Thrown),
-            (Ok(result), Resolver::Promise(resolve)) => drop(resolve.apply(&[result])?),
+            (Ok(result), Resolver::Promise { resolve, .. }) => drop(resolve.apply(&[result])?),
             (Ok(result), Resolver::Variant { position }) => frame.blocking.store_result(*position, result, false),
             (Ok(_), Resolver::Ticket) => {
                 self.require_await(&self.context.new_promise()?.0, self.get_origin(operation))?
@@ -162,7 +139,11 @@ impl Runner<'_> {
 
     fn attempt_operation(&self, operation: &mut Operation) -> Step<Value> {
         match operation {
-            Operation::Call { target, method, arguments } => self.run_call(target, method.as_atom(), arguments),
+            Operation::Call { target, method, arguments, is_tried } => {
+                let run_call = || self.run_call(target, method.as_atom(), arguments);
+                if *is_tried { self.try_call(run_call) } else { run_call() }
+            }
+            Operation::GetStatus { target } => Ok(self.context.new_string(self.get_reference_status(target)?)?),
             Operation::Create { class_index, arguments, placement } => {
                 self.create_object(*class_index, arguments, *placement)
             }
@@ -220,9 +201,7 @@ impl Runner<'_> {
             instance,
             purpose,
             caller,
-            tasks: RefCell::default(),
-            probed_task_count: Cell::new(0),
-            speculated_task_count: Cell::new(0),
+            queue: RefCell::default(),
             unawaited_promises: RefCell::default(),
             blocking: Blocking::default(),
             depth,
@@ -246,7 +225,7 @@ impl Runner<'_> {
 
     fn finish_frame(&self, frame: &Frame, completion: &Value, value: &Value) -> JsResult<Value> {
         self.check_awaited(frame, completion)?;
-        while !frame.tasks.borrow().is_empty() {
+        while !frame.queue.borrow().tasks.is_empty() {
             self.run_next_task(frame)?;
         }
         if frame.is_within_upgrade && self.is_query() {

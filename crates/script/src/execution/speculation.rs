@@ -7,7 +7,7 @@
 //! - Its reads, writes, messages, console output and failures are discarded. Only its requests for rows remain.
 //! - It never waits. An operation that lacks a row is abandoned, with the code that awaits it.
 
-use std::{cell::Cell, time::Instant};
+use std::time::Instant;
 
 use vatline_model::{CellValue, SavepointEnd};
 
@@ -74,18 +74,20 @@ impl Runner<'_> {
             matches!(operation, Operation::Call { target, .. }
                 if self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN).is_ok())
         };
-        current_frame
-            .iter_stack()
-            .any(|frame| frame.tasks.borrow().range(get_candidates(frame)).any(|task| is_startable(&task.operation)))
+        current_frame.iter_stack().any(|frame| {
+            let queue = frame.queue.borrow();
+            queue.tasks.range(queue.get_unspeculated_indexes()).any(|task| is_startable(&task.operation))
+        })
     }
 
     fn run_queued_calls(&self, parent: &Runner, current_frame: &Frame) {
         let budget = self.context.budget();
         for frame in current_frame.iter_stack() {
             let first_abandoned_count = self.abandoned_count.get();
-            for task in frame.tasks.borrow().range(get_candidates(frame)) {
+            let mut queue = frame.queue.borrow_mut();
+            for index in queue.get_unspeculated_indexes() {
                 let headroom = budget.get_heap_headroom();
-                if self.run_call_copy(parent, &task.operation).is_err() {
+                if self.run_call_copy(parent, &queue.tasks[index].operation).is_err() {
                     if budget.get_exhausted().is_some() {
                         return self.context.recover(headroom);
                     }
@@ -94,7 +96,7 @@ impl Runner<'_> {
                 }
                 match self.abandoned_count.get() {
                     MAX_ROUND_ROW_COUNT.. => return,
-                    count if count == first_abandoned_count => increment(&frame.speculated_task_count),
+                    count if count == first_abandoned_count => queue.mark_speculated(index),
                     _ => {}
                 }
             }
@@ -103,11 +105,11 @@ impl Runner<'_> {
 
     /// Runs `operation` of `parent`, if it is a call, on copies of its arguments.
     fn run_call_copy(&self, parent: &Runner, operation: &Operation) -> JsResult<()> {
-        let Operation::Call { target, method, arguments } = operation else { return Ok(()) };
+        let Operation::Call { target, method, arguments, .. } = operation else { return Ok(()) };
         let copy_argument = |argument| self.decode_value(&parent.encode_if_valid(argument).ok_or(Thrown)?);
         let arguments = arguments.iter().map(copy_argument).collect::<JsResult<_>>()?;
         let method = self.context.share_atom(method.as_atom());
-        match self.run_operation(&mut Operation::Call { target: *target, method, arguments }) {
+        match self.run_operation(&mut Operation::Call { target: *target, method, arguments, is_tried: false }) {
             Err(Stop::Thrown) => Err(Thrown),
             Ok(_) | Err(Stop::NotFetched) => self.context.check_interrupt(),
         }
@@ -116,16 +118,7 @@ impl Runner<'_> {
     /// Gives up on an operation that lacks a row.
     pub(super) fn abandon_operation(&self, operation: &Operation) -> Stop {
         let _ = self.probe_operation(operation);
-        increment(&self.abandoned_count);
+        self.abandoned_count.update(|count| count + 1);
         Stop::NotFetched
     }
-}
-
-/// Returns the indexes of the tasks that may lack more than their first rows.
-fn get_candidates(frame: &Frame) -> std::ops::Range<usize> {
-    frame.speculated_task_count.get()..frame.probed_task_count.get()
-}
-
-fn increment(count: &Cell<usize>) {
-    count.update(|count| count + 1);
 }

@@ -27,10 +27,10 @@ pub struct Tables {
     pub(super) instances: RefCell<Vec<Rc<Instance>>>,
     pub(super) instance_indexes: RefCell<FxHashMap<(TimelineId, ObjectId), usize>>,
     pub(super) attachments: RefCell<Vec<Rc<Attachment>>>,
-    /// The results of `send`: the target and `delayMs`.
-    pub(super) senders: RefCell<Vec<(Reference, u64)>>,
+    /// The results of `send` and `tryCall`.
+    pub(super) senders: RefCell<Vec<(Reference, Delivery)>>,
     /// Promises without a handler, by identity, each with its position in the order of rejection.
-    rejections: RefCell<FxHashMap<Option<usize>, (u64, Value)>>,
+    pub(super) rejections: RefCell<FxHashMap<Option<usize>, (u64, Value)>>,
     rejection_count: Cell<u64>,
     pub(super) console_lines: RefCell<Vec<ConsoleLine>>,
     pub(super) scratch_writer: Cell<Writer>,
@@ -44,6 +44,13 @@ pub(super) struct InternedReference {
     /// `None` until JavaScript sees the reference.
     value: Option<Value>,
     pub is_prefetched: bool,
+}
+
+/// What the methods of a sender do.
+#[derive(Clone, Copy)]
+pub(super) enum Delivery {
+    Message { delay_ms: u64 },
+    TriedCall,
 }
 
 /// What a host object stands for: an index into one of the tables.
@@ -124,6 +131,14 @@ impl Tables {
     pub(super) fn find_instance(&self, reference: &Reference) -> Option<Rc<Instance>> {
         let index = *self.instance_indexes.borrow().get(&(reference.timeline, reference.object))?;
         Some(self.get_instance(index))
+    }
+
+    /// Forgets all but the first `count` instances. JavaScript must no longer refer to them.
+    pub(super) fn truncate_instances(&self, count: usize) {
+        for instance in self.instances.borrow_mut().drain(count..) {
+            self.instance_indexes.borrow_mut().remove(&(instance.reference.timeline, instance.reference.object));
+        }
+        self.searched_instance_count.update(|searched_count| searched_count.min(count));
     }
 
     /// Returns the `Counter` or collection that `value` is.

@@ -5,7 +5,8 @@ use vatline_model::ErrorCode;
 use super::{
     Runner,
     collections::CollectionOperation,
-    scheduler::{Frame, Operation, Resolver},
+    queue::Resolver,
+    scheduler::{Frame, Operation},
 };
 use crate::{
     layout::Descriptor,
@@ -25,6 +26,7 @@ impl Runner<'_> {
             Operation::Call { method, .. } => return Some(Origin::Call(self.context.share_atom(method.as_atom()))),
             Operation::Create { .. } => "create",
             Operation::Facet { .. } => "facet",
+            Operation::GetStatus { .. } => "getRefStatus",
             Operation::Collection { collection, operation } => match (operation, collection.descriptor) {
                 (CollectionOperation::Get(_), _) => "PersistentMap.get",
                 (CollectionOperation::Has(_), _) => "PersistentMap.has",
@@ -57,7 +59,7 @@ impl Runner<'_> {
         let fail =
             |cause: String| self.fail(ErrorCode::UnawaitedCall, format!("{} {cause}", self.describe_frame(frame)));
         let outstanding_count =
-            frame.tasks.borrow().iter().filter(|task| !matches!(task.resolver, Resolver::None)).count();
+            frame.queue.borrow().tasks.iter().filter(|task| !matches!(task.resolver, Resolver::None)).count();
         if outstanding_count > 0 {
             return Err(fail(format!("returned with outstanding_count={outstanding_count}: await every call")));
         }

@@ -36,6 +36,7 @@ impl<'a> Runner<'a> {
         if is_moving {
             self.add_to_class_count(instance, -1);
         }
+        self.save_life_cycle(instance);
         instance.header.set(upgrade.header);
         if is_moving {
             self.add_to_class_count(instance, 1);

@@ -2,7 +2,7 @@
 
 import { host } from "vatline:host";
 
-export const { create, destroy, facet, getRef, isSameObject, revoke, send } = host;
+export const { create, destroy, facet, getRef, getRefStatus, isSameObject, revoke, send, tryCall } = host;
 
 export class Persistent {
   constructor() {

@@ -11,6 +11,7 @@ import { host } from "vatline:host";
 export { findVariant, forwardSettlement, joinPromises, runScheduler, ticket } from "vatline:blocking";
 export { describeType, formatValue, referencePrototype } from "vatline:console";
 export { runMigrations } from "vatline:migrations";
+export { captureState } from "vatline:restore";
 export { harden };
 
 export const counterPrototype = api.Counter.prototype;
@@ -65,6 +66,7 @@ export function createMap(contents) {
 }
 
 export const createSet = (contents) => new Set(contents);
+export const { deleteProperty } = Reflect;
 export const { isFrozen } = Object;
 export const getDateTime = (date) => Date.prototype.getTime.call(date);
 export const formatBigInt = (value) => value.toString(16);

@@ -40,6 +40,8 @@ pub struct Budget {
     allocated_bytes: Cell<usize>,
     /// The value of `allocated_bytes` above which the heap is exhausted or, after an interrupt, allocation fails.
     heap_ceiling: Cell<usize>,
+    /// The heap headroom before the current interrupt.
+    interrupted_headroom: Cell<usize>,
     max_block_bytes: Cell<usize>,
     stack_floor: Cell<usize>,
     next_clock_check: Cell<Instant>,
@@ -59,6 +61,7 @@ impl Budget {
             exhausted: Cell::new(None),
             allocated_bytes: Cell::new(0),
             heap_ceiling: Cell::new(0),
+            interrupted_headroom: Cell::new(0),
             max_block_bytes: Cell::new(0),
             stack_floor: Cell::new(0),
             next_clock_check: Cell::new(Instant::now()),
@@ -95,13 +98,17 @@ impl Budget {
 
     /// Makes all JavaScript unwind, and grants it the memory for that.
     pub fn interrupt(&self) {
+        self.interrupted_headroom.set(self.get_heap_headroom());
         self.is_interrupted.set(true);
         self.heap_ceiling.set(self.allocated_bytes.get() + UNWINDING_HEAP_BYTES);
         self.schedule_poll(0);
     }
 
-    /// Returns the number of bytes by which the heap may grow.
+    /// Returns the number of bytes by which the heap may grow, without the memory for unwinding.
     pub fn get_heap_headroom(&self) -> usize {
+        if self.is_interrupted() {
+            return self.interrupted_headroom.get();
+        }
         self.heap_ceiling.get().saturating_sub(self.allocated_bytes.get())
     }
 

@@ -16,7 +16,7 @@ use vatline_value::Value;
 
 /// Precedes each source, on its first line.
 const IMPORTS: &str = "import { Persistent, Counter, PersistentMap, PersistentList, create, destroy, facet, getRef, \
-                       isSameObject, revoke, send, type Ref } from 'vatline';";
+                       getRefStatus, isSameObject, revoke, send, tryCall, type Ref } from 'vatline';";
 pub const WALL_TIME_MS: u64 = 1_700_000_000_000;
 
 pub struct Harness {

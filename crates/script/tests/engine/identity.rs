@@ -19,14 +19,14 @@ export default class Root extends Persistent {
   changeFirst() { this.first.sold++; return this.second.sold; }
   async storeEverywhere() {
     const shared = [new Date(0), new Uint8Array(1), new Set()];
-    const value = { groups: Object.groupBy([1], String), shared, again: [...shared] };
+    const value = { groups: Object.groupBy([1], String), shared, again: [...shared, , , undefined] };
     this.first = await getRef(this).echo(value);
     this.entries.set(1, value);
     send(getRef(this)).describe(value);
   }
   echo(value: any) { return value; }
   describe({ groups, shared, again }: any) {
-    return 'constructor' in groups || shared.some((object: any, index: number) => object !== again[index]) ? 'changed' : 'kept';
+    return 'constructor' in groups || `${Object.keys(again)}` !== '0,1,2,5' || shared.some((object: any, index: number) => object !== again[index]) ? 'changed' : 'kept';
   }
   async describeStored() { return [this.first, await this.entries.get(1)].map(this.describe); }
 }";

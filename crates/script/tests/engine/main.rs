@@ -14,5 +14,6 @@ mod misuse;
 mod model;
 mod modules;
 mod sandbox;
+mod try_call;
 mod upgrades;
 mod values;

@@ -159,3 +159,31 @@ fn unknown_options_and_surplus_arguments_are_refused() {
         ],
     );
 }
+
+#[test]
+fn property_that_the_value_format_lacks_is_refused() {
+    expect_refusals(
+        ErrorCode::InvalidValue,
+        &[
+            ("this.peer = Object.assign([1, , 2], { total: 3 });", "Root.peer.total"),
+            ("const totals: any = new Map(); totals['a'] = 1; map.set('b', { totals });", ".totals.a"),
+        ],
+    );
+}
+
+#[test]
+fn awaited_lookup_sees_the_writes_of_concurrent_callbacks() {
+    expect_results(&[
+        (
+            "await Promise.all([700, 200, 100].map(async (amount) => map.set('k', (await map.get('k') ?? 0) + amount)));
+             return map.get('k');",
+            "1000",
+        ),
+        ("return Promise.all([1, 2].map(async () => await map.has('a') && !map.delete('a')));", "[true, false]"),
+        (
+            "const [first, second] = [map.has('b'), map.has('a')]; await first; map.delete('a'); return second;",
+            "true",
+        ),
+        ("const results = Promise.all([map.has('b'), map.has('a')]); map.delete('a'); return results;", "[false, true]"),
+    ]);
+}

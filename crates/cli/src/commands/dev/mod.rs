@@ -109,9 +109,9 @@ async fn deploy_on_change(client: &Client, entry_path: &Path, cluster_directory:
     loop {
         // The versions are read first, so that a save during the compilation is noticed.
         let (start_time, versions) = (Instant::now(), read_file_versions(&input_paths));
-        let compiled;
-        (compiled, input_paths) = vatline_compiler::compile_file_with_inputs(entry_path);
-        let compiled = compiled.map_err(|error| error.to_string());
+        let compilation = super::deploy::compile_with_warnings(entry_path);
+        input_paths = compilation.input_paths;
+        let compiled = compilation.result.map_err(|error| error.to_string());
         if previous_result.as_ref() != Some(&compiled) {
             let deploy = async {
                 let bundle = compiled.as_ref().map_err(|error| anyhow!("{error}"))?;

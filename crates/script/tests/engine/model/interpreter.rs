@@ -165,6 +165,22 @@ impl<'a> Model<'a> {
                 }
                 self.objects[index].total = state;
             }
+            Statement::TryCalls(calls) => {
+                for call in Vec::from_iter(calls.iter().map(|call| resolve_call(self, call))) {
+                    let earlier = self.clone();
+                    let result = self.run_call(call).inspect_err(|_| *self = earlier);
+                    state = mix(state, [result.unwrap_or_else(|code| code.to_string().as_bytes()[0].into())]);
+                }
+                return self.run_statement(index, level, &Statement::PushItem, state);
+            }
+            &Statement::GetStatus(target) => {
+                let status = match self.check_reference(self.resolve_target(index, target), 0) {
+                    Ok(()) => "active",
+                    Err(ErrorCode::ObjectDestroyed) => "destroyed",
+                    Err(_) => "revoked",
+                };
+                state = mix(state, [status.len() as i64]);
+            }
             Statement::Send(call) => self.messages.push_back(resolve_call(self, call)),
             &Statement::Grant(target, method_count) => {
                 let parent = self.resolve_target(index, target);

@@ -52,6 +52,9 @@ pub enum Statement {
     /// Reads a field, makes the calls, and writes the field.
     Calls(CallStyle, Vec<Call>),
     Send(Call),
+    /// Concurrent tried calls. The caller holds parts of its fields across them, and then changes those.
+    TryCalls(Vec<Call>),
+    GetStatus(Target),
     /// Creates a facet that allows the methods with an index below the count.
     Grant(Target, usize),
     Revoke,
@@ -96,6 +99,8 @@ fn generate_statement(level: usize) -> BoxedStrategy<Statement> {
     prop_oneof![
         10 => local,
         6 => (style, vec(call(), 1..4)).prop_map(|(style, calls)| Calls(style, calls)),
+        3 => vec(call(), 1..3).prop_map(TryCalls),
+        1 => target().prop_map(GetStatus),
         1 => call().prop_map(Send),
         1 => (target(), METHODS_PER_LEVEL - 1..=METHODS_PER_LEVEL).prop_map(|(target, count)| Grant(target, count)),
     ]
@@ -139,6 +144,18 @@ impl Statement {
                     ),
                 };
                 return format!("this.total = state = mix(this.total, ...{results});");
+            }
+            Self::TryCalls(calls) => {
+                let calls = calls.iter().map(|call| format_call(format!("tryCall({})", call.target.format()), call));
+                return format!(
+                    "const {{ items }} = this, outcomes = await Promise.all([{}]);
+                     state = mix(state, ...outcomes.map((outcome) => outcome.ok ? outcome.value : outcome.error.code.charCodeAt(0)));
+                     items.push(this.latest = {{ count: state }});",
+                    Vec::from_iter(calls).join(", ")
+                );
+            }
+            Self::GetStatus(target) => {
+                return format!("state = mix(state, (await getRefStatus({})).length);", target.format());
             }
             Self::Send(call) => return format_call(format!("send({})", call.target.format()), call),
             Self::Grant(target, method_count) => {

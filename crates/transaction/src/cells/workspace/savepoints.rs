@@ -103,3 +103,83 @@ fn copy_dependencies(undone: &RowWork, work: &mut RowWork) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+    use vatline_model::{Bounds, CellValue, Key, KeyRange, KeySpace, Row, Scan, Turn, encode_counter};
+
+    use super::*;
+    use crate::cells::{Fetched, WorkspaceTurn};
+
+    const ROW_COUNT: usize = 2;
+    /// A selector, a row index and an amount.
+    type Operation = (u8, usize, i64);
+
+    fn get_address(index: usize) -> RowAddress {
+        RowAddress { timeline: TimelineId(index as u32), key: Key::new(KeySpace::Entry) }
+    }
+
+    fn create_row(count: i64) -> Row {
+        Row::from_value(&encode_counter(count))
+    }
+
+    /// Runs three lists of operations, the second within two savepoints if `end` is given. Returns what each observed.
+    fn execute(lists: [&[Operation]; 3], end: Option<SavepointEnd>, counts: &[i64]) -> (Workspace, [Vec<String>; 3]) {
+        let (mut workspace, mut source) = (Workspace::default(), Fetched::default());
+        let scan = Scan::forward(KeyRange::from_space(KeySpace::Facet), 1);
+        for (index, &count) in counts.iter().enumerate() {
+            source.rows.insert(get_address(index), create_row(count));
+            source.insert_scan(get_address(index).timeline, scan.clone(), Vec::new());
+        }
+        let mut turn = WorkspaceTurn { workspace: &mut workspace, source: &mut source, wall_time_ms: 0 };
+        let observations = std::array::from_fn(|list_index| {
+            let end = end.filter(|_| list_index == 1);
+            let ends = Vec::from_iter(end.into_iter().flat_map(|end| [SavepointEnd::Release, end]));
+            ends.iter().for_each(|_| turn.create_savepoint());
+            let mut observations = Vec::new();
+            for &(selector, index, amount) in lists[list_index] {
+                let (row, bounds) = (get_address(index), Some(Bounds { min: 0, max: 9 }));
+                match selector {
+                    0 => observations.push(format!("{:?}", turn.read_cell(&row, b""))),
+                    1 => observations.push(format!("{:?}", turn.read_row(&row))),
+                    2 => drop(turn.scan_rows(row.timeline, &scan)),
+                    3 => turn.write_cell(&row, b"", Some(CellValue::copy_from_slice(&encode_counter(amount.abs())))),
+                    4 => turn.delete_row(&row),
+                    _ => observations.push(format!("{:?}", turn.add_to_cell(&row, b"", amount, bounds))),
+                }
+            }
+            ends.into_iter().for_each(|end| turn.end_savepoint(end));
+            observations
+        });
+        (workspace, observations)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::with_cases(2000) })]
+
+        #[test]
+        fn savepoint_keeps_what_its_end_says(
+            [before, within, after] in proptest::array::uniform3(vec((0..12u8, 0..ROW_COUNT, -4..5i64), 0..4)),
+            [counts, other_counts] in proptest::array::uniform2(vec(0..10i64, ROW_COUNT)),
+        ) {
+            let (all, outer) = ([&before[..], &within, &after], [&before[..], &[], &after]);
+            let describe_works = |lists, end| format!("{:?}", execute(lists, end, &counts).0.into_works());
+            prop_assert_eq!(describe_works(all, Some(SavepointEnd::Release)), describe_works(all, None));
+            prop_assert_eq!(describe_works(all, Some(SavepointEnd::Forget)), describe_works(outer, None));
+
+            let (mut undone, observations) = execute(all, Some(SavepointEnd::RollBack), &counts);
+            let (mut skipped, mut is_valid) = (execute(outer, None, &counts).0, true);
+            for (index, (&count, &other_count)) in counts.iter().zip(&other_counts).enumerate() {
+                let (work, row) = (&undone.get_state(&get_address(index)).work, create_row(count));
+                prop_assert_eq!(work.apply(&row), skipped.get_state(&get_address(index)).work.apply(&row));
+                is_valid &= work.compute_version(&row) == work.compute_version(&create_row(other_count));
+                if let Some(Write::Add(addition)) = work.get_cell(b"").map(|cell| &cell.write) {
+                    is_valid &= addition.fits(other_count, other_count);
+                }
+            }
+            // Wherever the work passes validation, the execution observes the same.
+            prop_assert!(!is_valid || execute(all, Some(SavepointEnd::RollBack), &other_counts).1 == observations);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The operations that one call has submitted and that have not started.
+
+use std::{collections::VecDeque, ops::Range};
+
+use rustc_hash::FxHashMap;
+use vatline_model::{CellValue, Key};
+
+use super::{collections::CollectionOperation, scheduler::Operation};
+use crate::quickjs::Value;
+
+pub struct Task {
+    pub operation: Operation,
+    pub resolver: Resolver,
+    /// The number of tasks that had been pushed when this one was found to be awaited.
+    awaited_since: Option<usize>,
+}
+
+/// Where the result of an operation goes.
+pub enum Resolver {
+    /// The operation has no result, and nothing waits for it.
+    None,
+    Promise {
+        promise: Value,
+        resolve: Value,
+    },
+    /// The blocking variant waits for it, as one of several results.
+    Variant {
+        position: usize,
+    },
+    /// The blocking variant is about to wait for it, or has left it behind after an exception.
+    Ticket,
+}
+
+/// Tasks are numbered from 0 in the order of `push`.
+#[derive(Default)]
+pub struct TaskQueue {
+    pub tasks: VecDeque<Task>,
+    popped_count: usize,
+    /// The first task that was pushed after the last `pop`.
+    first_new: usize,
+    /// The first task whose rows have not been requested.
+    first_unprobed: usize,
+    /// The first task that has not run speculatively to its end.
+    first_unspeculated: usize,
+    /// The last write of each entry that was queued behind older tasks.
+    last_writes: FxHashMap<Key, usize>,
+}
+
+impl TaskQueue {
+    pub fn push(&mut self, operation: Operation, resolver: Resolver) {
+        if let Operation::Collection { operation: CollectionOperation::Write(key, _), .. } = &operation
+            && self.popped_count < self.first_new
+        {
+            self.last_writes.insert(key.clone(), self.popped_count + self.tasks.len());
+        }
+        self.tasks.push_back(Task { operation, resolver, awaited_since: None });
+    }
+
+    /// Requires that no promise job is pending.
+    pub fn pop(&mut self) -> Option<Task> {
+        let task = self.tasks.pop_front()?;
+        self.popped_count += 1;
+        let pushed_count = self.popped_count + self.tasks.len();
+        for index in self.get_index(self.first_new)..self.tasks.len() {
+            let Task { resolver, awaited_since, .. } = &mut self.tasks[index];
+            if matches!(resolver, Resolver::Promise { promise, .. } if promise.is_handled_promise()) {
+                *awaited_since = Some(pushed_count);
+            }
+        }
+        self.first_new = pushed_count;
+        Some(task)
+    }
+
+    /// If `task` looks up an entry that other code has set or deleted while `task` was awaited, returns the new cell.
+    /// Returning the old one would make concurrent callbacks that `get` and `set` a key lose each other's updates.
+    pub fn find_concurrent_write(&self, task: &Task) -> Option<Option<CellValue>> {
+        use CollectionOperation::{Get, Has, Write};
+        let Operation::Collection { operation: Get(key) | Has(key), .. } = &task.operation else { return None };
+        let (awaited_since, &number) = (task.awaited_since?, self.last_writes.get(key)?);
+        match &self.tasks.get(self.get_index(number))?.operation {
+            Operation::Collection { operation: Write(_, cell), .. } if number >= awaited_since => Some(cell.clone()),
+            _ => None,
+        }
+    }
+
+    /// Returns the next operation whose rows have not been requested, once.
+    pub fn take_unprobed(&mut self) -> Option<&Operation> {
+        let index = self.get_index(self.first_unprobed);
+        let task = self.tasks.get(index)?;
+        self.first_unprobed = self.popped_count + index + 1;
+        Some(&task.operation)
+    }
+
+    /// Returns the indexes of the tasks that may lack more than their first rows.
+    pub fn get_unspeculated_indexes(&self) -> Range<usize> {
+        self.get_index(self.first_unspeculated)..self.get_index(self.first_unprobed)
+    }
+
+    /// Records that the tasks up to `index`, inclusive, lack no row.
+    pub fn mark_speculated(&mut self, index: usize) {
+        self.first_unspeculated = self.popped_count + index + 1;
+    }
+
+    /// Returns 0 for a task that has been popped.
+    fn get_index(&self, number: usize) -> usize {
+        number.saturating_sub(self.popped_count)
+    }
+}

@@ -1,0 +1,62 @@
+//! The cases of `tryCall` that the random programs in `model` do not have.
+
+use vatline_model::{ErrorCode, KeySpace};
+
+use crate::harness::*;
+
+const APPLICATION: &str = "
+class Peer extends Persistent {
+  constructor(isRefused = false) { if (isRefused) throw new Error('refused'); super(); }
+  async changeAndFail(root: Ref<Root>) { await root.change(); await create(Peer, [true]); }
+  forgetRejection() { Promise.reject(new Error('unhandled')); }
+  failWithPendingJob(root: Ref<Root>) { Promise.resolve().then(() => send(root).change()); throw new Error('early'); }
+  forgetAwait(root: Ref<Root>) { root.change(); }
+  recurse(): Promise<unknown> { return tryCall(getRef(this)).recurse(); }
+  requireNumber(_: number) {}
+}
+export default class Root extends Persistent {
+  peer: any; state: any = { list: [1, , 2], map: new Map([[1, [1]]]), set: new Set([1]), at: new Date(1), bytes: Uint8Array.of(1) };
+  counter: any = new Counter(5); entries = new PersistentMap<number, number[]>();
+  async link() { this.peer = await create(Peer, []); }
+  change() {
+    const { list, map, set, at, bytes } = this.state;
+    list.fill(0).push(3); map.get(1).pop(); map.set(2, 2); set.clear(); at.setTime(2); bytes[0] = 2;
+    delete this.state.list; this.state.added = 1; this.state = 0;
+    (this as any).moved = this.counter; this.counter = undefined; this.entries.delete(1);
+    destroy(this);
+  }
+  async undoChange() {
+    const { state, counter } = this, { ok } = await tryCall(this.peer).changeAndFail(getRef(this));
+    return [ok, state === this.state, await counter.get()];
+  }
+  async loseWrite() { const entry = [0]; this.entries.set(1, entry); await this.undoChange(); entry[0]++; }
+  async tryMethod(name: string) {
+    const own = Promise.reject(), args = (Peer.prototype as any)[name].length > 0 ? [getRef(this)] : [];
+    const { error } = await tryCall(this.peer)[name](...args);
+    return own.catch(() => error.code);
+  }
+}";
+
+#[test]
+fn failed_call_leaves_the_objects_of_its_caller_unchanged() {
+    let mut harness = Harness::new(APPLICATION);
+    harness.expect_success("link");
+    let rows = harness.store.rows.clone();
+    harness.expect_result("undoChange", "[false, true, 5]");
+    assert_eq!((harness.count_rows(KeySpace::Object), &harness.trace.writes), (2, &Vec::new()));
+    assert_eq!(harness.store.rows, rows);
+    harness.expect_failure("loseWrite", ErrorCode::InvalidValue, "Root.entries[1]");
+}
+
+#[test]
+fn only_failures_of_the_call_itself_are_returned() {
+    let mut harness = Harness::new(APPLICATION);
+    harness.expect_success("link");
+    let mut try_method = |name: &str| harness.call("tryMethod", &[name.into()]);
+    expect_json(try_method("forgetRejection"), r#""application_error""#);
+    expect_json(try_method("failWithPendingJob"), r#""application_error""#);
+    expect_json(try_method("requireNumber"), r#""invalid_argument""#);
+    expect_failure(try_method("forgetAwait"), ErrorCode::UnawaitedCall, "Peer.forgetAwait");
+    expect_failure(try_method("recurse"), ErrorCode::LimitExceeded, "");
+    assert_eq!(harness.store.messages.len(), 0);
+}
