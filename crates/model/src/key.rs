@@ -1,6 +1,9 @@
 //! The ordered key space of a timeline.
 
-use std::{fmt, ops::Deref};
+use std::{
+    fmt,
+    ops::{ControlFlow, Deref},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -151,13 +154,21 @@ pub struct ScanPage {
 impl ScanPage {
     /// Takes at most `limit` of `rows`, and ends with the row that takes `byte_count` above `max_bytes`.
     pub fn collect(mut rows: impl Iterator<Item = (Key, Row)>, limit: u32, max_bytes: usize) -> Self {
-        let mut page = Self::default();
-        while page.rows.len() < limit as usize && page.byte_count <= max_bytes {
-            let Some((key, row)) = rows.next() else { return page };
-            page.byte_count += key.len() + row.get_byte_count();
-            page.rows.push((key, row));
+        let mut page = Self { is_full: limit == 0, ..Self::default() };
+        while let Some((key, row)) = (!page.is_full).then(|| rows.next()).flatten() {
+            let _ = page.push_row(key, row, limit, max_bytes);
         }
-        Self { is_full: true, ..page }
+        page
+    }
+
+    /// Adds `row` unless it is empty. It breaks at `limit` rows, or at the row that takes `byte_count` above `max_bytes`.
+    pub fn push_row(&mut self, key: Key, row: Row, limit: u32, max_bytes: usize) -> ControlFlow<()> {
+        if !row.is_empty() {
+            self.byte_count += key.len() + row.get_byte_count();
+            self.rows.push((key, row));
+            self.is_full = self.rows.len() >= limit as usize || self.byte_count > max_bytes;
+        }
+        if self.is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     /// Returns the key after which a scan continues, or `None` at the end of its range.

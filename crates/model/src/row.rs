@@ -96,12 +96,6 @@ impl Row {
         }
     }
 
-    /// Returns the encoding of a row with one column.
-    pub fn as_bytes(&self) -> &[u8] {
-        let [encoded] = self.segments() else { panic!("the row has several segments") };
-        encoded
-    }
-
     /// Returns the length of the encoding.
     #[inline]
     pub fn get_byte_count(&self) -> usize {

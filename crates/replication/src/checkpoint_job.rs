@@ -4,12 +4,12 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use vatline_model::{Key, Row, TimelineId};
+use vatline_model::{Key, RowUpdate, TimelineId};
 use vatline_storage::{Checkpoint, LogHandle, StateStore, StorageError};
 
 use crate::{
     HistoryRun,
-    entry::{WriteKind, apply_patch, decode_row, decode_writes, split_writes},
+    entry::{WriteKind, decode_writes, fold_write, split_writes},
     entry_log::EntryRun,
     record::{StoredReplica, encode_metadata},
     replicator::Pin,
@@ -28,21 +28,20 @@ pub struct CheckpointJob {
 
 enum FoldedRow<'a> {
     Encoded(&'a [u8]),
-    Patched(Row),
+    Patched(RowUpdate),
 }
 
 impl FoldedRow<'_> {
-    fn to_row(&self) -> Row {
+    fn into_update(self) -> RowUpdate {
         match self {
-            Self::Encoded(value) => decode_row(value),
-            Self::Patched(row) => row.clone(),
+            Self::Encoded(value) => fold_write(|| None, WriteKind::Put, value),
+            Self::Patched(update) => update,
         }
     }
 }
 
 /// Reduces the writes of one timeline after another to one row per key.
 struct WriteFolder<'a> {
-    store: &'a dyn StateStore,
     /// For each key, whether it is absent from the store, and its latest row.
     rows: HashMap<&'a [u8], (bool, FoldedRow<'a>), FixedState>,
     sorted: Vec<(&'a [u8], (bool, FoldedRow<'a>))>,
@@ -54,33 +53,32 @@ impl<'a> WriteFolder<'a> {
         timeline: TimelineId,
         writes: impl Iterator<Item = (WriteKind, &'a [u8], &'a [u8])>,
         checkpoint: &mut Checkpoint,
-    ) -> Result<(), StorageError> {
-        let Self { store, rows, sorted } = self;
+    ) {
+        let Self { rows, sorted } = self;
         for (kind, key, value) in writes {
-            let row = match kind {
-                WriteKind::Put | WriteKind::Insert => FoldedRow::Encoded(value),
-                WriteKind::Patch => FoldedRow::Patched(match rows.get(key) {
-                    Some((_, row)) => apply_patch(&row.to_row(), value),
-                    None => apply_patch(&store.get_row(timeline, &Key::from(key))?, value),
-                }),
-            };
-            rows.entry(key).or_insert((kind == WriteKind::Insert, FoldedRow::Encoded(&[]))).1 = row;
+            if kind == WriteKind::Patch {
+                let (was_absent, earlier) = rows.remove(key).unzip();
+                let update = fold_write(|| earlier.map(FoldedRow::into_update), kind, value);
+                rows.insert(key, (was_absent == Some(true), FoldedRow::Patched(update)));
+            } else {
+                let (_, row) = rows.entry(key).or_insert((kind == WriteKind::Insert, FoldedRow::Encoded(&[])));
+                *row = FoldedRow::Encoded(value);
+            }
         }
         let row_count = rows.len();
         // The store sorts all rows, which takes one pass if those of each timeline are in order.
         sorted.extend(rows.drain());
         sorted.sort_unstable_by_key(|(key, _)| *key);
         for (key, (was_absent, row)) in sorted.drain(..) {
-            let row = row.to_row();
-            if !(was_absent && row.is_empty()) {
-                checkpoint.write_row(timeline, Key::from(key), row);
+            let update = row.into_update();
+            if !(was_absent && update.is_deletion()) {
+                checkpoint.rows.push((timeline, Key::from(key), update));
             }
         }
         // Draining takes time in proportion to the capacity, which one hot timeline must not set for the rest.
         if row_count > 1024 {
             rows.shrink_to_fit();
         }
-        Ok(())
     }
 }
 
@@ -95,12 +93,12 @@ impl CheckpointJob {
         let Self { mut checkpoint, runs, snapshot_writes, replicas, released_pins, hash_seed } = self;
         drop(released_pins);
         let mut folder =
-            WriteFolder { store, rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() };
+            WriteFolder { rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() };
         for (timeline, run) in &runs {
-            folder.fold_writes(*timeline, run.entries().flat_map(|(_, data)| decode_writes(data)), &mut checkpoint)?;
+            folder.fold_writes(*timeline, run.entries().flat_map(|(_, data)| decode_writes(data)), &mut checkpoint);
         }
         for (timeline, chunks) in &snapshot_writes {
-            folder.fold_writes(*timeline, chunks.iter().flat_map(|chunk| split_writes(chunk)), &mut checkpoint)?;
+            folder.fold_writes(*timeline, chunks.iter().flat_map(|chunk| split_writes(chunk)), &mut checkpoint);
         }
         drop(folder);
         drop(snapshot_writes);

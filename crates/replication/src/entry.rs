@@ -11,7 +11,7 @@
 //! violated invariant.
 
 use serde::Deserialize;
-use vatline_model::{Key, Row, Timestamp, TurnRecord, append_encoded, prefetch::prefetch_value};
+use vatline_model::{Key, Row, RowUpdate, Timestamp, TurnRecord, append_encoded, prefetch::prefetch_value};
 
 use crate::Membership;
 
@@ -83,16 +83,18 @@ pub(crate) fn encode_write(output: &mut Vec<u8>, kind: WriteKind, key: &[u8], va
     push_bytes(output, value);
 }
 
-pub(crate) fn decode_row(value: &[u8]) -> Row {
-    Row::decode(value).expect(WELL_FORMED)
-}
-
-/// Returns `row` with `patch` applied. Patches set absolute values, so they can be replayed over a newer row.
-pub(crate) fn apply_patch(row: &Row, mut patch: &[u8]) -> Row {
-    row.with_changes(std::iter::from_fn(|| {
-        let name = (!patch.is_empty()).then(|| split_bytes(&mut patch))?;
-        Some((name, (split_length(&mut patch) == 1).then(|| split_bytes(&mut patch))))
-    }))
+/// Returns the effect of `earlier` followed by a write. Patches set absolute values, so they can be replayed over a
+/// newer row.
+pub(crate) fn fold_write(earlier: impl FnOnce() -> Option<RowUpdate>, kind: WriteKind, mut value: &[u8]) -> RowUpdate {
+    if kind != WriteKind::Patch {
+        return RowUpdate::Put(Row::decode(value).expect(WELL_FORMED));
+    }
+    let mut update = earlier().unwrap_or_else(RowUpdate::new_identity);
+    update.add_changes(std::iter::from_fn(|| {
+        let name = (!value.is_empty()).then(|| split_bytes(&mut value))?;
+        Some((name, (split_length(&mut value) == 1).then(|| split_bytes(&mut value))))
+    }));
+    update
 }
 
 fn encode_patch(old_row: &Row, new_row: &Row) -> Vec<u8> {

@@ -6,16 +6,16 @@ use std::{
 };
 
 use vatline_model::{
-    Key, Row, Scan, TimelineId, Timestamp,
+    Key, KeyRange, RowUpdate, ScanPage, TimelineId, Timestamp,
     admin::{backup::RowPage, replication::ChainPosition},
 };
-use vatline_storage::StateReader;
+use vatline_storage::{MemoryStore, StateReader};
 
 use crate::{
-    entry::{Payload, WriteKind, apply_patch, decode_row, decode_writes},
+    entry::{Payload, decode_writes, fold_write},
     entry_log::EntryRun,
     replicator::get_full_range,
-    row_cache::{expect_readable, merge_rows},
+    row_cache::visit_overlaid_rows,
 };
 
 /// Small enough that reading a page, and sending it, delays no request on the same core by much.
@@ -23,8 +23,7 @@ const PAGE_BYTES: usize = 256 << 10;
 
 /// The effect of the entries between the view and the cut.
 pub(crate) struct Overlay {
-    /// An empty row hides the stored one.
-    rows: BTreeMap<Key, Row>,
+    rows: BTreeMap<Key, RowUpdate>,
     position: ChainPosition,
 }
 
@@ -51,14 +50,13 @@ impl ExportJob {
     pub fn execute(self) -> RowPage {
         let mut cached_overlay = self.overlay.lock().expect("no holder of the lock panics");
         let overlay = cached_overlay.take().unwrap_or_else(|| self.build_overlay());
-        let written = overlay.rows.range(self.start.clone()..).map(|(key, row)| (key.clone(), row.clone()));
-        let (mut rows, mut byte_count) = (Vec::new(), 0);
-        let is_last = merge_rows(written, self.scan_view(), false).all(|(key, row)| {
-            byte_count += key.len() + row.get_byte_count();
-            rows.push((key, row));
-            byte_count < PAGE_BYTES
-        });
-        let rows = postcard::to_stdvec(&rows).expect("rows are serializable").into();
+        let range = KeyRange { start: self.start.clone(), ..get_full_range() };
+        let (mut page, empty_store) = (ScanPage::default(), MemoryStore::new());
+        let source = (self.view.as_deref().unwrap_or(&empty_store), self.timeline);
+        let push_row = |key, row| page.push_row(key, row, u32::MAX, PAGE_BYTES);
+        let updates = overlay.rows.range(self.start.clone()..);
+        let is_last = visit_overlaid_rows(source, &range, false, updates, push_row).is_continue();
+        let rows = postcard::to_stdvec(&page.rows).expect("rows are serializable").into();
         let page = RowPage { position: overlay.position, rows, is_last };
         *cached_overlay = (!is_last).then_some(overlay);
         page
@@ -71,29 +69,11 @@ impl ExportJob {
             index += 1;
             for (kind, key, value) in decode_writes(data) {
                 let key = Key::from(key);
-                let row = match kind {
-                    WriteKind::Put | WriteKind::Insert => decode_row(value),
-                    WriteKind::Patch => apply_patch(&rows.remove(&key).unwrap_or_else(|| self.read_view(&key)), value),
-                };
-                rows.insert(key, row);
+                let update = fold_write(|| rows.remove(&key), kind, value);
+                rows.insert(key, update);
             }
         }
         let last_run = self.runs.iter().rfind(|run| run.base.index <= index).expect("the first run qualifies");
         Overlay { rows, position: last_run.compute_position(index) }
-    }
-
-    fn read_view(&self, key: &Key) -> Row {
-        self.view.as_ref().map(|view| expect_readable(view.get_row(self.timeline, key))).unwrap_or_default()
-    }
-
-    fn scan_view(&self) -> impl Iterator<Item = (Key, Row)> {
-        let mut scan = Scan::forward(get_full_range(), u32::MAX);
-        scan.range.start = self.start.clone();
-        std::iter::from_fn(move || {
-            let rows = expect_readable(self.view.as_ref()?.scan_page(self.timeline, &scan, PAGE_BYTES)).rows;
-            scan.range.start = rows.last()?.0.get_successor();
-            Some(rows)
-        })
-        .flatten()
     }
 }

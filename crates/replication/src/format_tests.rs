@@ -89,7 +89,7 @@ fn build_messages() -> Vec<NodeMessage> {
     let header =
         Some(SnapshotHeader { leader_term: 5, recipient: MEMBER, state: AppliedState::new(build_membership()) });
     let mut writes = Vec::new();
-    encode_write(&mut writes, WriteKind::Put, b"k", Row::from_value(b"v").as_bytes());
+    encode_write(&mut writes, WriteKind::Put, b"k", &Row::from_value(b"v").to_bytes());
     let chunk = SnapshotChunk {
         session_id: 8,
         number: 0,

@@ -1,10 +1,10 @@
 //! The state store on disk, compared with the in-memory one.
 
-use std::{path::Path, sync::Arc, thread};
+use std::{ops::ControlFlow, path::Path, sync::Arc, thread};
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_model::{Key, KeyRange, MAX_KEY_BYTES, MAX_ROW_BYTES, NodeId, Row, Scan, TimelineId};
+use vatline_model::{Key, KeyRange, MAX_KEY_BYTES, MAX_ROW_BYTES, NodeId, Row, RowUpdate, Scan, TimelineId};
 use vatline_storage::{
     Checkpoint, DataDirectory, DataDirectoryOptions, LogSequence, MemoryStore, StateReader, StateStore,
 };
@@ -35,6 +35,11 @@ fn generate_checkpoint(rng: &mut SmallRng) -> Checkpoint {
     for _ in 0..rng.random_range(0..400) {
         let row = if rng.random_bool(0.3) { Row::default() } else { Row::from_value(&generate_bytes(rng)) };
         checkpoint.write_row(choose_timeline(rng), generate_key(rng), row);
+    }
+    for _ in 0..rng.random_range(0..100) {
+        let (mut update, value) = (RowUpdate::new_identity(), rng.random_bool(0.7).then(|| generate_bytes(rng)));
+        update.add_changes([(&*generate_key(rng), value.as_deref())]);
+        checkpoint.rows.push((choose_timeline(rng), generate_key(rng), update));
     }
     while rng.random_bool(0.3) {
         checkpoint.wipe_rows(choose_timeline(rng));
@@ -176,4 +181,24 @@ fn a_page_ends_at_its_byte_limit_and_a_bound_can_exceed_the_key_limit() {
         let page = store.scan_page(TimelineId(1), &scan, 1 << 20).unwrap();
         assert_eq!((page.rows.len(), page.get_continuation()), (6, None));
     }
+}
+
+#[test]
+fn many_deletions_start_a_compaction_that_discards_them() {
+    let directory = tempfile::tempdir().unwrap();
+    for row in [Row::from_value(b"live"), Row::default()] {
+        let mut checkpoint = Checkpoint::new(LogSequence::FIRST);
+        for number in 0..100_000u32 {
+            checkpoint.write_row(TimelineId(1), Key::from(&number.to_be_bytes()[..]), row.clone());
+        }
+        // Closing the store waits for the compaction.
+        open_store(directory.path()).apply_checkpoint(checkpoint).unwrap();
+    }
+    let (range, mut row_count) = (KeyRange { start: Key::default(), end: Key::from(&[0xff][..]) }, 0);
+    let mut count_row = |_, _| {
+        row_count += 1;
+        ControlFlow::Continue(())
+    };
+    open_store(directory.path()).visit_rows(TimelineId(1), &range, false, &mut count_row).unwrap();
+    assert_eq!(row_count, 0);
 }

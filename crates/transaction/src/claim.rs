@@ -145,7 +145,14 @@ pub(crate) fn execute_turn(
     if engine.get_deploy() < required_deploy {
         return (Execution::DeployMissing(required_deploy), workspace);
     }
-    (engine.execute(invocation, &mut turn), workspace)
+    let execution = engine.execute(invocation, &mut turn);
+    match workspace.check_limits() {
+        Err(failure) if claim.is_some() => {
+            workspace.discard_other_timelines(invocation.target.timeline);
+            (Execution::Failed(failure), workspace)
+        }
+        _ => (execution, workspace),
+    }
 }
 
 #[cfg(test)]

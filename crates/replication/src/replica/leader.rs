@@ -125,7 +125,7 @@ impl Replica {
             } else {
                 let first_index = log.checkpointed_index + 1;
                 for (index, (_, data)) in (first_index..).zip(log.entries(first_index..=log.applied.index)) {
-                    leader.rows.replay_entry(&*context.store, &mut context.cache_account, index, data);
+                    leader.rows.replay_entry(&mut context.cache_account, index, data);
                 }
                 let (epoch, clock) = (Epoch(leader.first_index), log.applied.clock);
                 context.events.push_back(TimelineEvent::LeadershipGained { timeline, epoch, clock });

@@ -36,7 +36,7 @@ impl Replicator {
         self.with_leader(timeline, |leader, context| {
             leader.open_batch(&mut context.spare_batches);
             let batch = (leader.next_index, leader.batch.as_mut().expect("the batch was just opened"));
-            leader.rows.write_row(&mut context.cache_account, batch, key, row, is_known_absent);
+            leader.rows.write_row(&*context.store, &mut context.cache_account, batch, key, row, is_known_absent);
         });
     }
 

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use vatline_model::{Key, Row, TimelineId};
+use vatline_model::{Key, Row, RowUpdate, TimelineId};
 
 use crate::LogSequence;
 
-/// Wipes take effect first, whatever the order of the calls. Of several writes to one key, the last takes effect.
+/// Wipes take effect first, whatever the order of the calls. Several writes to one key take effect in order.
 /// Rows may come in any order, because the store sorts them on the checkpoint thread.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
@@ -16,8 +16,8 @@ pub struct Checkpoint {
     pub log_start: LogSequence,
     /// Timelines whose stored rows are all deleted. Their metadata is not affected.
     pub wiped_timelines: BTreeSet<TimelineId>,
-    /// An empty row deletes.
-    pub rows: Vec<(TimelineId, Key, Row)>,
+    /// A patch applies to the stored row, which is read only while the result is written.
+    pub rows: Vec<(TimelineId, Key, RowUpdate)>,
     /// `None` deletes. Timelines that are not listed keep their metadata.
     pub replica_metadata: BTreeMap<TimelineId, Option<Bytes>>,
     /// `None` keeps the stored value.
@@ -37,7 +37,7 @@ impl Checkpoint {
 
     /// Stores `row`, or deletes the stored row if `row` is empty.
     pub fn write_row(&mut self, timeline: TimelineId, key: Key, row: Row) {
-        self.rows.push((timeline, key, row));
+        self.rows.push((timeline, key, RowUpdate::Put(row)));
     }
 
     /// Deletes the stored rows of `timeline`. Rows that this checkpoint writes are not affected.

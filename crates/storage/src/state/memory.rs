@@ -2,11 +2,12 @@
 
 use std::{
     collections::BTreeMap,
+    ops::ControlFlow,
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use bytes::Bytes;
-use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
+use vatline_model::{Key, KeyRange, Row, TimelineId};
 
 use super::{Checkpoint, StateReader, StateStore};
 use crate::{LogSequence, StorageError};
@@ -44,14 +45,19 @@ impl StateReader for MemoryStore {
         Ok(self.lock_contents().rows.get(&timeline).and_then(|rows| rows.get(key)).cloned().unwrap_or_default())
     }
 
-    fn scan_page(&self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> Result<ScanPage, StorageError> {
-        let contents = self.lock_contents();
-        let Some(rows) = contents.rows.get(&timeline).filter(|_| !scan.range.is_empty()) else {
-            return Ok(ScanPage::default());
-        };
-        let mut range = rows.range(&scan.range.start..&scan.range.end).map(|(key, row)| (key.clone(), row.clone()));
-        let rows = std::iter::from_fn(|| if scan.is_reverse { range.next_back() } else { range.next() });
-        Ok(ScanPage::collect(rows, scan.limit, max_bytes))
+    fn visit_rows(
+        &self,
+        timeline: TimelineId,
+        range: &KeyRange,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Row) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        if let Some(rows) = self.lock_contents().rows.get(&timeline).filter(|_| !range.is_empty()) {
+            let mut rows = rows.range(&range.start..&range.end);
+            let _ = std::iter::from_fn(|| if is_reverse { rows.next_back() } else { rows.next() })
+                .try_for_each(|(key, row)| visit(key.clone(), row.clone()));
+        }
+        Ok(())
     }
 
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {
@@ -81,8 +87,9 @@ impl StateStore for MemoryStore {
         for timeline in &checkpoint.wiped_timelines {
             contents.rows.remove(timeline);
         }
-        for (timeline, key, row) in checkpoint.rows {
+        for (timeline, key, update) in checkpoint.rows {
             let rows = Arc::make_mut(contents.rows.entry(timeline).or_default());
+            let row = update.into_row(|| Ok::<_, StorageError>(rows.get(&key).cloned().unwrap_or_default()))?;
             if row.is_empty() {
                 rows.remove(&key);
             } else {

@@ -4,8 +4,10 @@ mod checkpoint;
 mod lsm;
 mod memory;
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
-use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
+use vatline_model::{Key, KeyRange, Row, Scan, ScanPage, TimelineId};
 
 pub use checkpoint::Checkpoint;
 pub(crate) use lsm::{LsmStore, list_unknown_files};
@@ -18,7 +20,24 @@ pub trait StateReader: Send + Sync {
     /// Returns the row, which is empty if it is absent.
     fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError>;
 
-    fn scan_page(&self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> Result<ScanPage, StorageError>;
+    /// Passes the rows of `range` to `visit` in order, until it breaks. A deleted row that the store has not yet
+    /// discarded is passed as an empty one, so that the caller can bound its cost. `visit` must not use the store.
+    fn visit_rows(
+        &self,
+        timeline: TimelineId,
+        range: &KeyRange,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Row) -> ControlFlow<()>,
+    ) -> Result<(), StorageError>;
+
+    fn scan_page(&self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> Result<ScanPage, StorageError> {
+        let mut page = ScanPage::default();
+        if scan.limit > 0 {
+            let mut push_row = |key, row| page.push_row(key, row, scan.limit, max_bytes);
+            self.visit_rows(timeline, &scan.range, scan.is_reverse, &mut push_row)?;
+        }
+        Ok(page)
+    }
 
     /// Like [`Self::scan_page`], for rows whose size is bounded otherwise.
     fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatline_model::{Key, Row, RowAddress, Scan, TimelineId};
 
-use super::RowSource;
+use super::{RowSource, limits::FetchAccount};
 
 /// Copies of rows. They may be stale and mutually inconsistent, unless they belong to a query.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -14,9 +14,16 @@ pub struct Fetched {
     pub(crate) scans: BTreeMap<(TimelineId, Scan), Vec<(Key, Row)>>,
     /// Spare vats, each with the replica count that was asked for.
     pub(crate) vats: Vec<(Option<u8>, TimelineId)>,
+    #[serde(skip)]
+    pub(crate) account: FetchAccount,
 }
 
 impl Fetched {
+    /// Moves the contents out, for a background job. They still count toward `account`.
+    pub(crate) fn take_contents(&mut self) -> Self {
+        std::mem::replace(self, Self { account: self.account.clone(), ..Self::default() })
+    }
+
     pub(crate) fn insert_scan(&mut self, timeline: TimelineId, scan: Scan, rows: Vec<(Key, Row)>) {
         for (key, row) in &rows {
             self.rows.entry(RowAddress { timeline, key: key.clone() }).or_insert_with(|| row.clone());
@@ -34,6 +41,7 @@ impl Fetched {
     pub(crate) fn invalidate(&mut self) {
         self.rows.clear();
         self.scans.clear();
+        self.account = FetchAccount::default();
     }
 
     pub(crate) fn get_byte_count(&self) -> usize {

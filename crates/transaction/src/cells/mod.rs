@@ -1,6 +1,7 @@
 //! What a transaction reads and writes, apart from where it runs and how it commits.
 
 mod fetched;
+pub(crate) mod limits;
 mod scan;
 mod table;
 mod work;

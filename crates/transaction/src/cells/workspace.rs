@@ -9,12 +9,14 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    AddError, Bounds, CellValue, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row, RowAddress, SavepointEnd,
-    Scan, TimelineId, Turn, decode_counter,
+    AddError, Bounds, CellValue, Failure, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row, RowAddress,
+    SavepointEnd, Scan, TimelineId, Turn, decode_counter,
 };
 
 use super::{
-    Addition, Digest, Fetched, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write, overlay_scan,
+    Addition, Digest, Fetched, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write,
+    limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
+    overlay_scan,
     table::Table,
 };
 
@@ -126,6 +128,7 @@ pub(crate) struct Workspace {
     /// For each replica count, the index of the next spare vat to consider.
     vat_cursors: BTreeMap<Option<u8>, usize>,
     savepoints: Vec<savepoints::Savepoint>,
+    new_vat_count: usize,
     pub needs: Needs,
 }
 
@@ -178,7 +181,7 @@ impl Workspace {
     /// Returns what the source supplied, so that another node can repeat the execution.
     pub fn copy_inputs(&self) -> Fetched {
         let rows = self.rows.iter().filter_map(|(address, state)| Some((address.clone(), state.original.clone()?)));
-        Fetched { rows: rows.collect(), scans: self.source_scans.clone(), vats: Vec::new() }
+        Fetched { rows: rows.collect(), scans: self.source_scans.clone(), ..Fetched::default() }
     }
 
     /// Returns the changed rows whose result is known. Outside the timelines that are `is_local`, it leaves out new rows
@@ -202,6 +205,24 @@ impl Workspace {
         let cells = self.rows.iter().flat_map(|(_, state)| &state.work.cells).map(get_cell_bytes);
         let sends = self.works.iter().flat_map(|(_, work)| &work.sends).map(|sending| sending.message.arguments.len());
         cells.chain(sends).map(|byte_count| byte_count + size_of::<Key>()).sum()
+    }
+
+    /// Checks the limits on the vats of a call, counting the new ones that the execution is waiting for.
+    pub fn check_limits(&self) -> Result<(), Failure> {
+        self.check_new_vat_count()?;
+        if self.rows.len() + self.works.len() <= MAX_PARTICIPANT_COUNT {
+            return Ok(());
+        }
+        check_limit("participant_count", self.list_timelines().len(), MAX_PARTICIPANT_COUNT)
+    }
+
+    fn check_new_vat_count(&self) -> Result<(), Failure> {
+        check_limit("new_vat_count", self.new_vat_count + self.needs.vats.len(), MAX_NEW_VAT_COUNT)
+    }
+
+    pub fn discard_other_timelines(&mut self, kept: TimelineId) {
+        self.rows.extract_entries(|address| address.timeline != kept);
+        self.works.extract_entries(|&timeline| timeline != kept);
     }
 
     pub fn is_confined_to(&self, timeline: TimelineId) -> bool {
@@ -454,6 +475,7 @@ impl Turn for WorkspaceTurn<'_> {
                 state.original = Some(original);
                 state.mark_read(&[]);
                 state.write(&[], Write::Put(Some(CellValue::new())));
+                self.workspace.new_vat_count += 1;
                 return Ok(timeline);
             }
         }
@@ -475,7 +497,7 @@ impl Turn for WorkspaceTurn<'_> {
     }
 
     fn wait_for_fetches(&mut self) -> bool {
-        let is_fetched = self.source.fetch(&self.workspace.needs);
+        let is_fetched = self.workspace.check_new_vat_count().is_ok() && self.source.fetch(&self.workspace.needs);
         if is_fetched {
             self.workspace.needs = Needs::default();
         }

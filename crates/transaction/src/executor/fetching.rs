@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatline_model::{ErrorCode, Failure, Lane, RowAddress, TimelineId};
+use vatline_model::{ErrorCode, Failure, Lane, Row, RowAddress, TimelineId};
 
 use super::{
     JobId, Origin, Phase, Transaction,
@@ -141,6 +141,22 @@ impl Transactions {
         }
         match result {
             FetchResult::Rows { rows, scans, hot_rows, .. } => {
+                let scanned_rows = scans.iter().flatten().map(|(_, row)| row);
+                let byte_count = rows.iter().chain(scanned_rows).map(Row::get_byte_count).sum();
+                let memory = &self.shared.settings.memory;
+                match transaction.cache.account.add_bytes(memory, &transaction.invocation, byte_count) {
+                    Ok(()) => {}
+                    // The execution may never use the prefetched rows, so it is repeated without them.
+                    Err(failure) if failure.code == ErrorCode::LimitExceeded && transaction.is_prefetching => {
+                        transaction.is_prefetching = false;
+                        transaction.invalidate_cache();
+                        return self.resume(host, transaction);
+                    }
+                    Err(failure) if failure.code == ErrorCode::LimitExceeded => {
+                        return self.fail(host, transaction, failure);
+                    }
+                    Err(failure) => return self.refuse(host, transaction, failure),
+                }
                 pending.store_reply(timeline, rows, scans, &mut transaction.cache);
                 if transaction.get_claim().is_some() {
                     self.executor.hot_hints.update(host.now, timeline, &pending.fetch.keys, hot_rows);
@@ -190,7 +206,7 @@ impl Transactions {
         match &mut transaction.job {
             Some(job) if job.is_waiting => {
                 job.is_waiting = false;
-                let fetched = Some(std::mem::take(&mut transaction.cache));
+                let fetched = Some(transaction.cache.take_contents());
                 self.shared.outputs.push(Output::ResumeJob { job: JobId(transaction.id), fetched });
                 self.suspend(host, transaction, Phase::InBackground);
             }

@@ -7,6 +7,8 @@
 //! - Every row is read at a checkpoint at or after `index`. So it has the writes that were skipped for its key.
 //! - No row is read at a checkpoint after `end`. So the writes up to `end` bring every row to exactly that state.
 
+use std::ops::ControlFlow;
+
 use vatline_model::{Scan, TimelineId};
 use vatline_storage::StateReader;
 
@@ -53,9 +55,20 @@ impl SnapshotSource {
         max_bytes: usize,
         output: &mut Vec<u8>,
     ) -> usize {
-        let page = expect_readable(store.scan_page(timeline, &self.scan, max_bytes));
-        page.rows.iter().for_each(|(key, row)| encode_write(output, WriteKind::Put, key, &row.to_bytes()));
-        self.scan.range.start = match page.get_continuation() {
+        let (mut byte_count, mut continuation) = (0, None);
+        // Deleted rows count too, so that one call takes a bounded time.
+        expect_readable(store.visit_rows(timeline, &self.scan.range, false, &mut |key, row| {
+            if !row.is_empty() {
+                encode_write(output, WriteKind::Put, &key, &row.to_bytes());
+            }
+            byte_count += key.len() + row.get_byte_count();
+            if byte_count <= max_bytes {
+                return ControlFlow::Continue(());
+            }
+            continuation = Some(key);
+            ControlFlow::Break(())
+        }));
+        self.scan.range.start = match continuation {
             Some(last_key) => last_key.get_successor(),
             None => {
                 // The running checkpoint job can already be visible in the store.
@@ -63,7 +76,7 @@ impl SnapshotSource {
                 self.scan.range.end.clone()
             }
         };
-        page.byte_count
+        byte_count
     }
 
     /// Takes about `max_bytes` of the due entries, and appends their writes to rows that have been read to `output`.

@@ -17,6 +17,7 @@ mod write_back;
 use std::{
     fs::File,
     io, mem,
+    ops::ControlFlow,
     path::Path,
     sync::{
         Arc, Mutex, RwLock, RwLockReadGuard,
@@ -32,21 +33,18 @@ use lsm_tree::{
     compaction::Leveled,
     config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy},
 };
-use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
+use vatline_model::{Key, KeyRange, Row, TimelineId};
 
 pub(crate) use self::tables::list_unknown_files;
-use self::{
-    damage::convert_error,
-    deletion::HeldTables,
-    view::View,
-    write_back::{ThrottleFactory, WriteBack},
-};
+use self::{damage::convert_error, deletion::HeldTables, view::View, write_back::ThrottleFactory};
 use crate::{Checkpoint, LogSequence, StateReader, StateStore, StorageError, files};
 
 const DATA_BLOCK_BYTES: u32 = 2048;
 /// The number of uncompacted checkpoints that starts a compaction. The library's own threshold counts tables, of which
 /// one large checkpoint has several.
 const COMPACTION_RUN_COUNT: usize = 6;
+/// This many uncompacted deletions also start one, because scans pass over them until it has discarded them.
+const COMPACTION_TOMBSTONE_COUNT: u64 = 100_000;
 /// From this many uncompacted checkpoints on, compaction runs at full speed.
 const URGENT_RUN_COUNT: usize = 10;
 /// With this many uncompacted checkpoints, the next waits for compaction, because each one slows reads.
@@ -145,6 +143,10 @@ impl SharedTree {
         drop(previous_view);
     }
 
+    fn has_many_tombstones(&self) -> bool {
+        tables::count_uncompacted_tombstones(&self.tree) >= COMPACTION_TOMBSTONE_COUNT
+    }
+
     /// Compacts until the tree has its target shape.
     fn compact_tables(&self) -> Result<(), StorageError> {
         let _guard = self.compaction_lock.lock().expect(NOT_POISONED);
@@ -152,9 +154,9 @@ impl SharedTree {
             let version_id = tables::get_version_id(&self.tree);
             let held_tables = HeldTables::open(&self.directory)
                 .map_err(StorageError::wrap_io("list the tables of", &self.directory))?;
-            self.tree
-                .compact(Arc::new(Leveled::default()), SeqNo::MAX)
-                .map_err(convert_error("compact", &self.directory))?;
+            let strategy = Leveled::default();
+            let strategy = if self.has_many_tombstones() { strategy.with_l0_threshold(1) } else { strategy };
+            self.tree.compact(Arc::new(strategy), SeqNo::MAX).map_err(convert_error("compact", &self.directory))?;
             if tables::get_version_id(&self.tree) == version_id {
                 return Ok(());
             }
@@ -183,11 +185,10 @@ impl StateStore for LsmStore {
             shared.compact_tables()?;
         }
         let stored = self.lock_view().clone();
-        ingestion::ingest_checkpoint(&shared.tree, WriteBack::new(&shared.directory), &stored, checkpoint)
-            .map_err(convert_error("write a checkpoint to", &shared.directory))?;
+        ingestion::ingest_checkpoint(&shared.tree, &shared.directory, &stored, checkpoint)?;
         shared.publish_view();
         shared.is_compaction_urgent.store(shared.tree.l0_run_count() >= URGENT_RUN_COUNT, Ordering::Relaxed);
-        if shared.tree.l0_run_count() >= COMPACTION_RUN_COUNT
+        if (shared.tree.l0_run_count() >= COMPACTION_RUN_COUNT || shared.has_many_tombstones())
             && let Some((sender, _)) = &self.compaction_thread
         {
             // A failure means that a request is pending, or that the thread has left an error for the next checkpoint.
@@ -203,8 +204,14 @@ impl StateReader for LsmStore {
         self.lock_view().get_row(timeline, key)
     }
 
-    fn scan_page(&self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> Result<ScanPage, StorageError> {
-        self.lock_view().scan_page(timeline, scan, max_bytes)
+    fn visit_rows(
+        &self,
+        timeline: TimelineId,
+        range: &KeyRange,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Row) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        self.lock_view().visit_rows(timeline, range, is_reverse, visit)
     }
 
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {

@@ -7,12 +7,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use lsm_tree::{AbstractTree, AnyTree, InternalValue, KvPair, SeqNo, Slice, Tree, table::filter::standard_bloom};
+use lsm_tree::{
+    AbstractTree, AnyTree, InternalValue, KvPair, SeqNo, Slice, merge::Merger, mvcc_stream::MvccStream,
+    table::filter::standard_bloom,
+};
 use vatline_model::Key;
 
 use crate::{StorageError, files};
 
-type Entries = Box<dyn DoubleEndedIterator<Item = lsm_tree::Result<KvPair>>>;
+type Entries = Box<dyn DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>>>;
 type GetFunction = dyn Fn(&[u8]) -> lsm_tree::Result<Option<InternalValue>> + Send + Sync;
 type ScanFunction = dyn Fn(Range<Slice>) -> Entries + Send + Sync;
 
@@ -28,13 +31,8 @@ pub(super) struct TableSet {
 impl TableSet {
     /// The memtable is not consulted, because all writes are ingestions.
     pub(super) fn capture(tree: &AnyTree) -> Self {
-        let (version, super_version) = loop {
-            let version = tree.current_version();
-            let super_version = tree.get_version_history_lock().latest_version();
-            if tree.current_version().id() == version.id() {
-                break (version, super_version);
-            }
-        };
+        let version = tree.current_version();
+        let runs: Vec<_> = version.iter_levels().flat_map(|level| level.iter()).cloned().collect();
         let get_entry = move |key: &[u8]| {
             let key_hash = standard_bloom::Builder::get_hash(key);
             let runs_newest_first = version.iter_levels().flat_map(|level| level.iter());
@@ -42,8 +40,12 @@ impl TableSet {
             tables.find_map(|table| table.get(key, SeqNo::MAX, key_hash).transpose()).transpose()
         };
         let scan_entries = move |range: Range<Slice>| -> Entries {
-            let entries = Tree::create_internal_range(super_version.clone(), &range, SeqNo::MAX, None);
-            Box::new(entries.map(|entry| entry.map(|entry| (entry.key.user_key, entry.value))))
+            let readers = runs.iter().filter_map(|run| {
+                let (first_index, last_index) = run.range_overlap_indexes(&range)?;
+                let (run, range) = (run.clone(), range.clone());
+                Some((first_index..=last_index).flat_map(move |index| run[index].range(range.clone())))
+            });
+            Box::new(MvccStream::new(Merger::new(readers.collect())))
         };
         Self { get_entry: Box::new(get_entry), scan_entries: Box::new(scan_entries) }
     }
@@ -52,8 +54,14 @@ impl TableSet {
         Ok((self.get_entry)(key)?.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value))
     }
 
-    /// `range` must not be empty.
-    pub(super) fn scan_range(&self, range: Range<Key>) -> Entries {
+    /// Iterates over the live entries. `range` must not be empty.
+    pub(super) fn scan_range(&self, range: Range<Key>) -> impl Iterator<Item = lsm_tree::Result<KvPair>> + use<> {
+        let entries = self.scan_entries(range).filter(|entry| !entry.as_ref().is_ok_and(InternalValue::is_tombstone));
+        entries.map(|entry| entry.map(|entry| (entry.key.user_key, entry.value)))
+    }
+
+    /// Iterates over the latest entry of each key, including tombstones. `range` must not be empty.
+    pub(super) fn scan_entries(&self, range: Range<Key>) -> Entries {
         (self.scan_entries)(Slice::new(&range.start)..Slice::new(&range.end))
     }
 }
@@ -61,6 +69,10 @@ impl TableSet {
 /// Returns a number that changes whenever the set of tables does.
 pub(super) fn get_version_id(tree: &AnyTree) -> u64 {
     tree.current_version().id()
+}
+
+pub(super) fn count_uncompacted_tombstones(tree: &AnyTree) -> u64 {
+    tree.current_version().l0().iter().flat_map(|run| run.iter()).map(|table| table.tombstone_count()).sum()
 }
 
 /// Returns the paths of the `count` table files that were created last, complete or not.

@@ -1,10 +1,10 @@
 //! Reads of one immutable set of tables.
 
-use std::{path::Path, sync::Arc};
+use std::{ops::ControlFlow, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use lsm_tree::{AnyTree, Slice};
-use vatline_model::{Key, Row, Scan, ScanPage, TimelineId};
+use vatline_model::{Key, KeyRange, Row, TimelineId};
 
 use super::{
     damage::{convert_error, record_damage},
@@ -44,21 +44,26 @@ impl StateReader for View {
         value.map_or(Ok(Row::default()), |value| self.decode_row(&value))
     }
 
-    fn scan_page(&self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> Result<ScanPage, StorageError> {
-        let range = keys::encode_bound(timeline, &scan.range.start)..keys::encode_bound(timeline, &scan.range.end);
+    fn visit_rows(
+        &self,
+        timeline: TimelineId,
+        range: &KeyRange,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Row) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        let range = keys::encode_bound(timeline, &range.start)..keys::encode_bound(timeline, &range.end);
         if range.is_empty() {
-            return Ok(ScanPage::default());
+            return Ok(());
         }
-        let mut entries = self.tables.scan_range(range);
-        let decode_entry = |entry: lsm_tree::Result<(Slice, Slice)>| {
-            let (key, value) = entry.map_err(convert_error("scan", &self.directory))?;
-            Ok((Key::from(keys::decode_key(&key).1), self.decode_row(&value)?))
-        };
-        let mut first_error = None;
-        let rows = std::iter::from_fn(|| if scan.is_reverse { entries.next_back() } else { entries.next() })
-            .map_while(|entry| decode_entry(entry).map_err(|error| first_error = Some(error)).ok());
-        let page = ScanPage::collect(rows, scan.limit, max_bytes);
-        first_error.map_or(Ok(page), Err)
+        let mut entries = self.tables.scan_entries(range);
+        while let Some(entry) = if is_reverse { entries.next_back() } else { entries.next() } {
+            let entry = entry.map_err(convert_error("scan", &self.directory))?;
+            let row = if entry.is_tombstone() { Row::default() } else { self.decode_row(&entry.value)? };
+            if visit(Key::from(keys::decode_key(&entry.key.user_key).1), row).is_break() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {

@@ -6,7 +6,12 @@
 //!
 //! Eviction is the CLOCK algorithm. Insertions advance the hand, so there is never a long sweep.
 
-use std::{collections::BTreeSet, hash::BuildHasher, mem};
+mod gaps;
+mod overlay;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeSet, hash::BuildHasher, mem, ops::ControlFlow};
 
 use foldhash::fast::FixedState;
 use indexmap::{
@@ -14,10 +19,12 @@ use indexmap::{
     map::{Entry, RawEntryApiV1},
 };
 use smallvec::SmallVec;
-use vatline_model::{Key, Row, Scan, ScanPage, TimelineId, prefetch::prefetch_bytes};
-use vatline_storage::{StateStore, StorageError};
+use vatline_model::{Key, KeyRange, KeySpace, Row, RowUpdate, Scan, ScanPage, TimelineId, prefetch::prefetch_bytes};
+use vatline_storage::{StateReader, StorageError};
 
-use crate::entry::{Batch, WriteKind, apply_patch, decode_row, decode_writes};
+use self::gaps::{Gaps, RowVisitor};
+pub(crate) use self::overlay::visit_overlaid_rows;
+use crate::entry::{Batch, decode_writes, fold_write};
 
 /// The memory that a cached row takes beside its key and its columns.
 const SLOT_OVERHEAD_BYTES: usize = 160;
@@ -25,11 +32,15 @@ const SLOT_OVERHEAD_BYTES: usize = 160;
 const SWEPT_SLOTS_PER_INSERTION: usize = 3;
 /// Consecutive slots share their cache misses.
 const INSERTIONS_PER_SWEEP: usize = 8;
-/// The ordered index is dropped after this many insertions without a scan. Most key spaces are scanned only by a new
-/// leader, and each insertion costs several cache misses.
+/// The ordered index is dropped after this many insertions without a scan, plus a quarter of its size. Most key spaces
+/// are scanned only by a new leader, and each insertion costs several cache misses.
 const MAX_UNSCANNED_KEY_COUNT: usize = 16;
 /// A larger cache keeps its index, because the next scan would stall to rebuild it.
 const MAX_REINDEXED_SLOT_COUNT: usize = 4096;
+
+/// After this many deletions in a key space that is scanned, the deleted rows around the last are recorded as a gap.
+const DELETIONS_PER_GAP_SEARCH: u32 = 256;
+const MAX_GAP_SEARCH_ROW_COUNT: usize = 4 * DELETIONS_PER_GAP_SEARCH as usize;
 
 /// What the caches of all timelines share.
 #[derive(Default)]
@@ -38,12 +49,14 @@ pub(crate) struct CacheAccount {
     pub max_bytes: usize,
     /// The rows that writes have pinned since the last checkpoint was started.
     pub pinned_row_count: usize,
+    pub pinned_bytes: usize,
     pub hit_count: u64,
     pub miss_count: u64,
 }
 
 struct Slot {
-    row: Row,
+    /// A patch only if a new leader has replayed it, and the row has not been used since.
+    content: RowUpdate,
     /// The entry that last wrote the row, or 0 if it was read from the store.
     written_index: u64,
     /// The position of the write in the open batch, if `written_index` is that of the open batch.
@@ -65,6 +78,9 @@ pub(crate) struct RowCache {
     ordered_keys: BTreeSet<Key>,
     /// The insertions into `ordered_keys` since the last scan.
     unscanned_key_count: usize,
+    gaps: Gaps,
+    /// Since the last search for a gap.
+    deletion_count: u32,
 }
 
 /// A replica cannot answer without its rows, and the failure must not become the result of a turn.
@@ -84,6 +100,8 @@ impl RowCache {
             scanned_spaces: SmallVec::new(),
             ordered_keys: BTreeSet::new(),
             unscanned_key_count: 0,
+            gaps: Gaps::default(),
+            deletion_count: 0,
         }
     }
 
@@ -106,56 +124,84 @@ impl RowCache {
 
     #[inline]
     pub fn prefetch_row(&self, slot_index: usize) {
-        self.slots[slot_index].row.prefetch();
+        if let RowUpdate::Put(row) = &self.slots[slot_index].content {
+            row.prefetch();
+        }
     }
 
-    pub fn read_row(&mut self, store: &dyn StateStore, account: &mut CacheAccount, key: &Key) -> Row {
+    pub fn read_row(&mut self, store: &dyn StateReader, account: &mut CacheAccount, key: &Key) -> Row {
         if let Some(slot) = self.slots.get_mut(key) {
             account.hit_count += 1;
             slot.is_referenced = true;
-            return slot.row.clone();
+            let old_bytes = match &slot.content {
+                RowUpdate::Put(row) => return row.clone(),
+                patch => patch.get_byte_count(),
+            };
+            let row = expect_readable(slot.content.clone().into_row(|| store.get_row(self.timeline, key)));
+            slot.content = RowUpdate::Put(row.clone());
+            account.pinned_bytes += row.get_byte_count();
+            self.adjust_byte_count(account, old_bytes, row.get_byte_count());
+            return row;
         }
         account.miss_count += 1;
         let row = expect_readable(store.get_row(self.timeline, key));
         self.record_insertion(account);
-        self.adjust_byte_count(account, 0, get_slot_bytes(key, &row));
-        self.slots
-            .insert(key.clone(), Slot { row: row.clone(), written_index: 0, write_position: 0, is_referenced: true });
+        let content = RowUpdate::Put(row.clone());
+        self.adjust_byte_count(account, 0, get_slot_bytes(key, &content));
+        self.slots.insert(key.clone(), Slot { content, written_index: 0, write_position: 0, is_referenced: true });
         row
     }
 
     /// Writes `row` here and to `batch`, which will be the entry at `index`. A repeated key replaces its earlier write.
     pub fn write_row(
         &mut self,
+        store: &dyn StateReader,
         account: &mut CacheAccount,
         (index, batch): (u64, &mut Batch),
         key: Key,
         row: Row,
         is_known_absent: bool,
     ) {
-        let batch_row = row.clone();
-        let old_index = self.put_slot(account, index, &key, row, |old_slot| match old_slot {
+        let (batch_row, byte_count) = (row.clone(), row.get_byte_count());
+        let old_index = self.put_slot(account, index, &key, RowUpdate::Put(row), |old_slot| match old_slot {
             Some(slot) if slot.written_index == index => {
                 batch.replace_write(slot.write_position as usize, batch_row);
                 slot.write_position
             }
-            _ => {
-                let old_row = old_slot.map(|slot| mem::take(&mut slot.row)).or(is_known_absent.then(Row::default));
-                batch.push_write(key.clone(), batch_row, old_row) as u32
+            Some(Slot { content: RowUpdate::Put(old_row), .. }) => {
+                batch.push_write(key.clone(), batch_row, Some(mem::take(old_row))) as u32
             }
+            _ => batch.push_write(key.clone(), batch_row, is_known_absent.then(Row::default)) as u32,
         });
-        account.pinned_row_count += usize::from(old_index <= self.checkpointed_index);
+        if old_index <= self.checkpointed_index {
+            account.pinned_bytes += byte_count;
+            account.pinned_row_count += 1;
+        }
+        if byte_count == 0 && [KeySpace::Entry, KeySpace::Outbox, KeySpace::Timer].iter().any(|&space| key.is_in(space))
+        {
+            self.record_deletion(store, key);
+        }
     }
 
-    /// Overlays the writes of the entry at `index`, for a new leader.
-    pub fn replay_entry(&mut self, store: &dyn StateStore, account: &mut CacheAccount, index: u64, data: &[u8]) {
+    /// Spreads the search for gaps over the deletions, so that it does not fall on the next scan.
+    fn record_deletion(&mut self, store: &dyn StateReader, key: Key) {
+        self.deletion_count = (self.deletion_count + 1) % DELETIONS_PER_GAP_SEARCH;
+        if self.deletion_count == 0 {
+            let space = KeyRange::from_prefix(&Key::from(&key[..1]));
+            let below = KeyRange { start: space.start, end: key.get_successor() };
+            for (range, is_reverse) in [(below, true), (KeyRange { start: key, end: space.end }, false)] {
+                let scan = Scan { range, limit: 1, is_reverse };
+                self.visit_rows(store, &scan, MAX_GAP_SEARCH_ROW_COUNT, &mut |_, _| ControlFlow::Break(()));
+            }
+        }
+    }
+
+    /// Overlays the writes of the entry at `index`, for a new leader. It reads no stored row.
+    pub fn replay_entry(&mut self, account: &mut CacheAccount, index: u64, data: &[u8]) {
         for (kind, key, value) in decode_writes(data) {
             let key = Key::from(key);
-            let row = match kind {
-                WriteKind::Patch => apply_patch(&self.read_row(store, account, &key), value),
-                WriteKind::Put | WriteKind::Insert => decode_row(value),
-            };
-            self.put_slot(account, index, &key, row, |_| 0);
+            let content = fold_write(|| self.slots.get(&key).map(|slot| slot.content.clone()), kind, value);
+            self.put_slot(account, index, &key, content, |_| 0);
         }
     }
 
@@ -165,15 +211,18 @@ impl RowCache {
         account: &mut CacheAccount,
         written_index: u64,
         key: &Key,
-        row: Row,
+        content: RowUpdate,
         get_write_position: impl FnOnce(Option<&mut Slot>) -> u32,
     ) -> u64 {
-        let new_bytes = get_slot_bytes(key, &row);
-        let mut slot = Slot { is_referenced: !row.is_empty(), row, written_index, write_position: 0 };
+        let (new_bytes, is_live) = (get_slot_bytes(key, &content), !content.is_deletion());
+        if is_live {
+            self.gaps.record_write(key);
+        }
+        let mut slot = Slot { is_referenced: is_live, content, written_index, write_position: 0 };
         let (old_bytes, old_index) = match self.slots.entry(key.clone()) {
             Entry::Occupied(entry) => {
                 let old_slot = entry.into_mut();
-                let old = (get_slot_bytes(key, &old_slot.row), old_slot.written_index);
+                let old = (get_slot_bytes(key, &old_slot.content), old_slot.written_index);
                 slot.write_position = get_write_position(Some(old_slot));
                 *old_slot = slot;
                 old
@@ -194,7 +243,9 @@ impl RowCache {
 
     fn index_key(&mut self, key: &Key) {
         self.unscanned_key_count += 1;
-        if self.unscanned_key_count > MAX_UNSCANNED_KEY_COUNT && self.slots.len() <= MAX_REINDEXED_SLOT_COUNT {
+        if self.unscanned_key_count > MAX_UNSCANNED_KEY_COUNT + self.ordered_keys.len() / 4
+            && self.slots.len() <= MAX_REINDEXED_SLOT_COUNT
+        {
             self.scanned_spaces.clear();
             self.ordered_keys.clear();
         } else {
@@ -223,31 +274,42 @@ impl RowCache {
             }
             let slot = &mut self.slots[self.clock_hand];
             let is_evictable = slot.written_index <= self.checkpointed_index
-                && (slot.row.is_empty() || account.byte_count > account.max_bytes);
+                && (slot.content.is_deletion() || account.byte_count > account.max_bytes);
             if is_evictable && !mem::take(&mut slot.is_referenced) {
                 let (key, slot) = self.slots.swap_remove_index(self.clock_hand).expect("the hand is at a slot");
-                self.adjust_byte_count(account, get_slot_bytes(&key, &slot.row), 0);
+                self.adjust_byte_count(account, get_slot_bytes(&key, &slot.content), 0);
                 if self.scanned_spaces.contains(&get_space(&key)) {
                     self.ordered_keys.remove(&key);
                 }
             }
             self.clock_hand += 1;
         }
+        if self.slots.len() < self.slots.capacity() / 16 && account.byte_count > account.max_bytes {
+            self.slots.shrink_to(2 * self.slots.len());
+        }
     }
 
-    pub fn scan_page(&mut self, store: &dyn StateStore, scan: &Scan, max_bytes: usize) -> ScanPage {
-        if scan.range.is_empty() || scan.limit == 0 {
-            return ScanPage::default();
+    pub fn scan_page(&mut self, store: &dyn StateReader, scan: &Scan, max_bytes: usize) -> ScanPage {
+        let mut page = ScanPage::default();
+        if !scan.range.is_empty() && scan.limit > 0 {
+            self.visit_rows(store, scan, usize::MAX, &mut |key, row| page.push_row(key, row, scan.limit, max_bytes));
         }
+        page
+    }
+
+    /// Passes the live rows of the range of `scan` to `visit`. It stops after `max_row_count` rows, live or deleted.
+    fn visit_rows(&mut self, store: &dyn StateReader, scan: &Scan, mut max_row_count: usize, visit: RowVisitor) {
         self.index_spaces(scan);
-        let keys = self.ordered_keys.range::<Key, _>(&scan.range.start..&scan.range.end);
-        let get_cached = |key: &Key| (key.clone(), self.slots[key].row.clone());
-        let stored = self.scan_store(store, scan, max_bytes);
-        if scan.is_reverse {
-            ScanPage::collect(merge_rows(keys.rev().map(get_cached), stored, true), scan.limit, max_bytes)
-        } else {
-            ScanPage::collect(merge_rows(keys.map(get_cached), stored, false), scan.limit, max_bytes)
-        }
+        let visit_source = |range: &KeyRange, visit: RowVisitor| {
+            let mut keys = self.ordered_keys.range::<Key, _>(&range.start..&range.end);
+            let keys = std::iter::from_fn(|| if scan.is_reverse { keys.next_back() } else { keys.next() });
+            let updates = keys.map(|key| (key, &self.slots[key].content));
+            visit_overlaid_rows((store, self.timeline), range, scan.is_reverse, updates, |key, row| {
+                max_row_count = max_row_count.saturating_sub(1);
+                if max_row_count == 0 { ControlFlow::Break(()) } else { visit(key, row) }
+            })
+        };
+        self.gaps.visit_live_rows(scan.range.clone(), scan.is_reverse, visit_source, visit);
     }
 
     fn index_spaces(&mut self, scan: &Scan) {
@@ -265,51 +327,12 @@ impl RowCache {
             self.ordered_keys.extend(written.filter(|key| new_spaces.contains(&get_space(key))).cloned());
         }
     }
-
-    /// Iterates over all stored rows of the range, in pages that double from `scan.limit`. A checkpoint between two
-    /// pages changes only rows that are cached.
-    fn scan_store(&self, store: &dyn StateStore, scan: &Scan, max_bytes: usize) -> impl Iterator<Item = (Key, Row)> {
-        let mut next_scan = Some(scan.clone());
-        std::iter::from_fn(move || {
-            let mut scan = next_scan.take()?;
-            let page = expect_readable(store.scan_page(self.timeline, &scan, max_bytes));
-            if let Some(last_key) = page.get_continuation() {
-                if scan.is_reverse {
-                    scan.range.end = last_key.clone();
-                } else {
-                    scan.range.start = last_key.get_successor();
-                }
-                scan.limit = scan.limit.saturating_mul(2);
-                next_scan = Some(scan).filter(|scan| !scan.range.is_empty());
-            }
-            Some(page.rows)
-        })
-        .flatten()
-    }
-}
-
-/// Merges two sequences that are in the same order of keys. A cached row hides the stored one.
-pub(crate) fn merge_rows(
-    cached: impl Iterator<Item = (Key, Row)>,
-    stored: impl Iterator<Item = (Key, Row)>,
-    is_reverse: bool,
-) -> impl Iterator<Item = (Key, Row)> {
-    let (mut cached, mut stored) = (cached.peekable(), stored.peekable());
-    let merged = std::iter::from_fn(move || {
-        let Some((cached_key, _)) = cached.peek() else { return stored.next() };
-        stored.next_if(|(key, _)| key != cached_key && (key > cached_key) == is_reverse).or_else(|| {
-            let (cached_key, row) = cached.next()?;
-            stored.next_if(|(key, _)| *key == cached_key);
-            Some((cached_key, row))
-        })
-    });
-    merged.filter(|(_, row)| !row.is_empty())
 }
 
 fn get_space(key: &Key) -> u8 {
     key.first().copied().unwrap_or(0)
 }
 
-fn get_slot_bytes(key: &Key, row: &Row) -> usize {
-    SLOT_OVERHEAD_BYTES + key.len() + row.get_byte_count()
+fn get_slot_bytes(key: &Key, content: &RowUpdate) -> usize {
+    SLOT_OVERHEAD_BYTES + key.len() + content.get_byte_count()
 }
