@@ -79,12 +79,19 @@ impl MemoryBudget {
         MAX_EXECUTION_BYTES.min(self.0.limit_bytes / 2)
     }
 
-    /// Returns false if `execution`, which has grown to `byte_count`, must end with [`Self::describe_shortage`].
+    /// Returns false if `execution`, which grows to `byte_count` by allocating `added_bytes`, must end with
+    /// [`Self::describe_shortage`].
     ///
     /// Large executions end before the budget is exhausted, so that they keep no small one from starting. The first to
     /// meet high pressure is exempt for as long as `exemption` exists, so that they do not all end together.
-    pub fn admit_growth(&self, execution: ExecutionId, byte_count: usize, exemption: &mut Exemption) -> bool {
-        if byte_count <= MAX_SMALL_EXECUTION_BYTES || self.get_pressure() == MemoryPressure::Low {
+    pub fn admit_growth(
+        &self,
+        execution: ExecutionId,
+        byte_count: usize,
+        added_bytes: usize,
+        exemption: &mut Exemption,
+    ) -> bool {
+        if byte_count <= MAX_SMALL_EXECUTION_BYTES || self.predict_pressure(added_bytes) == MemoryPressure::Low {
             return true;
         }
         if exemption.0.is_none() {
@@ -93,7 +100,8 @@ impl MemoryBudget {
             *exempt_execution = Arc::downgrade(&holder);
             exemption.0 = Some(holder).filter(|holder| **holder == execution);
         }
-        exemption.0.is_some() && self.predict_pressure(self.0.limit_bytes / 32) < MemoryPressure::Exhausted
+        exemption.0.is_some()
+            && self.predict_pressure(added_bytes + self.0.limit_bytes / 32) < MemoryPressure::Exhausted
     }
 
     /// Returns the retryable failure of work that the budget has no room for.
@@ -126,18 +134,18 @@ mod tests {
     fn one_large_execution_continues_under_high_pressure() {
         let budget = MemoryBudget::new(3200, || 1600);
         let [mut first, mut second] = [Exemption::default(), Exemption::default()];
-        assert!(budget.admit_growth([1; 16], LARGE_BYTES, &mut first));
-        assert!(budget.admit_growth([1; 16], LARGE_BYTES, &mut Exemption::default()));
-        assert!(budget.admit_growth([2; 16], LARGE_BYTES - 1, &mut second));
-        assert!(!budget.admit_growth([2; 16], LARGE_BYTES, &mut second));
+        assert!(budget.admit_growth([1; 16], LARGE_BYTES, 0, &mut first));
+        assert!(budget.admit_growth([1; 16], LARGE_BYTES, 0, &mut Exemption::default()));
+        assert!(budget.admit_growth([2; 16], LARGE_BYTES - 1, 0, &mut second));
+        assert!(!budget.admit_growth([2; 16], LARGE_BYTES, 0, &mut second));
         drop(first);
-        assert!(budget.admit_growth([2; 16], LARGE_BYTES, &mut second));
+        assert!(budget.admit_growth([2; 16], LARGE_BYTES, 0, &mut second));
     }
 
     #[test]
     fn a_large_execution_ends_before_the_budget_is_exhausted() {
         let budget = MemoryBudget::new(3200, || 2100);
         assert!(!budget.is_exhausted());
-        assert!(!budget.admit_growth([1; 16], LARGE_BYTES, &mut Exemption::default()));
+        assert!(!budget.admit_growth([1; 16], LARGE_BYTES, 0, &mut Exemption::default()));
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_directory::DirectoryReport;
 use vatline_model::{
-    ConnectionId, DeployNumber, NodeId,
+    ConnectionId, DeployNumber, MemoryBudget, NodeId,
     admin::{directory::Member, replication::ReplicationReport, transaction::TransactionReport},
     client::Response,
 };
@@ -33,6 +33,16 @@ pub struct Settings {
     pub replication: vatline_replication::Config,
     pub directory: vatline_directory::Settings,
     pub transaction: vatline_transaction::Settings,
+}
+
+impl Settings {
+    /// Makes all layers draw on `memory`.
+    #[must_use]
+    pub fn with_memory_budget(mut self, memory: &MemoryBudget) -> Self {
+        self.replication.set_memory_budget(memory);
+        self.transaction.memory = memory.clone();
+        self
+    }
 }
 
 impl Default for Settings {

@@ -90,6 +90,25 @@ impl Config {
         }
     }
 
+    /// Also lowers each size to its share of `memory`. These bound what a follower holds, because it must accept entries
+    /// whatever the pressure.
+    pub fn set_memory_budget(&mut self, memory: &MemoryBudget) {
+        self.memory = memory.clone();
+        for (byte_count, divisor) in [
+            (&mut self.cache_bytes, 4),
+            (&mut self.max_pinned_bytes, 5),
+            (&mut self.catch_up_bytes, 8),
+            (&mut self.max_uncheckpointed_bytes, 10),
+            (&mut self.history_bytes, 8),
+            (&mut self.checkpoint_bytes, 24),
+            (&mut self.max_unsynced_bytes, 32),
+            (&mut self.max_uncommitted_bytes, 32),
+            (&mut self.snapshot_buffer_bytes, 32),
+        ] {
+            *byte_count = (*byte_count).min(memory.get_limit_bytes() / divisor);
+        }
+    }
+
     /// Returns a description of the first invalid setting.
     pub(crate) fn find_invalid_setting(&self) -> Option<String> {
         let Self { node, tick_interval, election_delay, suspicion_tick_count, .. } = self;

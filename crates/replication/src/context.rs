@@ -10,13 +10,18 @@ use std::{
 use indexmap::IndexSet;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use vatline_model::{TimelineEvent, TimelineId, admin::replication::ReplicationReport};
+use vatline_model::{MemoryPressure, TimelineEvent, TimelineId, admin::replication::ReplicationReport};
 use vatline_storage::{LogSequence, StateStore};
 
 use crate::{
     Config, Member, Membership, ReplicaId, entry::Batch, message::LogPosition, outbox::Outbox, peers::Peers,
     replica::Leader, row_cache::CacheAccount,
 };
+
+/// A tick with fewer row reads and log records is idle. The directory and the expiry of results cause a few.
+const MIN_ACTIVE_OPERATION_COUNT: u64 = 16;
+const IDLE_DELAY: Duration = Duration::from_secs(15);
+const MAX_IDLE_CACHE_BYTES: usize = 4 << 20;
 
 pub(crate) struct Context {
     pub config: Config,
@@ -39,6 +44,9 @@ pub(crate) struct Context {
     pub is_disk_copied: bool,
     pub is_disk_stalled: bool,
     pub is_stopping: bool,
+    /// The row reads and log records that the last tick has seen.
+    operation_count: u64,
+    idle_time: Duration,
     /// Leaders that have stepped down. They take reads and writes until their `LeadershipLost` has been delivered.
     pub deposed_leaders: FxHashMap<TimelineId, Box<Leader>>,
     /// Buffers are shared by all timelines, so that they stay in the CPU cache and an idle timeline has none.
@@ -92,6 +100,8 @@ impl Context {
             is_disk_copied: config.is_disk_copied,
             is_disk_stalled: false,
             is_stopping: false,
+            operation_count: 0,
+            idle_time: Duration::ZERO,
             deposed_leaders: FxHashMap::default(),
             spare_batches: Vec::new(),
             encode_buffer: Vec::new(),
@@ -123,8 +133,29 @@ impl Context {
             || (self.outbox.checkpointing_bytes > 0 && self.has_rows_for_checkpoint())
     }
 
+    /// Call it once per tick.
+    pub fn record_activity(&mut self) {
+        let count = self.cache_account.hit_count + self.cache_account.miss_count + self.outbox.record_count;
+        let is_active =
+            count.abs_diff(std::mem::replace(&mut self.operation_count, count)) >= MIN_ACTIVE_OPERATION_COUNT;
+        self.idle_time = if is_active { Duration::ZERO } else { self.idle_time + self.config.tick_interval };
+        if self.idle_time >= IDLE_DELAY {
+            (self.spare_batches, self.encode_buffer) = Default::default();
+        }
+    }
+
+    /// Returns the current size of a cache whose configured size is `byte_count`.
+    pub fn scale_cache_size(&self, byte_count: usize) -> usize {
+        match self.config.memory.get_pressure() {
+            _ if self.idle_time >= IDLE_DELAY => byte_count.min(MAX_IDLE_CACHE_BYTES),
+            MemoryPressure::Low => byte_count,
+            MemoryPressure::High | MemoryPressure::Exhausted => byte_count / 16,
+        }
+    }
+
     pub fn has_rows_for_checkpoint(&self) -> bool {
         self.cache_account.pinned_row_count >= self.config.checkpoint_row_count
+            || self.cache_account.pinned_bytes >= self.config.memory.get_limit_bytes() / 12
     }
 
     /// Returns true if the disk is too far behind even for the entries of other leaders, whose work has been admitted.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use rand::Rng;
-use vatline_model::{Key, Now, Row, TimelineId};
+use vatline_model::{Key, MemoryPressure, Now, Row, TimelineId};
 use vatline_storage::{Checkpoint, LogSequence};
 
 use super::{Pin, Replicator};
@@ -198,7 +198,7 @@ impl Replicator {
         }));
         job.checkpoint.log_start = context.outbox.last_sequence().next();
         context.outbox.checkpointing_bytes = mem::take(&mut context.outbox.bytes_since_checkpoint);
-        context.cache_account.pinned_row_count = 0;
+        (context.cache_account.pinned_row_count, context.cache_account.pinned_bytes) = (0, 0);
         context.counters.checkpoints_total += 1;
         let checkpoints = &mut self.checkpoints;
         (checkpoints.log_start, checkpoints.due_at, checkpoints.is_requested) = (job.checkpoint.log_start, None, false);
@@ -220,6 +220,7 @@ impl Replicator {
     }
 
     pub(super) fn tick_checkpoints(&mut self) {
+        self.context.record_activity();
         // Followers catch up in no particular order, so each tick re-examines a part of their queues.
         let Checkpoints { catch_up, in_transfer, .. } = &mut self.checkpoints;
         let mut runs = Vec::new();
@@ -236,11 +237,13 @@ impl Replicator {
             let min_age = config.tick_interval * MIN_RETENTION_TICK_COUNT;
             let is_recent =
                 checkpoints.history.runs.front().is_some_and(|run| self.context.now < run.captured_at + min_age);
-            let max_history_bytes =
-                config.history_bytes.saturating_add(if is_recent { config.catch_up_bytes } else { 0 });
+            let is_pressed = config.memory.get_pressure() > MemoryPressure::Low;
+            let catch_up_bytes = if is_pressed { config.catch_up_bytes / 4 } else { config.catch_up_bytes };
+            let history_bytes = self.context.scale_cache_size(config.history_bytes);
+            let max_history_bytes = history_bytes.saturating_add(if is_recent { catch_up_bytes } else { 0 });
             if let Some(run) = checkpoints.in_transfer.pop_run_above(config.max_pinned_bytes) {
                 self.with_replica(run.timeline, |replica, _| replica.raft.mut_store().compact_through(run.last_index));
-            } else if let Some(run) = checkpoints.catch_up.pop_run_above(config.catch_up_bytes) {
+            } else if let Some(run) = checkpoints.catch_up.pop_run_above(catch_up_bytes) {
                 self.release_run(run, Claim::AvailableFollower);
             } else if let Some(run) = checkpoints.history.pop_run_above(max_history_bytes) {
                 self.release_run(run, Claim::UnavailableFollower);

@@ -278,6 +278,7 @@ impl Replicator {
             || self.creations.is_probe_due;
         let deadlines = [
             has_work.then_some(self.context.now),
+            self.get_eviction_timeout(),
             queues.deferred_batches.front().map(|batch| batch.0),
             queues.timers.peek().map(|timer| timer.0.0),
             self.snapshots.outgoing.get_next_timeout(),

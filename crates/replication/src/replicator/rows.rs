@@ -14,7 +14,9 @@ use crate::{context::Context, replica::Leader};
 
 /// What one flush sweeps while the caches exceed their size, so that idle timelines give up rows too.
 const SWEPT_TIMELINES_PER_FLUSH: usize = 4;
-const SWEPT_SLOTS_PER_TIMELINE: usize = 32;
+const SWEPT_SLOTS_PER_TIMELINE: usize = 128;
+/// While the caches shrink because of memory pressure or idleness, flushes are at most this far apart.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(1);
 
 impl Replicator {
     #[inline]
@@ -40,7 +42,15 @@ impl Replicator {
         });
     }
 
+    pub(super) fn get_eviction_timeout(&self) -> Option<Duration> {
+        let Context { cache_account: account, config, now, .. } = &self.context;
+        let is_shrinking = account.max_bytes < config.cache_bytes;
+        (is_shrinking && account.byte_count > account.max_bytes + account.pinned_bytes)
+            .then(|| *now + EVICTION_INTERVAL)
+    }
+
     pub(super) fn evict_rows(&mut self) {
+        self.context.cache_account.max_bytes = self.context.scale_cache_size(self.context.config.cache_bytes);
         let Context { cache_account: account, queues, .. } = &mut self.context;
         for _ in 0..SWEPT_TIMELINES_PER_FLUSH.min(queues.eviction_order.len()) {
             if account.byte_count <= account.max_bytes {

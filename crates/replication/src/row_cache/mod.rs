@@ -174,7 +174,7 @@ impl RowCache {
             _ => batch.push_write(key.clone(), batch_row, is_known_absent.then(Row::default)) as u32,
         });
         if old_index <= self.checkpointed_index {
-            account.pinned_bytes += byte_count;
+            account.pinned_bytes += SLOT_OVERHEAD_BYTES + byte_count;
             account.pinned_row_count += 1;
         }
         if byte_count == 0 && [KeySpace::Entry, KeySpace::Outbox, KeySpace::Timer].iter().any(|&space| key.is_in(space))

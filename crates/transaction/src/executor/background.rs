@@ -84,7 +84,7 @@ impl BackgroundJob {
 impl Transactions {
     pub(super) fn start_job(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
         let (root, claim) = (transaction.get_root(), transaction.get_claim());
-        let mut cache = std::mem::take(&mut transaction.cache);
+        let mut cache = transaction.cache.take_contents();
         if let Some(Claim::Inbox { source, .. }) = claim {
             let key = get_inbox_key(source);
             cache.rows.insert(RowAddress { timeline: root, key: key.clone() }, host.timelines.read_row(root, &key));
