@@ -9,6 +9,7 @@ mod cut;
 mod format;
 mod location;
 mod restore;
+mod s3;
 mod take;
 
 pub use format::{ChunkRecord, Manifest, TimelineRecord};

@@ -1,28 +1,15 @@
 //! A directory, or a prefix in an S3-compatible store.
 
-use std::{fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{fmt, path::PathBuf, str::FromStr, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{
-    ObjectStore, ObjectStoreExt, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    local::LocalFileSystem,
-    path::Path,
-    prefix::PrefixStore,
+    ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 use serde::{Deserialize, Serialize};
 
-/// How long a failing request to S3 is repeated.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
-/// Each of these selects a source of credentials.
-const CREDENTIAL_KEYS: [AmazonS3ConfigKey; 5] = [
-    AmazonS3ConfigKey::AccessKeyId,
-    AmazonS3ConfigKey::WebIdentityTokenFile,
-    AmazonS3ConfigKey::ContainerCredentialsRelativeUri,
-    AmazonS3ConfigKey::ContainerCredentialsFullUri,
-    AmazonS3ConfigKey::MetadataEndpoint,
-];
+use crate::s3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -44,6 +31,11 @@ impl Location {
         }
     }
 
+    /// Fails if the environment lacks what the location needs. Does no I/O on the location itself.
+    pub fn check_settings(&self) -> Result<()> {
+        self.open_store().map(drop)
+    }
+
     /// Does no I/O on the location itself. A write to the result is atomic, and durable when it returns.
     pub(crate) fn open_store(&self) -> Result<Arc<dyn ObjectStore>> {
         match self {
@@ -53,17 +45,8 @@ impl Location {
             }
             Self::S3 { bucket, prefix } => {
                 let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-                // The library would otherwise ask the instance metadata service, and time out where there is none.
-                ensure!(
-                    CREDENTIAL_KEYS.iter().any(|key| builder.get_config_value(key).is_some()),
-                    "{self} needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or \
-                     AWS_METADATA_ENDPOINT to use an instance's role"
-                );
-                // An error means that the process has a provider already.
-                #[allow(deprecated, reason = "the rest of the process uses ring too")]
-                let _ = rustls::crypto::ring::default_provider().install_default();
-                let store = builder.with_retry(RetryConfig { retry_timeout: RETRY_TIMEOUT, ..Default::default() });
-                Ok(Arc::new(PrefixStore::new(store.build()?, prefix.clone())))
+                let store = s3::build_store(builder, s3::IDLE_TIMEOUT).with_context(|| format!("cannot use {self}"))?;
+                Ok(Arc::new(PrefixStore::new(store, prefix.clone())))
             }
         }
     }

@@ -82,8 +82,17 @@ pub async fn take_backup(
         }
         sleep(RETRY_DELAY).await;
     };
+    // In a directory, an exclusive creation needs a hard link, which many network and removable file systems lack. If two
+    // backups pass the check at once, the manifest of either names a complete set of chunks.
+    let mode = match location {
+        Location::Directory(_) => {
+            ensure!(store.head(&MANIFEST_NAME.into()).await.is_err(), "another backup has finished in {location}");
+            PutMode::Overwrite
+        }
+        Location::S3 { .. } => PutMode::Create,
+    };
     let file = ManifestFile::new(manifest, &options.cluster_key);
-    (store.put_opts(&MANIFEST_NAME.into(), file.encode().into(), PutMode::Create.into()).await.map_err(convert_error))
+    (store.put_opts(&MANIFEST_NAME.into(), file.encode().into(), mode.into()).await.map_err(convert_error))
         .with_context(|| format!("cannot write {}", location.join(MANIFEST_NAME)))?;
     Ok(file.manifest)
 }

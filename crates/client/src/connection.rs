@@ -4,7 +4,12 @@
 //! TLS record and a system call. A request is accepted only while the connection is established and the node answers,
 //! so a request that is not accepted has provably not been sent.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
@@ -22,10 +27,12 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use vatline_model::{
     Failure, NodeId,
     client::{
-        FRAME_HEADER_BYTES, Hello, MAX_FRAME_BYTES, RequestBody, Response, ResponseBody, Welcome, append_frame,
-        get_frame_length,
+        FRAME_HEADER_BYTES, Hello, MAX_FRAME_BYTES, NOTIFICATION_REQUEST_ID, RequestBody, Response, ResponseBody,
+        Welcome, append_frame, get_frame_length,
     },
 };
+
+use crate::router::Router;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The minimum time between a failure and the next attempt to connect.
@@ -92,6 +99,7 @@ struct State {
 pub(crate) struct Connection {
     pub node: NodeId,
     connector: Arc<Connector>,
+    router: Weak<Router>,
     state: Mutex<State>,
     output_available: Notify,
     monitor_needed: Notify,
@@ -99,10 +107,11 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(node: NodeId, address: String, connector: Arc<Connector>) -> Arc<Self> {
+    pub fn new(node: NodeId, address: String, connector: Arc<Connector>, router: Weak<Router>) -> Arc<Self> {
         Arc::new(Self {
             node,
             connector,
+            router,
             state: Mutex::new(State { address, ..State::default() }),
             output_available: Notify::new(),
             monitor_needed: Notify::new(),
@@ -188,7 +197,12 @@ impl Connection {
 
     async fn run(self: Arc<Self>) {
         let Err(error) = self.connect_and_serve().await;
+        // Dropping the router locks the state, so this reference must outlive the guard.
+        let router = self.router.upgrade();
         let mut state = self.state.lock();
+        if state.status != Status::Connecting {
+            router.iter().for_each(Router::handle_disconnect);
+        }
         state.status = Status::Disconnected;
         state.last_error = Some((Instant::now(), error));
         state.output = Vec::new();
@@ -239,7 +253,12 @@ impl Connection {
         loop {
             read_input(&mut reader, &mut input).await?;
             while let Some(response) = take_frame(&mut input)? {
-                responses.push(response);
+                match response {
+                    Response { request_id: NOTIFICATION_REQUEST_ID, body: ResponseBody::Topology(topology) } => {
+                        self.router.upgrade().inspect(|router| router.apply_nodes(topology.nodes));
+                    }
+                    response => responses.push(response),
+                }
             }
             let mut state = self.state.lock();
             state.status = Status::Ready;

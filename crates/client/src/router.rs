@@ -4,11 +4,14 @@
 //! is unknown, unreachable or slow, the waiting requests share one *search*: a round of probes to the replicas. A probe
 //! is an empty acknowledgement, which a leader answers with `Done` and which proposes nothing. So the traffic of a
 //! failover depends on the number of timelines and not on the number or size of the requests.
+//!
+//! Nodes notify their clients of new addresses, and after the loss of a connection the client fetches the nodes through
+//! another. So even an idle client stays connected, and knows the successors of the nodes that it has used.
 
 use std::{
     collections::{BTreeMap, HashMap},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU32, AtomicUsize, Ordering},
     },
     time::Duration,
@@ -19,7 +22,7 @@ use smallvec::SmallVec;
 use tokio::{
     sync::watch,
     task::JoinSet,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use vatline_model::{
     ErrorCode, Failure, NodeId, SessionId, TimelineId,
@@ -48,6 +51,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const UNAVAILABILITY_DELAY: Duration = Duration::from_millis(1500);
 /// Failed searches that are further apart than this belong to different outages.
 const OUTAGE_EXPIRY: Duration = Duration::from_secs(60);
+/// The first and the longest delay between attempts to fetch the nodes after the loss of a connection.
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 
 /// Closes when a search ends.
 pub(crate) type Search = watch::Receiver<()>;
@@ -79,6 +85,8 @@ impl Route {
 struct Table {
     connections: BTreeMap<NodeId, Arc<Connection>>,
     routes: HashMap<TimelineId, Route>,
+    /// The address that the cluster named last for each node.
+    advertised_addresses: HashMap<NodeId, String>,
 }
 
 pub(crate) struct Router {
@@ -90,22 +98,73 @@ pub(crate) struct Router {
     next_node_index: AtomicUsize,
     /// The searches that are running or waiting for their start.
     search_count: AtomicU32,
+    /// The connections that were lost since the nodes were last fetched for that reason.
+    lost_connection_count: AtomicU32,
 }
 
 impl Router {
     pub fn new(connector: Connector, session: SessionId, seeds: Vec<Seed>) -> Arc<Self> {
         let connector = Arc::new(connector);
-        let connections =
-            seeds.into_iter().map(|seed| (seed.id, Connection::new(seed.id, seed.address, connector.clone())));
-        Arc::new(Self {
-            table: Mutex::new(Table { connections: connections.collect(), ..Table::default() }),
+        let router = Arc::new(Self {
+            table: Mutex::default(),
+            lost_connection_count: AtomicU32::new(0),
             connector,
             session,
             fetch_lock: tokio::sync::Mutex::default(),
             search_count: AtomicU32::new(0),
             // Clients start at different seeds.
             next_node_index: AtomicUsize::new(u16::from_le_bytes([session.0[0], session.0[1]]).into()),
-        })
+        });
+        let connections = seeds.into_iter().map(|seed| (seed.id, router.create_connection(seed.id, seed.address)));
+        router.table.lock().connections.extend(connections);
+        router
+    }
+
+    fn create_connection(self: &Arc<Self>, node: NodeId, address: String) -> Arc<Connection> {
+        Connection::new(node, address, self.connector.clone(), Arc::downgrade(self))
+    }
+
+    /// Called when an established connection has ended.
+    pub fn handle_disconnect(self: &Arc<Self>) {
+        if self.lost_connection_count.fetch_add(1, Ordering::Relaxed) == 0 {
+            tokio::spawn(Self::refresh_nodes(Arc::downgrade(self)));
+        }
+    }
+
+    /// Tries until a node has answered after the last loss of a connection, or the client is dropped.
+    async fn refresh_nodes(weak_router: Weak<Self>) {
+        let request = RequestBody::Topology { first_timeline: TimelineId::DIRECTORY, timeline_count: 0 };
+        let mut delay = MIN_RECONNECT_DELAY;
+        while let Some(router) = weak_router.upgrade() {
+            let (lost_count, connection) =
+                (router.lost_connection_count.load(Ordering::Relaxed), router.choose_connection());
+            let fetch_nodes = async {
+                connection.connect().await;
+                connection.send_request(&request)?.await.ok()
+            };
+            if let Ok(Some(ResponseBody::Topology(topology))) = timeout(MAX_RECONNECT_DELAY, fetch_nodes).await {
+                router.apply_nodes(topology.nodes);
+                if router.lost_connection_count.fetch_sub(lost_count, Ordering::Relaxed) == lost_count {
+                    return;
+                }
+            }
+            drop(router);
+            sleep(delay).await;
+            delay = (delay * 3 / 2).min(MAX_RECONNECT_DELAY);
+        }
+    }
+
+    pub fn apply_nodes(self: &Arc<Self>, nodes: Vec<(NodeId, String)>) {
+        let Table { connections, advertised_addresses, .. } = &mut *self.table.lock();
+        for (node, address) in nodes {
+            let connection = connections.entry(node).or_insert_with(|| self.create_connection(node, address.clone()));
+            // A seed keeps the address that works for this client, until the node moves.
+            let has_moved =
+                advertised_addresses.insert(node, address.clone()).is_some_and(|previous| previous != address);
+            if has_moved || connection.get_error().is_some() {
+                connection.set_address(address);
+            }
+        }
     }
 
     pub fn get_connection(&self, node: NodeId) -> Option<Arc<Connection>> {
@@ -200,7 +259,7 @@ impl Router {
     }
 
     /// Fetches the nodes and the placement of all timelines.
-    pub async fn fetch_all_pages(&self) -> Result<(), Error> {
+    pub async fn fetch_all_pages(self: &Arc<Self>) -> Result<(), Error> {
         let mut first_timeline = TimelineId::DIRECTORY;
         while self.fetch_page(first_timeline).await? == TOPOLOGY_PAGE_SIZE as usize {
             first_timeline.0 += TOPOLOGY_PAGE_SIZE;
@@ -209,7 +268,7 @@ impl Router {
     }
 
     /// Fetches the nodes and the page that contains `timeline`, and returns the number of timelines in it.
-    pub async fn fetch_page(&self, timeline: TimelineId) -> Result<usize, Error> {
+    pub async fn fetch_page(self: &Arc<Self>, timeline: TimelineId) -> Result<usize, Error> {
         let first_timeline = TimelineId(timeline.0 - timeline.0 % TOPOLOGY_PAGE_SIZE);
         let request = RequestBody::Topology { first_timeline, timeline_count: TOPOLOGY_PAGE_SIZE };
         let request_time = Instant::now();
@@ -219,16 +278,9 @@ impl Router {
         }
     }
 
-    fn apply_topology(&self, topology: Topology, request_time: Instant) -> usize {
-        let Table { connections, routes } = &mut *self.table.lock();
-        for (node, address) in topology.nodes {
-            let create_connection = || Connection::new(node, address.clone(), self.connector.clone());
-            // A seed keeps the address that works for this client.
-            let connection = connections.entry(node).or_insert_with(create_connection);
-            if connection.get_error().is_some() {
-                connection.set_address(address);
-            }
-        }
+    fn apply_topology(self: &Arc<Self>, topology: Topology, request_time: Instant) -> usize {
+        self.apply_nodes(topology.nodes);
+        let Table { connections, routes, .. } = &mut *self.table.lock();
         let mut timeline_count = 0;
         for (timeline, replicas) in (topology.first_timeline.0..=u32::MAX).zip(topology.replicas) {
             let Some(preferred_leader) = replicas.first() else { continue };

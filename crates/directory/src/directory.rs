@@ -1,6 +1,6 @@
 //! One node's directory layer: routes inputs to its parts.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use rand::{SeedableRng, rngs::SmallRng};
@@ -28,6 +28,7 @@ use crate::{
     operations::Operations,
     planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats},
     pool::Pool,
+    profile::{NodeProfile, ProfileAnnouncer},
     unknown_vats::{UnknownVatRequest, UnknownVats},
 };
 
@@ -45,7 +46,7 @@ pub enum Event {
     InstallDeploy { deploy: DeployNumber, bundle: Bytes },
     /// Answers every earlier [`Directory::check_for_deploy`]. A newer deploy was raised as `InstallDeploy` before.
     DeployChecked { deploy: DeployNumber },
-    /// [`Directory::get_members`] or [`Directory::get_peers`] has changed. Also raised at startup.
+    /// The members, their profiles or [`Directory::get_peers`] have changed. Also raised at startup.
     MembersChanged,
 }
 
@@ -77,6 +78,7 @@ pub struct Directory {
     operations: Operations,
     hosting: Hosting,
     unknown_vats: UnknownVats,
+    profile_announcer: Option<ProfileAnnouncer>,
     /// For [`DEFAULT_REPLICA_COUNT`] and for [`MAX_REPLICA_COUNT`].
     pools: [Pool; 2],
     /// Loaded on first use, while this node leads the directory timeline.
@@ -103,8 +105,9 @@ impl Directory {
             next_tick: Duration::ZERO,
         };
         // A node that has seen other members than the founders knows that the founding map is out of date.
-        let has_only_founders = last_known_members.iter().all(|member| initial_members.contains(member));
-        let is_founder = has_only_founders && initial_members.iter().any(|member| member.id == node_id);
+        let founder_ids: BTreeSet<_> = initial_members.iter().map(|member| member.id).collect();
+        let has_only_founders = last_known_members.iter().all(|member| founder_ids.contains(&member.id));
+        let is_founder = has_only_founders && founder_ids.contains(&node_id);
         let witness_count = count_founding_vats(initial_members.len()) as u32;
         let mut seed_members = if has_only_founders { initial_members } else { last_known_members };
         seed_members.sort_by_key(|member| member.id);
@@ -122,6 +125,7 @@ impl Directory {
             operations: Operations::new(seeds, root_object, sign_reference),
             hosting: Hosting::new(registration),
             unknown_vats: UnknownVats::default(),
+            profile_announcer: None,
             pools: [DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT].map(Pool::new),
             leader: None,
             deploy_check: DeployCheck::Idle,
@@ -281,6 +285,7 @@ impl Directory {
         let Self { context, exchanges, .. } = self;
         self.answerer.tick(context, replicator, &self.hosting, get_transaction_report);
         self.operations.tick(context, exchanges, replicator);
+        self.profile_announcer.iter_mut().for_each(|announcer| announcer.tick(context, exchanges));
         self.unknown_vats.tick(context, exchanges);
         self.pools.iter_mut().for_each(|pool| pool.tick(context, exchanges));
         self.hosting.tick(context, exchanges, replicator, is_busy);
@@ -317,6 +322,17 @@ impl Directory {
     pub fn get_members(&self) -> impl Iterator<Item = &Member> {
         let members = self.context.map.members().filter(|membership| membership.state != MemberState::Removed);
         members.map(|membership| &membership.member).chain(&self.seed_members)
+    }
+
+    /// Keeps `profile` in the map from now on.
+    pub fn announce_profile(&mut self, profile: NodeProfile) {
+        self.profile_announcer = Some(ProfileAnnouncer::new(profile));
+    }
+
+    /// Returns the [`NodeProfile::archive`] of the first other member that has one.
+    pub fn find_peer_archive(&self) -> Option<&str> {
+        let mut others = self.get_members().filter(|member| member.id != self.context.node_id);
+        others.find_map(|member| self.context.map.archives().get(&member.id)).map(String::as_str)
     }
 
     /// Returns the nodes that share a copyset with this one.
@@ -374,7 +390,7 @@ impl Directory {
 
     fn handle_changes(&mut self, replicator: &mut Replicator, changes: &Changes) {
         let context = &mut self.context;
-        if changes.contains(|key| matches!(key, RecordKey::Members(_) | RecordKey::Copysets)) {
+        if changes.contains(|key| matches!(key, RecordKey::Members(_) | RecordKey::Copysets | RecordKey::Archives)) {
             self.seed_members = Vec::new();
             self.gossip.handle_members_changed(context);
             context.events.push_back(Event::MembersChanged);

@@ -14,7 +14,10 @@ use vatline_model::{
 };
 use vatline_replication::Incarnation;
 
-use crate::map::{Delta, Generation, Version};
+use crate::{
+    NodeProfile,
+    map::{Delta, Generation, Version},
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message(pub(crate) Box<Body>);
@@ -121,6 +124,8 @@ pub enum Command {
     ReleaseNode,
     /// The sender runs on this disk, and asks which vats no earlier disk of it can have hosted.
     RegisterDisk(Incarnation),
+    /// Replaces that of the sender.
+    SetProfile(NodeProfile),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -132,6 +132,9 @@ fn deserialize_numbers<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec
     deserializer.deserialize_seq(NumberVisitor)
 }
 
+/// The `request_id` of a [`Topology`] that a node sends unasked. It lists only the nodes that have joined or moved.
+pub const NOTIFICATION_REQUEST_ID: u64 = 0;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Response {
     pub request_id: u64,

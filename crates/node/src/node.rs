@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_directory::{Directory, UnknownVatRequest};
+use vatline_directory::{Directory, NodeProfile, UnknownVatRequest};
 use vatline_model::{
     ConnectionId, Engine, NodeId, Now, ObjectId, TimelineEvent, TimelineId, Timestamp,
     admin::backup::BackupRequest,
@@ -231,6 +231,16 @@ impl Node {
     pub fn get_deadline(&self) -> Duration {
         let layer_deadline = self.replicator.get_next_timeout().min(self.directory.get_next_timeout());
         layer_deadline.min(self.transactions.get_deadline()).min(self.outbox.get_deadline())
+    }
+
+    /// Makes the cluster use this node's configured address, and tells it of the node's archive.
+    pub fn announce_profile(&mut self, profile: NodeProfile) {
+        self.directory.announce_profile(profile);
+    }
+
+    /// Returns the archive that another member has announced. [`Effect::UpdateMembers`] follows each change.
+    pub fn find_peer_archive(&self) -> Option<&str> {
+        self.directory.find_peer_archive()
     }
 
     /// Begins to hand over this node's leaderships. The node keeps working.

@@ -26,9 +26,10 @@ use vatline_model::NodeId;
 
 use crate::{
     certificates::{CertificateAuthority, Identity},
-    config::{Address, ArchiveConfig, MemberConfig, read_text_file},
+    config::{Address, ArchiveConfig, Config, MemberConfig, read_text_file},
     credential::{CredentialDigest, generate_random_bytes, read_cluster_key},
     founding_permit::{FOUNDING_PERMIT_FILE, delete_permit, format_permit},
+    known_members::{KNOWN_MEMBERS_FILE, write_known_members},
 };
 
 const MANIFEST_FILE: &str = "cluster.json";
@@ -146,12 +147,39 @@ impl ClusterDirectory {
         let (client_config, manifest) = (ClientConfig::load(&self.path)?, self.read_manifest()?);
         let id = node.member.id;
         ensure!(manifest.nodes.iter().all(|listed| listed.id != id), "{MANIFEST_FILE} already has node_id={id}");
-        let http_addresses = manifest.nodes.iter().map(|listed| listed.http_address.to_string());
-        for address in http_addresses.chain(client_config.seeds.iter().map(|seed| seed.address.clone())) {
-            let is_free = address != node.member.address.to_string() && address != node.http_address.to_string();
-            ensure!(is_free, "address={address} belongs to another node");
-        }
+        check_addresses_unused(node, &client_config, &manifest)?;
         self.write_nodes(std::slice::from_ref(node), archive, client_config, manifest)
+    }
+
+    /// Gives a listed node the addresses of `node` in all files, and a certificate for its host. The cluster learns of
+    /// them when the node starts.
+    pub fn set_node_address(&self, node: &NodePlan) -> anyhow::Result<()> {
+        let _lock = self.lock_manifest()?;
+        let (mut client_config, mut manifest) = (ClientConfig::load(&self.path)?, self.read_manifest()?);
+        check_addresses_unused(node, &client_config, &manifest)?;
+        let NodePlan { member: MemberConfig { id, address, .. }, http_address } = node;
+        let listed = manifest.nodes.iter_mut().find(|listed| listed.id == *id);
+        listed.with_context(|| format!("{MANIFEST_FILE} has no node_id={id}"))?.http_address = http_address.clone();
+        client_config.seeds.retain(|seed| seed.id != *id);
+        client_config.seeds.push(Seed { id: *id, address: address.to_string() });
+        client_config.seeds.sort_by_key(|seed| seed.id);
+
+        let mut members = Vec::new();
+        for listed in &manifest.nodes {
+            let configured = Config::load(&self.get_config_path(listed.id))?.address;
+            let address = if listed.id == *id { address.clone() } else { configured };
+            members.push((&MemberConfig { id: listed.id, address, failure_domain: String::new() }).into());
+        }
+        let mut config: toml_edit::DocumentMut = read_text_file(&self.get_config_path(*id))?.parse()?;
+        config["address"] = toml_edit::value(address.to_string());
+        config["http"]["address"] = toml_edit::value(http_address.to_string());
+        self.read_template()?.write_certificate(&self.get_node_directory(*id), node)?;
+        replace_file(&self.get_config_path(*id), &config.to_string())?;
+        for listed in &manifest.nodes {
+            write_known_members(&self.get_node_directory(listed.id).join(KNOWN_MEMBERS_FILE), &members)?;
+        }
+        replace_json_file(&self.path.join(CLIENT_CONFIG_FILE), &client_config)?;
+        self.write_manifest(&manifest)
     }
 
     /// Call it once the cluster has data, so that later copies of the nodes' directories cannot found it again.
@@ -284,19 +312,32 @@ address = "{http_address}"
         if let Some(archive) = archive {
             config += &format!("\n[archive]\n{}", toml::to_string(archive)?);
         }
-        let identity = self.authority.issue_certificate(*id, &[http_address.host()])?;
         (DirBuilder::new().recursive(true).mode(0o700).create(directory))
             .with_context(|| format!("cannot create {}", directory.display()))?;
         write_file(&directory.join("node.toml"), &config, PUBLIC_MODE)?;
         write_file(&directory.join("ca.pem"), &self.authority.0.certificate, PUBLIC_MODE)?;
-        write_file(&directory.join("node.pem"), &identity.certificate, PUBLIC_MODE)?;
-        write_file(&directory.join("node.key"), &identity.private_key, SECRET_MODE)?;
+        self.write_certificate(directory, node)?;
         write_file(&directory.join("cluster.key"), &format!("{}\n", hex::encode(self.cluster_key)), SECRET_MODE)?;
         if self.founders.contains(id) {
             write_file(&directory.join(FOUNDING_PERMIT_FILE), &format_permit(cluster_id, *id), PUBLIC_MODE)?;
         }
         sync_directories(directory.ancestors().take(2))
     }
+
+    fn write_certificate(&self, directory: &Path, node: &NodePlan) -> anyhow::Result<()> {
+        let identity = self.authority.issue_certificate(node.member.id, &[node.http_address.host()])?;
+        write_file(&directory.join("node.pem"), &identity.certificate, PUBLIC_MODE)?;
+        write_file(&directory.join("node.key"), &identity.private_key, SECRET_MODE)
+    }
+}
+
+fn check_addresses_unused(node: &NodePlan, client_config: &ClientConfig, manifest: &Manifest) -> anyhow::Result<()> {
+    let http_addresses = manifest.nodes.iter().map(|listed| (listed.id, listed.http_address.to_string()));
+    for (id, address) in http_addresses.chain(client_config.seeds.iter().map(|seed| (seed.id, seed.address.clone()))) {
+        let is_free = address != node.member.address.to_string() && address != node.http_address.to_string();
+        ensure!(is_free || id == node.member.id, "address={address} belongs to another node");
+    }
+    Ok(())
 }
 
 fn check_distinct(nodes: &[NodePlan]) -> anyhow::Result<()> {
@@ -327,8 +368,12 @@ pub(crate) fn check_replaceable(path: &Path) -> std::io::Result<()> {
 }
 
 pub(crate) fn replace_json_file(path: &Path, document: &impl Serialize) -> anyhow::Result<()> {
-    let temporary_path = path.with_extension("json.new");
-    write_file(&temporary_path, &(serde_json::to_string_pretty(document)? + "\n"), PUBLIC_MODE)?;
+    replace_file(path, &(serde_json::to_string_pretty(document)? + "\n"))
+}
+
+fn replace_file(path: &Path, contents: &str) -> anyhow::Result<()> {
+    let temporary_path = path.with_added_extension("new");
+    write_file(&temporary_path, contents, PUBLIC_MODE)?;
     fs::rename(&temporary_path, path).with_context(|| format!("cannot replace {}", path.display()))?;
     // The parent of a bare file name is the empty path, which cannot be opened.
     sync_directories(std::path::absolute(path)?.parent())

@@ -342,16 +342,6 @@ impl Config {
         self.listen_address.unwrap_or_else(|| self.address.get_default_listen_address())
     }
 
-    /// A restored cluster has a new id, so its turns never mix with those of the original.
-    pub(crate) fn get_archive_options(&self) -> Option<archive::Options> {
-        self.archive.as_ref().map(|archive| archive::Options {
-            location: archive.location.join(&self.cluster_id),
-            upload_interval: archive.upload_interval,
-            max_spool_bytes: archive.max_spool_bytes,
-            overflow_policy: archive.when_full,
-        })
-    }
-
     pub(crate) fn apply_to_settings(&self, mut settings: vatline_node::Settings) -> vatline_node::Settings {
         settings.replication.tick_interval = self.replication.heartbeat_interval;
         settings.replication.suspicion_tick_count = self.replication.missed_heartbeat_count;

@@ -12,11 +12,11 @@ use std::{
 };
 
 use anyhow::Context;
-use vatline_backup::archive::Archiver;
 use vatline_node::CheckpointJob;
 use vatline_storage::{DataDirectory, LogBatch, LogHandle, LogWriter, StateStore};
 
 use crate::{
+    archive::NodeArchive,
     config::{ArchiveConfig, Config},
     inbox::{Inbox, Input},
 };
@@ -27,37 +27,31 @@ const CHECKPOINT_NICENESS: i32 = 5;
 enum StoreTask {
     ApplyCheckpoint(Box<CheckpointJob>),
     ClearCopyFlag,
+    AdoptArchive(Option<ArchiveConfig>),
 }
 
 pub struct DiskThreads {
     log_sender: mpsc::Sender<LogBatch>,
     store_sender: mpsc::Sender<StoreTask>,
-    archiver: Option<Archiver>,
-    pub archive_config: Option<ArchiveConfig>,
+    pub archive: Arc<NodeArchive>,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl DiskThreads {
     pub fn start(config: &Config, log: LogWriter, store: Arc<dyn StateStore>, inbox: &Inbox) -> anyhow::Result<Self> {
         let path = config.data_directory.clone();
-        let start_archiver = |options| Archiver::start(&path, options).context("cannot use the archive");
-        let (archiver, archive_thread) = config.get_archive_options().map(start_archiver).transpose()?.unzip();
-        let store_archiver = archiver.clone();
+        let archive = Arc::new(NodeArchive::start(config)?);
+        let store_archive = archive.clone();
         let (log_sender, batches) = mpsc::channel();
         let (store_sender, tasks) = mpsc::channel();
         let log_handle = log.get_handle();
-        let mut threads = vec![
+        let threads = vec![
             spawn_thread("log-sync", inbox, move |inbox| commit_log(log, &batches, inbox))?,
             spawn_thread("checkpoint", inbox, move |inbox| {
-                update_store(&path, &*store, &log_handle, store_archiver.as_ref(), tasks, inbox)
+                update_store(&path, &*store, &log_handle, &store_archive, tasks, inbox)
             })?,
         ];
-        threads.extend(archive_thread);
-        Ok(Self { log_sender, store_sender, archiver, archive_config: config.archive.clone(), threads })
-    }
-
-    pub fn archiver(&self) -> Option<&Archiver> {
-        self.archiver.as_ref()
+        Ok(Self { log_sender, store_sender, archive, threads })
     }
 
     // A send fails only after the thread has failed, and then the node is about to stop.
@@ -75,13 +69,21 @@ impl DiskThreads {
         let _ = self.store_sender.send(StoreTask::ClearCopyFlag);
     }
 
+    /// `encoded_config` is that of another member's profile.
+    pub fn adopt_archive(&self, encoded_config: Option<&str>) -> anyhow::Result<()> {
+        let config = encoded_config.map(serde_json::from_str).transpose().context("invalid archive of another node")?;
+        let _ = self.store_sender.send(StoreTask::AdoptArchive(config));
+        Ok(())
+    }
+
     /// Returns when the threads have finished their queues and closed their files.
     pub fn join(self) {
-        self.archiver.iter().for_each(Archiver::stop);
+        self.archive.stop_uploads();
         drop((self.log_sender, self.store_sender));
         for thread in self.threads {
             thread.join().expect("a disk thread panicked");
         }
+        self.archive.join_archiver();
     }
 }
 
@@ -119,7 +121,7 @@ fn update_store(
     path: &Path,
     store: &dyn StateStore,
     log: &LogHandle,
-    archiver: Option<&Archiver>,
+    archive: &NodeArchive,
     tasks: mpsc::Receiver<StoreTask>,
     inbox: &Inbox,
 ) -> anyhow::Result<()> {
@@ -128,7 +130,7 @@ fn update_store(
         match task {
             StoreTask::ApplyCheckpoint(checkpoint) => {
                 let started_at = Instant::now();
-                if let Some(archiver) = archiver
+                if let Some(archiver) = archive.get_archiver()
                     && !archiver.spool_runs(checkpoint.history_runs())?
                 {
                     return Ok(());
@@ -136,6 +138,7 @@ fn update_store(
                 checkpoint.execute(store, log).context("cannot apply a checkpoint")?;
                 inbox.send_input(Input::CheckpointApplied { duration: started_at.elapsed() });
             }
+            StoreTask::AdoptArchive(config) => archive.adopt_config(config)?,
             StoreTask::ClearCopyFlag => DataDirectory::clear_copy_flag(path)?,
         }
     }

@@ -1,9 +1,13 @@
-//! The members of a cluster that has had nodes added, recorded outside the data directory.
+//! The members of a cluster that has had nodes added or moved, recorded outside the data directory.
 //!
 //! A node with an empty disk otherwise knows only the founders. They may all have left, and a sole founder would even
 //! found the cluster a second time.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    mem,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use vatline_model::{NodeId, admin::directory::Member};
@@ -21,6 +25,9 @@ pub struct KnownMembers {
     founders: Vec<Member>,
     /// Empty if there is no file.
     recorded: Vec<Member>,
+    /// The members of the node's map.
+    current: BTreeMap<NodeId, Member>,
+    is_updated: bool,
 }
 
 impl KnownMembers {
@@ -35,7 +42,13 @@ impl KnownMembers {
         } else {
             Vec::new()
         };
-        Ok(Self { path, founders: config.members.iter().map(Into::into).collect(), recorded })
+        Ok(Self {
+            path,
+            founders: config.members.iter().map(Into::into).collect(),
+            recorded,
+            current: BTreeMap::new(),
+            is_updated: false,
+        })
     }
 
     pub fn members(&self) -> &[Member] {
@@ -55,8 +68,24 @@ impl KnownMembers {
         if self.recorded.is_empty() { &self.founders } else { &self.recorded }
     }
 
-    /// Rewrites the file if the members have changed. While all are founders, there is no file.
-    pub fn update(&mut self, members: Vec<Member>) {
+    /// Iterates over the addresses at which each member may be, the map's first. The others let nodes find each other
+    /// when so many have moved that the directory cannot record it yet.
+    pub fn list_peer_addresses(&self) -> impl Iterator<Item = (NodeId, &str)> {
+        let configured =
+            self.recorded.iter().chain(&self.founders).filter(|member| self.current.contains_key(&member.id));
+        self.current.values().chain(configured).map(|member| (member.id, member.peer_address.as_str()))
+    }
+
+    /// Takes the members of the map, and returns the client addresses that are new. It rewrites the file if they have
+    /// changed. While all are founders at their configured addresses, there is no file.
+    pub fn update(&mut self, mut members: Vec<Member>) -> Vec<(NodeId, String)> {
+        let previous =
+            mem::replace(&mut self.current, members.iter().map(|member| (member.id, member.clone())).collect());
+        // The file can be ahead of the map, so an entry is replaced only when the map changes it.
+        let recorded: BTreeMap<_, _> = self.recorded.iter().map(|member| (member.id, member)).collect();
+        for member in members.iter_mut().filter(|member| previous.get(&member.id).is_none_or(|old| old == *member)) {
+            member.clone_from(recorded.get(&member.id).copied().unwrap_or(&self.current[&member.id]));
+        }
         let has_only_founders = self.recorded.is_empty() && members.iter().all(|member| self.founders.contains(member));
         if !has_only_founders && members != self.recorded {
             match write_known_members(&self.path, &members) {
@@ -64,6 +93,14 @@ impl KnownMembers {
                 Err(error) => tracing::error!("{error:#}; the next change of the cluster or restart tries again"),
             }
         }
+        self.is_updated = true;
+        let changed = self.current.values().filter(|member| previous.get(&member.id) != Some(member));
+        changed.map(|member| (member.id, member.client_address.clone())).collect()
+    }
+
+    /// Returns true if [`Self::update`] was called since the last call.
+    pub fn take_update_flag(&mut self) -> bool {
+        mem::take(&mut self.is_updated)
     }
 }
 

@@ -22,6 +22,7 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod archive;
 mod background;
 mod certificates;
 mod clock;

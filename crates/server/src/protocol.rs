@@ -5,7 +5,6 @@
 
 use std::time::{Duration, Instant};
 
-use vatline_backup::archive::Archiver;
 use vatline_model::{
     ConnectionId, NodeId,
     admin::{
@@ -121,8 +120,12 @@ impl ProtocolThread {
     fn run_event_loop(&mut self) -> anyhow::Result<()> {
         let (mut inputs, mut batches) = (Vec::new(), Vec::new());
         let mut pacer = Pacer::new(Instant::now());
+        self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
         loop {
             self.run_node(&mut pacer, &mut batches);
+            if self.known_members.take_update_flag() {
+                self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
+            }
             if self.is_stopped() {
                 self.transport.flush();
                 return Ok(());
@@ -166,8 +169,8 @@ impl ProtocolThread {
             Effect::ResumeJob { job, fetched } => self.background.resume_job(job, fetched),
             Effect::InstallDeploy { deploy, bundle } => self.background.set_deploy(deploy, bundle),
             Effect::UpdateMembers { members, .. } => {
-                self.transport.set_peers(members.iter().map(|member| (member.id, member.peer_address.as_str())));
-                self.known_members.update(members);
+                self.transport.send_new_addresses(self.known_members.update(members));
+                self.transport.set_peers(self.known_members.list_peer_addresses());
             }
             Effect::ClearCopyFlag => self.disk.clear_copy_flag(),
         };
@@ -245,10 +248,12 @@ impl ProtocolThread {
                     serde_json::json!(self.console.read_records(first_sequence))
                 }
                 AdminRequest::Server(ServerRequest::UploadArchive) => {
-                    self.disk.archiver().inspect(|archiver| archiver.request_upload());
-                    serde_json::json!(self.disk.archiver().map(Archiver::get_report))
+                    let archiver = self.disk.archive.get_archiver().inspect(|archiver| archiver.request_upload());
+                    serde_json::json!(archiver.map(|archiver| archiver.get_report()))
                 }
-                AdminRequest::Server(ServerRequest::GetArchiveConfig) => serde_json::json!(self.disk.archive_config),
+                AdminRequest::Server(ServerRequest::GetArchiveConfig) => {
+                    serde_json::json!(self.disk.archive.get_config())
+                }
                 _ => self.build_report(),
             };
             let body = ResponseBody::Admin(document.to_string());
@@ -261,7 +266,7 @@ impl ProtocolThread {
         let Dispatcher { node, clock, sampler, .. } = &mut self.dispatcher;
         let now = clock.read_now();
         let mut document = serde_json::json!(node.get_report(now));
-        if let Some(archiver) = self.disk.archiver() {
+        if let Some(archiver) = self.disk.archive.get_archiver() {
             document["archive"] = serde_json::json!(archiver.get_report());
         }
         document["server"] = serde_json::json!(ServerReport {

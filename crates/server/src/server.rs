@@ -13,6 +13,7 @@ use anyhow::{Context, anyhow};
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime::Runtime, sync::watch};
 use vatline_client::{Client, ClientConfig, Seed};
+use vatline_directory::NodeProfile;
 use vatline_model::{Engine, Lane, admin::server::ServerReport};
 use vatline_node::{Node, Storage};
 use vatline_script::{ConsoleSink, Limits, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
@@ -253,7 +254,9 @@ impl Startup {
             log: log.get_handle(),
             store: store.clone(),
         };
-        let node = Node::recover(clock.read_now(), node_config, storage, create_engine(Lane::Inline))?;
+        let mut node = Node::recover(clock.read_now(), node_config, storage, create_engine(Lane::Inline))?;
+        let archive = config.archive.as_ref().map(serde_json::to_string).transpose()?;
+        node.announce_profile(NodeProfile { address: config.address.to_string(), archive });
         let (data_directory, duration) = (config.data_directory.display(), clock.read_now().monotonic);
         tracing::info!(%data_directory, ?condition, ?duration, version = env!("CARGO_PKG_VERSION"), "recovered");
 

@@ -7,7 +7,7 @@ import { connect, type SecureContext, type TLSSocket } from "node:tls";
 
 import { ByteWriter } from "./bytes.js";
 import type { Failure } from "./errors.js";
-import { HELLO, MAX_FRAME_BYTES, PING, decodeResponse, decodeWelcome, type Response } from "./protocol.js";
+import { HELLO, MAX_FRAME_BYTES, PING, decodeResponse, decodeWelcome, type Response, type Topology } from "./protocol.js";
 
 const CONNECT_TIMEOUT_MS = 5000;
 /** The minimum time between a failure and the next attempt to connect. */
@@ -25,10 +25,21 @@ const WRITE_CHUNK_BYTES = 256 << 10;
 /** Receives `undefined` if the connection is lost first. */
 export type ResponseHandler = (response: Response | undefined) => void;
 
+/** The request id of a topology that a node sends unasked, when nodes have joined or moved. */
+const NOTIFICATION_REQUEST_ID = 0;
+
+export interface ConnectionObserver {
+  handleNodes(nodes: Topology["nodes"]): void;
+  /** An established connection has ended. */
+  handleDisconnect(): void;
+}
+
 export class Connection {
   readonly node: number;
   /** Takes effect at the next attempt to connect. */
   address: string;
+  /** The address that the cluster named last. */
+  advertisedAddress: string | undefined;
   /** Why the node is not ready, unless no attempt to connect has failed yet. */
   error: string | undefined;
   /** The node's reason for rejecting this client. */
@@ -36,6 +47,7 @@ export class Connection {
   lastCommitTime = -Infinity;
 
   readonly #secureContext: SecureContext;
+  readonly #observer: ConnectionObserver;
   #status: "disconnected" | "connecting" | "ready" | "suspected" | "closed" = "disconnected";
   #socket: TLSSocket | undefined;
   #handshake = Promise.resolve();
@@ -53,10 +65,11 @@ export class Connection {
   #isMonitoring = false;
   #silentCheckCount = 0;
 
-  constructor(node: number, address: string, secureContext: SecureContext) {
+  constructor(node: number, address: string, secureContext: SecureContext, observer: ConnectionObserver) {
     this.node = node;
     this.address = address;
     this.#secureContext = secureContext;
+    this.#observer = observer;
   }
 
   get isReady(): boolean {
@@ -122,6 +135,7 @@ export class Connection {
 
   #disconnect(cause: string): void {
     const handlers = [...this.#handlers.values()];
+    const wasEstablished = this.#status === "ready" || this.#status === "suspected";
     clearTimeout(this.#timer);
     this.#socket?.destroy();
     this.#socket = undefined;
@@ -133,6 +147,7 @@ export class Connection {
     [this.#input, this.#inputByteCount, this.#neededByteCount] = [[], 0, 4];
     this.#finishHandshake();
     for (const handleResponse of handlers) handleResponse(undefined);
+    if (wasEstablished) this.#observer.handleDisconnect();
   }
 
   #queueRequest(body: Buffer, handleResponse: ResponseHandler): void {
@@ -195,6 +210,8 @@ export class Connection {
       return this.#finishHandshake();
     }
     const { requestId, response } = decodeResponse(frame);
+    if (requestId === NOTIFICATION_REQUEST_ID && response.type === "topology")
+      return this.#observer.handleNodes(response.topology.nodes);
     if (response.type === "committed") this.lastCommitTime = performance.now();
     const handleResponse = this.#handlers.get(requestId);
     this.#handlers.delete(requestId);

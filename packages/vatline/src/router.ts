@@ -3,6 +3,9 @@
 // Placement is fetched in pages, on demand. The preferred leader is assumed until a node says otherwise. When a leader
 // is unknown, unreachable or slow, the waiting requests share one search: a round of probes to the replicas. A probe is
 // an empty acknowledgement, which only a leader answers with `done`.
+//
+// Nodes notify their clients of new addresses, and after the loss of a connection the client fetches the nodes through
+// another. So even an idle client stays connected, and knows the successors of the nodes that it has used.
 
 import { createSecureContext, type SecureContext } from "node:tls";
 
@@ -25,6 +28,9 @@ const SEARCH_STEP_TIMEOUT_MS = 100;
 const UNAVAILABILITY_DELAY_MS = 1500;
 /** Failed searches that are further apart than this belong to different outages. */
 const OUTAGE_EXPIRY_MS = 60_000;
+/** The first and the longest delay between attempts to fetch the nodes after the loss of a connection. */
+const MIN_RECONNECT_DELAY_MS = 10;
+const MAX_RECONNECT_DELAY_MS = 1000;
 
 export class Route {
   readonly timeline: number;
@@ -75,6 +81,8 @@ export class Router {
   /** The fetches in progress, by the first timeline of their page. */
   readonly #fetches = new Map<number, Promise<void>>();
   #nextNodeIndex: number;
+  #needsNodes = false;
+  #isFetchingNodes = false;
   isClosed = false;
 
   constructor(config: ClientConfig, session: Buffer) {
@@ -82,7 +90,7 @@ export class Router {
     this.#session = session;
     // Clients start at different seeds.
     this.#nextNodeIndex = session.readUInt16LE();
-    for (const { id, address } of config.seeds) this.#addNode(id, address);
+    for (const { id, address } of config.seeds) this.#getOrCreateConnection(id, address);
   }
 
   getRoute(timeline: number): Route {
@@ -121,11 +129,37 @@ export class Router {
     for (const connection of this.#connections.values()) connection.close();
   }
 
-  #addNode(node: number, address: string): void {
-    const connection = this.#connections.get(node) ?? new Connection(node, address, this.#secureContext);
-    // A seed keeps the address that works for this client.
-    if (connection.error !== undefined) connection.address = address;
+  #getOrCreateConnection(node: number, address: string): Connection {
+    const connection =
+      this.#connections.get(node) ??
+      new Connection(node, address, this.#secureContext, {
+        handleNodes: (nodes) => this.#applyNodes(nodes),
+        handleDisconnect: () => void this.#refreshNodes(),
+      });
     this.#connections.set(node, connection);
+    return connection;
+  }
+
+  #applyNodes(nodes: Topology["nodes"]): void {
+    for (const { id, address } of nodes) {
+      const connection = this.#getOrCreateConnection(id, address);
+      // A seed keeps the address that works for this client, until the node moves.
+      const hasMoved = (connection.advertisedAddress ?? address) !== address;
+      if (hasMoved || connection.error !== undefined) connection.address = address;
+      connection.advertisedAddress = address;
+    }
+  }
+
+  /** Tries until a node answers. It does not keep the process alive. */
+  async #refreshNodes(): Promise<void> {
+    this.#needsNodes = true;
+    if (this.#isFetchingNodes) return;
+    this.#isFetchingNodes = true;
+    for (let delayMs = MIN_RECONNECT_DELAY_MS; this.#needsNodes && !this.isClosed; delayMs *= 1.5) {
+      await this.#fetchPage(0, 0);
+      await sleep(Math.min(delayMs, MAX_RECONNECT_DELAY_MS), undefined, { ref: false });
+    }
+    this.#isFetchingNodes = false;
   }
 
   async #searchLeader(route: Route): Promise<void> {
@@ -166,7 +200,7 @@ export class Router {
   }
 
   /** Asks a ready node, or else each node in turn. After a failure, the next search repeats the request. */
-  async #fetchPage(firstTimeline: number): Promise<void> {
+  async #fetchPage(firstTimeline: number, timelineCount = TOPOLOGY_PAGE_SIZE): Promise<void> {
     const connections = [...this.#connections.values()];
     const ready = connections.filter(({ isReady }) => isReady);
     const candidates = ready.length > 0 ? ready : connections;
@@ -174,14 +208,15 @@ export class Router {
     const fetchTopology = async () => {
       await connection.connect();
       const requestTime = performance.now();
-      const response = await connection.exchange(encodeTopologyRequest(firstTimeline, TOPOLOGY_PAGE_SIZE));
+      const response = await connection.exchange(encodeTopologyRequest(firstTimeline, timelineCount));
       if (response?.type === "topology" && !this.isClosed) this.#applyTopology(response.topology, requestTime);
     };
     await waitAtMost(TOPOLOGY_NODE_TIMEOUT_MS, fetchTopology());
   }
 
   #applyTopology({ nodes, firstTimeline, replicas }: Topology, requestTime: number): void {
-    for (const { id, address } of nodes) this.#addNode(id, address);
+    this.#needsNodes = false;
+    this.#applyNodes(nodes);
     for (const [index, nodeIds] of replicas.entries()) {
       if (nodeIds.length === 0) continue;
       const route = this.getRoute(firstTimeline + index);

@@ -1,12 +1,12 @@
 // The client against three node processes.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { inspect } from "node:util";
+import { inspect, promisify } from "node:util";
 
 import { Client, getToken, loadClientConfig, type Ref } from "vatline/client";
 
@@ -182,4 +182,15 @@ test("a call that was refused during an outage can be sent again", async () => {
   }
   assert.equal(await other.query(account).getBalance(), 1);
   await other.close();
+});
+
+test("an idle client outlives all nodes that it has used", async () => {
+  const account = await openFundedAccount(7);
+  // The event loop must run meanwhile, as in an idle server.
+  const runCommand = (...args: string[]) => promisify(execFile)(BINARY, [...args, "--cluster", clusterDirectory]);
+  for (let nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+    await runCommand("node", "add", "--port", String(await findFreePorts(2)));
+    await runCommand("node", "drain", String(nodeId));
+  }
+  assert.equal(await account.getBalance(), 7);
 });

@@ -85,9 +85,8 @@ pub struct Archiver {
 }
 
 impl Archiver {
-    /// Starts the upload thread, which runs until [`Self::stop`]. The archive need not be reachable.
+    /// Starts the upload thread, which runs until [`Self::stop`]. The archive need not be usable yet.
     pub fn start(data_directory: &Path, options: Options) -> Result<(Self, JoinHandle<()>)> {
-        let store = options.location.open_store()?;
         let (spool, spooled_bytes) = Spool::open(data_directory.join(SPOOL_DIRECTORY))?;
         let (location, max_spool_bytes) = (options.location.to_string(), options.max_spool_bytes);
         let report = ArchiveReport { location, spooled_bytes, max_spool_bytes, ..ArchiveReport::default() };
@@ -105,7 +104,7 @@ impl Archiver {
             vatline_storage::lower_thread_priority(UPLOAD_NICENESS);
             runtime.block_on(async {
                 tokio::select! {
-                    () = upload::run_uploads(&thread_shared, &*store) => {}
+                    () = upload::run_uploads(&thread_shared) => {}
                     () = thread_shared.stop_request.notified() => {}
                 }
             });

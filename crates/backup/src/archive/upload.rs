@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    sync::Arc,
     time::Duration,
 };
 
@@ -26,9 +27,10 @@ const MAX_CONCURRENT_TIMELINES: usize = 8;
 /// An object ends with the block that reaches this size.
 const OBJECT_BYTES: usize = 8 << 20;
 
-pub(super) async fn run_uploads(shared: &Shared, store: &dyn ObjectStore) {
+pub(super) async fn run_uploads(shared: &Shared) {
+    let mut store = None;
     loop {
-        while let Err(error) = upload_spool(shared, store).await {
+        while let Err(error) = upload_spool(shared, &mut store).await {
             if !std::mem::replace(&mut shared.lock_state().report.is_failing, true) {
                 let location = &shared.options.location;
                 tracing::warn!(%location, "cannot upload to the archive; the turns stay in the spool: {error:#}");
@@ -44,7 +46,11 @@ pub(super) async fn run_uploads(shared: &Shared, store: &dyn ObjectStore) {
     }
 }
 
-async fn upload_spool(shared: &Shared, store: &dyn ObjectStore) -> Result<()> {
+async fn upload_spool(shared: &Shared, store: &mut Option<Arc<dyn ObjectStore>>) -> Result<()> {
+    let store = match store {
+        Some(store) => &**store,
+        None => &**store.insert(shared.options.location.open_store()?),
+    };
     for files in shared.spool.list_files()?.chunks(MAX_FILES_PER_ROUND) {
         let mut blocks_by_timeline = BTreeMap::<TimelineId, Vec<SpooledBlock>>::new();
         let mut damaged_paths = Vec::new();

@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf, thread};
 
 use signal_hook::{
-    consts::{SIGINT, SIGTERM},
+    consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
 };
 use tracing::Level;
@@ -57,12 +57,17 @@ pub fn run(
     }
 
     // Registered first, so that a signal during recovery is not lost.
-    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let server = Server::start(config, ServerOptions::default())?;
     let handle = server.handle().clone();
     thread::Builder::new().name("signals".into()).spawn(move || {
-        for (index, _) in signals.forever().enumerate() {
-            if index == 0 { handle.stop_gracefully() } else { handle.stop_immediately() }
+        let mut is_stopping = false;
+        for signal in signals.forever() {
+            match signal {
+                SIGHUP => tracing::info!("ignoring SIGHUP; only a restart reads the configuration again"),
+                _ if std::mem::replace(&mut is_stopping, true) => handle.stop_immediately(),
+                _ => handle.stop_gracefully(),
+            }
         }
     })?;
     server.wait()?;

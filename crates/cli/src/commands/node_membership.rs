@@ -1,4 +1,4 @@
-//! `vatline node add` and `vatline node drain`.
+//! `vatline node add`, `drain` and `set-address`.
 
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,9 @@ use vatline_model::{
     },
 };
 use vatline_server::{
-    ClusterDirectory, KNOWN_MEMBERS_FILE, NodePlan, check_listen_address, config::ArchiveConfig, write_known_members,
+    ClusterDirectory, KNOWN_MEMBERS_FILE, NodePlan, check_listen_address,
+    config::{Address, ArchiveConfig},
+    write_known_members,
 };
 
 use crate::{
@@ -37,6 +39,8 @@ pub enum Command {
     Add(AddArguments),
     /// Move all replicas off a node, and remove it from the cluster.
     Drain(DrainArguments),
+    /// Write another address into the files of a node. It takes effect when the node starts with them.
+    SetAddress(SetAddressArguments),
 }
 
 #[derive(clap::Args)]
@@ -68,11 +72,36 @@ pub struct DrainArguments {
     cluster: ClusterOptions,
 }
 
+#[derive(clap::Args)]
+pub struct SetAddressArguments {
+    #[arg(value_name = "ID")]
+    node: u32,
+    /// The address for nodes and clients; HTTP takes the next port.
+    #[arg(value_name = "HOST:PORT")]
+    address: Address,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Add(arguments) => add_node(arguments).await,
         Command::Drain(arguments) => drain_node(arguments).await,
+        Command::SetAddress(arguments) => set_address(arguments),
     }
+}
+
+fn set_address(SetAddressArguments { node, address, cluster }: SetAddressArguments) -> anyhow::Result<()> {
+    let (directory, node) = (ClusterDirectory::open(&cluster.directory)?, NodeId(node));
+    let plan = NodePlan::new(node, address.host(), address.port().into(), "")?;
+    directory.set_node_address(&plan)?;
+    let node_directory = directory.get_node_directory(node);
+    if cluster.is_json {
+        return print_json(
+            &json!({"id": node, "address": address, "http_address": plan.http_address, "directory": node_directory}),
+        );
+    }
+    print_line(format!("Stop node {node}, and start it at {address} with the files in {}.", node_directory.display()))
 }
 
 async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {

@@ -11,7 +11,11 @@ use crate::{
 
 /// Returns a cluster that checkpoints often, and the directory of its archive, whose parent is `archive`.
 fn start_archiving_cluster(node_count: u16, settings: &str) -> (TestCluster, PathBuf) {
-    let cluster = TestCluster::start(node_count);
+    configure_archive(TestCluster::start(node_count), node_count, settings)
+}
+
+/// Gives the first `node_count` nodes an `[archive]` section.
+fn configure_archive(cluster: TestCluster, node_count: u16, settings: &str) -> (TestCluster, PathBuf) {
     cluster.run(&["cluster", "stop"]);
     for node in 1..=node_count {
         let path = cluster.path.join(format!("nodes/{node}/node.toml"));
@@ -162,4 +166,27 @@ fn an_added_node_archives_after_the_configured_node_has_left() {
     cluster.run(&["call", &account, "credit", "1"]);
     let read_archive = ["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()];
     wait_until(|| cluster.run(&read_archive).lines().count() == 2);
+}
+
+#[test]
+fn a_node_without_the_section_archives_while_another_has_it() {
+    let cluster = TestCluster::start(2);
+    let [first_path, second_path] = [1, 2].map(|node| cluster.path.join(format!("nodes/{node}/node.toml")));
+    let first_config = fs::read_to_string(&first_path).unwrap();
+    fs::write(&second_path, fs::read_to_string(&second_path).unwrap() + "[storage]\ncheckpoint_interval = '100ms'")
+        .unwrap();
+    let (cluster, archive_path) = configure_archive(cluster, 1, "upload_interval = '100ms'");
+    let (account, timeline) = open_account(&cluster);
+    cluster.run(&["timeline", "move", &timeline, "--to", "2"]);
+    let has_archive =
+        || cluster.send_http(2, "GET", "/metrics", b"").unwrap().1.contains("vatline_archive_spooled_bytes");
+    wait_until(has_archive);
+    cluster.run(&["call", &account, "credit", "1"]);
+    let read_archive = ["timeline", "turns", &timeline, "--from", "2", "--archive", archive_path.to_str().unwrap()];
+    wait_until(|| String::from_utf8_lossy(&cluster.try_run(&read_archive).stdout).contains("credit"));
+
+    fs::write(first_path, first_config).unwrap();
+    cluster.run(&["cluster", "stop", "--node", "1"]);
+    cluster.run(&["cluster", "start"]);
+    wait_until(|| !has_archive());
 }

@@ -35,7 +35,7 @@ fn stop_and_rename(cluster: &TestCluster, nodes: &[u64], old_name: &str, new_nam
 fn assert_loss_is_reported(cluster: &TestCluster, account: &str) {
     for _ in 0..2 {
         cluster.assert_failure(&["cluster", "start"], REMEDY);
-        assert!(!cluster.try_run(&["outcome", account, "payment", "--timeout", "1s"]).status.success());
+        cluster.assert_failure(&["outcome", account, "payment"], "timeline_unavailable");
         cluster.run(&["cluster", "stop"]);
     }
 }

@@ -188,3 +188,11 @@ fn a_failed_write_stops_only_that_node_and_loses_nothing() {
     cluster.run(&["cluster", "start"]);
     assert_eq!(cluster.run(&["query", &account, "getBalance"]), deposit_count.to_string());
 }
+
+#[test]
+fn a_node_survives_sighup() {
+    let cluster = TestCluster::start(1);
+    cluster.signal_node(1, Signal::HUP);
+    wait_until(|| cluster.read_node_log(1).contains("ignoring SIGHUP"));
+    assert_eq!(cluster.send_http(1, "GET", "/ready", b"").unwrap().0, 200);
+}

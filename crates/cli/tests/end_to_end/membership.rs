@@ -1,7 +1,8 @@
-//! `timeline move`, `node add` and `node drain`.
+//! `timeline move`, `node add`, `node drain` and `node set-address`.
 
 use rustix::process::Signal;
 use serde_json::json;
+use vatline_client::{Client, ClientConfig, parse_token};
 
 use crate::harness::{TestCluster, reserve_ports, wait_until};
 
@@ -60,4 +61,72 @@ fn a_cluster_grows_from_one_node_and_outlives_its_founder() {
     assert_eq!(status["nodes"].as_array().unwrap().iter().map(|node| &node["id"]).collect::<Vec<_>>(), [2, 3, 4]);
     assert_eq!(cluster.run(&["query", &account, "getBalance"]), "70");
     assert_eq!(cluster.run(&["query", &cluster.open_account(5), "getBalance"]), "5");
+}
+
+/// Waits until every node lists the addresses of `client.json`, and then commits through each.
+fn assert_addresses_are_used(cluster: &TestCluster, account: &str) {
+    let seeds = ClientConfig::load(&cluster.path).unwrap().seeds;
+    wait_until(|| {
+        let status = cluster.run_json(&["status"]);
+        seeds.iter().zip(status["nodes"].as_array().unwrap()).all(|(seed, node)| node["client_address"] == seed.address)
+    });
+    for seed in seeds {
+        let (status, body) = cluster.call(seed.id.0.into(), account, "deposit", json!([1]));
+        assert_eq!(status, 200, "{body}");
+    }
+}
+
+#[test]
+fn one_node_and_then_all_nodes_change_their_addresses() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    assert_eq!([(); 2].map(|()| add_node(&cluster)), [2, 3]);
+    let used_address = cluster.read_node(2)["http_address"].as_str().unwrap().to_owned();
+    cluster.assert_failure(&["node", "set-address", "1", &used_address], "belongs to another node");
+    cluster.assert_failure(&["node", "set-address", "9", "127.0.0.1:1"], "has no node_id=9");
+    for nodes in [&["1"][..], &["1", "2", "3"]] {
+        for node in nodes {
+            cluster.run(&["cluster", "stop", "--node", node]);
+            cluster.run(&["node", "set-address", node, &format!("127.0.0.1:{}", reserve_ports(2))]);
+        }
+        cluster.run(&["cluster", "start"]);
+        assert_addresses_are_used(&cluster, &account);
+    }
+    assert_eq!(cluster.run(&["query", &account, "getBalance"]), "76");
+}
+
+#[test]
+fn addresses_that_are_edited_in_the_files_take_effect_even_with_an_empty_disk() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    wait_for_full_replication(&cluster);
+    cluster.run(&["cluster", "stop"]);
+    for seed in ClientConfig::load(&cluster.path).unwrap().seeds {
+        let address = format!("127.0.0.1:{}", reserve_ports(1));
+        for name in ["client.json", "nodes/1/node.toml", "nodes/2/node.toml", "nodes/3/node.toml"] {
+            let path = cluster.path.join(name);
+            std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(&seed.address, &address)).unwrap();
+        }
+    }
+    std::fs::remove_dir_all(cluster.path.join("nodes/1/data")).unwrap();
+    cluster.run(&["cluster", "start"]);
+    wait_for_full_replication(&cluster);
+    assert_addresses_are_used(&cluster, &account);
+}
+
+#[test]
+fn an_idle_client_outlives_all_nodes_that_it_has_used() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let account = parse_token(&cluster.open_account(70)).unwrap();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let client = Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap();
+    let balance = runtime.block_on(client.query(account, "getBalance", &[])).unwrap();
+    for node in ["1", "2"] {
+        add_node(&cluster);
+        cluster.run(&["node", "drain", node]);
+    }
+    assert_eq!(runtime.block_on(client.query(account, "getBalance", &[])), Ok(balance));
 }

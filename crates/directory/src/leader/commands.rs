@@ -19,6 +19,7 @@ use crate::{
         find_domain_violation, limit_replica_count, plan_moves,
     },
     pool::MAX_GRANT_SIZE,
+    profile::write_profile,
 };
 
 /// Every node keeps 8 bytes per timeline in memory, and each timeline costs its hosts a few kilobytes.
@@ -72,6 +73,7 @@ impl Leader {
                     plan_moves(&mut self.map, Balancing::Level);
                 }
             }
+            Command::SetProfile(profile) => write_profile(&mut self.map, sender, profile),
             Command::AddNode(member) => return self.add_node(member),
             Command::DrainNode(node) => return self.drain_node(context, node),
             Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, &suspects),

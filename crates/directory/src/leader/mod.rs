@@ -60,7 +60,8 @@ impl Leader {
     /// Reads the directory's rows. The first leader finds none, and writes the founding map from its cache.
     pub fn load(context: &mut Context, timelines: &mut impl Timelines) -> Self {
         let rows = scan_prefix(timelines, RECORD_KEY_PREFIX);
-        let mut map = context.map.clone();
+        // The cache of an empty disk starts from the configuration, in which addresses may have been edited.
+        let mut map = if rows.is_empty() { context.map.clone() } else { ClusterMap::default() };
         let records = rows.iter().map(|(_, row)| bytes::Bytes::copy_from_slice(row.get_value().unwrap_or_default()));
         if let Err(error) = map.apply_records(records) {
             panic!("cannot read the rows of the directory timeline: {error}");
@@ -70,7 +71,7 @@ impl Leader {
                 timelines.write_row(TimelineId::DIRECTORY, key.encode(), Row::from_value(&record));
             }
             disks::expect_first_disks(&map, timelines);
-            // The founders are waiting to register their disks.
+            // The founders are waiting to register their disks and profiles.
             map.get_nodes().into_iter().for_each(|node| context.send(node, Body::Ping));
             Spares::found(&map)
         } else {

@@ -42,6 +42,8 @@ pub struct ClusterMap {
     deploy: Option<Deploy>,
     /// The nodes that are reserved for the leadership of one hot timeline.
     dedications: BTreeMap<NodeId, TimelineId>,
+    /// See [`crate::NodeProfile::archive`].
+    archives: BTreeMap<NodeId, String>,
     /// Records that were edited since the last [`Self::seal_edits`].
     edited_records: BTreeSet<RecordKey>,
 }
@@ -141,6 +143,16 @@ impl ClusterMap {
         self.dedications.extend(timeline.map(|timeline| (node, timeline)));
     }
 
+    pub fn archives(&self) -> &BTreeMap<NodeId, String> {
+        &self.archives
+    }
+
+    pub fn set_archive(&mut self, node: NodeId, archive: Option<String>) {
+        self.edited_records.insert(RecordKey::Archives);
+        self.archives.remove(&node);
+        self.archives.extend(archive.map(|archive| (node, archive)));
+    }
+
     pub fn set_member(&mut self, membership: Membership) {
         self.edited_records.insert(RecordKey::Members(membership.member.id.0 / MEMBERS_PER_PAGE));
         self.members.insert(membership.member.id, membership);
@@ -228,6 +240,7 @@ impl ClusterMap {
                 Record::Copysets(copysets) => self.copysets = copysets,
                 Record::Deploy(deploy) => self.deploy = Some(deploy),
                 Record::Dedications(dedications) => self.dedications = dedications,
+                Record::Archives(archives) => self.archives = archives,
                 Record::Timelines { page, assignments } => {
                     for (timeline, assignment) in (page * TIMELINES_PER_PAGE..).map(TimelineId).zip(assignments) {
                         if self.get_assignment(timeline) != Some(&assignment) {
@@ -282,6 +295,7 @@ impl ClusterMap {
             }
             RecordKey::Deploy => Record::Deploy(self.deploy.clone().expect("a deploy record implies a deploy")),
             RecordKey::Dedications => Record::Dedications(self.dedications.clone()),
+            RecordKey::Archives => Record::Archives(self.archives.clone()),
         };
         record.encode(self.record_versions[&key])
     }

@@ -40,6 +40,7 @@ pub enum Record {
     Timelines { page: u32, assignments: Vec<Assignment> },
     Deploy(Deploy),
     Dedications(BTreeMap<NodeId, TimelineId>),
+    Archives(BTreeMap<NodeId, String>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +50,7 @@ pub enum RecordKey {
     Timelines(u32),
     Deploy,
     Dedications,
+    Archives,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +80,7 @@ impl RecordKey {
             Self::Timelines(page) => (2, page),
             Self::Deploy => (3, 0),
             Self::Dedications => (4, 0),
+            Self::Archives => (5, 0),
         };
         Key::from(&[RECORD_KEY_PREFIX, kind][..]).with_suffix(&page.to_be_bytes())
     }
@@ -91,6 +94,7 @@ impl Record {
             Self::Timelines { page, .. } => RecordKey::Timelines(page),
             Self::Deploy(_) => RecordKey::Deploy,
             Self::Dedications(_) => RecordKey::Dedications,
+            Self::Archives(_) => RecordKey::Archives,
         }
     }
 

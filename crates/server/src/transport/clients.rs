@@ -3,9 +3,10 @@
 use std::time::Instant;
 
 use vatline_model::{
-    ConnectionId, ErrorCode, Failure,
+    ConnectionId, ErrorCode, Failure, NodeId,
     client::{
-        Hello, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, Request, Response, ResponseBody, Welcome,
+        Hello, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, NOTIFICATION_REQUEST_ID, PROTOCOL_VERSION, Request, Response,
+        ResponseBody, Topology, Welcome,
     },
 };
 
@@ -40,6 +41,19 @@ impl Transport {
             self.close_connection(id, &StreamError::Protocol(message));
         } else {
             self.queue_write(id);
+        }
+    }
+
+    /// Tells every client of the `nodes` that have joined or moved.
+    pub fn send_new_addresses(&mut self, nodes: Vec<(NodeId, String)>) {
+        if nodes.is_empty() {
+            return;
+        }
+        let body = ResponseBody::Topology(Topology { nodes, ..Topology::default() });
+        let response = Response { request_id: NOTIFICATION_REQUEST_ID, body };
+        let clients = self.connections.iter().filter(|(_, connection)| matches!(connection.role, Role::Client { .. }));
+        for id in clients.map(|(_, connection)| connection.id).collect::<Vec<_>>() {
+            self.send_response(id, &response);
         }
     }
 

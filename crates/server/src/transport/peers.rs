@@ -51,6 +51,11 @@ struct PeerHello {
 struct Peer {
     /// `host:port`. `None` for a node that connected before the directory named it.
     address: Option<String>,
+    /// `address`, and the others at which the node may be.
+    candidate_addresses: Vec<String>,
+    candidate_index: usize,
+    /// The dials that have failed since `address` was selected.
+    address_failure_count: usize,
     socket_addresses: Vec<SocketAddr>,
     /// `None` if the address is a literal, or has not been resolved.
     resolved_at: Option<Instant>,
@@ -86,6 +91,9 @@ impl PeerTable {
     fn get_or_insert(&mut self, node: NodeId, now: Instant) -> &mut Peer {
         self.peers.entry(node).or_insert_with(|| Peer {
             address: None,
+            candidate_addresses: Vec::new(),
+            candidate_index: 0,
+            address_failure_count: 0,
             socket_addresses: Vec::new(),
             resolved_at: None,
             is_resolving: false,
@@ -105,6 +113,12 @@ impl PeerTable {
 }
 
 impl Peer {
+    fn select_address(&mut self, candidate_index: usize) {
+        self.address = self.candidate_addresses.get(candidate_index).cloned();
+        self.socket_addresses = self.address.iter().filter_map(|address| address.parse().ok()).collect();
+        (self.candidate_index, self.address_failure_count, self.resolved_at) = (candidate_index, 0, None);
+    }
+
     fn can_dial(&self, now: Instant) -> bool {
         self.active.is_none()
             && self.dialing.is_none()
@@ -125,18 +139,20 @@ fn is_warming_side(node: NodeId, peer: NodeId) -> bool {
 }
 
 impl Transport {
-    /// Replaces the addresses of the other nodes. A node that is not listed is no longer dialed.
+    /// Replaces the addresses of the other nodes. A node that is not listed is no longer dialed, and one that is listed
+    /// more than once is dialed at each address in turn.
     pub fn set_peers<'a>(&mut self, addresses: impl IntoIterator<Item = (NodeId, &'a str)>) {
-        let addresses: FxHashMap<_, _> = addresses.into_iter().filter(|&(node, _)| node != self.node).collect();
-        for &node in addresses.keys() {
+        let mut candidates_by_node = FxHashMap::<NodeId, Vec<String>>::default();
+        for (node, address) in addresses.into_iter().filter(|&(node, _)| node != self.node) {
             self.peers.get_or_insert(node, self.now);
+            let candidates = candidates_by_node.entry(node).or_default();
+            candidates.extend(candidates.iter().all(|listed| listed != address).then(|| address.to_owned()));
         }
         for (node, peer) in &mut self.peers.peers {
-            let address = addresses.get(node).copied();
-            if peer.address.as_deref() != address {
-                peer.address = address.map(str::to_owned);
-                peer.socket_addresses = address.and_then(|address| address.parse().ok()).into_iter().collect();
-                peer.resolved_at = None;
+            let candidates = candidates_by_node.remove(node).unwrap_or_default();
+            if peer.candidate_addresses != candidates {
+                peer.candidate_addresses = candidates;
+                peer.select_address(0);
             }
         }
     }
@@ -312,7 +328,10 @@ impl Transport {
             let (address, failure_count) = (peer.address.as_deref(), peer.failure_count);
             tracing::info!(peer = %node, address, failure_count, %error, "cannot connect to a peer");
         }
-        if !peer.socket_addresses.is_empty() {
+        peer.address_failure_count += 1;
+        if peer.candidate_addresses.len() > 1 && peer.address_failure_count >= peer.socket_addresses.len() {
+            peer.select_address((peer.candidate_index + 1) % peer.candidate_addresses.len());
+        } else if !peer.socket_addresses.is_empty() {
             peer.socket_addresses.rotate_left(1);
         }
         self.schedule_redial(node, error);

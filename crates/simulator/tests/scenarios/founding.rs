@@ -20,7 +20,13 @@ fn replace_disk(simulation: &mut Simulation, node: NodeId, data_directory: DataD
 }
 
 /// Commits to `timeline`, and runs `nodes` on a series of empty disks before their own return.
-fn lose_disks(simulation: &mut Simulation, timeline: TimelineId, nodes: &[NodeId], has_permit: bool, rng: &mut SmallRng) -> TestResult {
+fn lose_disks(
+    simulation: &mut Simulation,
+    timeline: TimelineId,
+    nodes: &[NodeId],
+    has_permit: bool,
+    rng: &mut SmallRng,
+) -> TestResult {
     let (_, task) = simulation.submit_call(timeline, vec![append(timeline, 0)]);
     expect_commit(simulation, task)?;
     let mut disks = Vec::new();
@@ -41,6 +47,11 @@ fn lose_disks(simulation: &mut Simulation, timeline: TimelineId, nodes: &[NodeId
     }
     simulation.run_for(TIMEOUT)?;
     assert_eq!(simulation.clients.get_task(task).result, None, "nodes={nodes:?}");
+    // An empty cluster has no code, so it would not have answered the call either.
+    if nodes.len() == simulation.cluster.list_nodes().count() {
+        let reports = nodes.iter().map(|&node| simulation.cluster.get_report(node).unwrap());
+        assert_eq!(reports.map(|report| report.replication.replica_count).max(), Some(0));
+    }
 
     nodes.iter().zip(disks).for_each(|(&node, disk)| drop(replace_disk(simulation, node, disk)));
     simulation.verify()?;

@@ -12,6 +12,7 @@ mod commit;
 mod contention;
 mod deploys;
 mod disks;
+mod founding;
 mod group_commit;
 mod link_recovery;
 mod linking;

@@ -1,0 +1,153 @@
+//! The credentials and timeouts of requests to S3.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use object_store::{
+    ClientOptions, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AmazonS3ConfigKey::*},
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    },
+};
+
+/// How long a failing request is repeated.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the server may be silent when it owes bytes.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The progress of an upload is not observable, so it gets the time that it takes at this rate.
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 16 << 10;
+/// In the library's order of precedence. The first key selects a source, which needs all of its keys.
+const CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 5] = [
+    &[AccessKeyId, SecretAccessKey],
+    &[WebIdentityTokenFile, RoleArn],
+    &[ContainerCredentialsRelativeUri],
+    &[ContainerCredentialsFullUri, ContainerAuthorizationTokenFile],
+    &[MetadataEndpoint],
+];
+
+/// Does no I/O.
+pub fn build_store(builder: AmazonS3Builder, idle_timeout: Duration) -> Result<AmazonS3> {
+    check_credentials(&builder)?;
+    // An error means that the process has a provider already.
+    #[allow(deprecated, reason = "the rest of the process uses ring too")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let builder = builder.with_retry(RetryConfig { retry_timeout: RETRY_TIMEOUT, ..Default::default() });
+    Ok(builder.with_http_connector(Connector { idle_timeout }).build()?)
+}
+
+/// The library skips an incomplete source, and ends at the instance metadata service, whose role nobody has chosen.
+fn check_credentials(builder: &AmazonS3Builder) -> Result<()> {
+    let source = CREDENTIAL_SOURCES.into_iter().find(|keys| builder.get_config_value(&keys[0]).is_some()).context(
+        "it needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_METADATA_ENDPOINT to use an \
+         instance's role",
+    )?;
+    for key in source {
+        ensure!(
+            builder.get_config_value(key).is_some_and(|value| !value.is_empty()),
+            "the credentials that {} selects are incomplete: {} is missing or empty",
+            source[0].as_ref().to_uppercase(),
+            key.as_ref().to_uppercase()
+        );
+    }
+    Ok(())
+}
+
+/// Replaces the library's limit of 30 s per request, which a large object on a slow link exceeds at every attempt.
+#[derive(Debug)]
+struct Connector {
+    idle_timeout: Duration,
+}
+
+#[derive(Debug)]
+struct Service {
+    idle_timeout: Duration,
+    download_client: HttpClient,
+    /// It has no read timeout, which would run while the request is still being sent.
+    upload_client: HttpClient,
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let (connector, options) = (ReqwestConnector::default(), options.clone().with_timeout_disabled());
+        Ok(HttpClient::new(Service {
+            idle_timeout: self.idle_timeout,
+            upload_client: connector.connect(&options)?,
+            download_client: connector.connect(&options.with_read_timeout(self.idle_timeout))?,
+        }))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Service {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let byte_count = request.body().content_length() as u64;
+        if byte_count == 0 {
+            return self.download_client.execute(request).await;
+        }
+        let upload = async {
+            let (head, body) = self.upload_client.execute(request).await?.into_parts();
+            Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        };
+        let timeout = self.idle_timeout + Duration::from_secs(byte_count / MIN_UPLOAD_BYTES_PER_SECOND);
+        tokio::time::timeout(timeout, upload).await.map_err(|error| HttpError::new(HttpErrorKind::Timeout, error))?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Read, Write},
+        net::TcpListener,
+        thread,
+    };
+
+    use object_store::ObjectStoreExt;
+
+    use super::*;
+
+    #[test]
+    fn incomplete_credentials_name_the_missing_variable() {
+        for (keys, expected) in [
+            (&[][..], "needs credentials"),
+            (&[RoleArn], "needs credentials"),
+            (&[AccessKeyId], "AWS_SECRET_ACCESS_KEY is missing"),
+            (&[WebIdentityTokenFile, MetadataEndpoint], "AWS_ROLE_ARN is missing"),
+            (&[ContainerCredentialsFullUri], "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE is missing"),
+        ] {
+            let message = check_keys(keys, "value").unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+        for keys in CREDENTIAL_SOURCES {
+            assert!(check_keys(keys, "value").is_ok() && check_keys(keys, "").is_err(), "{keys:?}");
+        }
+    }
+
+    fn check_keys(keys: &[AmazonS3ConfigKey], value: &str) -> Result<()> {
+        check_credentials(&keys.iter().fold(AmazonS3Builder::new(), |builder, key| builder.with_config(*key, value)))
+    }
+
+    #[tokio::test]
+    async fn upload_that_outlasts_the_timeouts_succeeds_at_its_first_attempt() {
+        let (timeout, step_count, step_bytes) = (Duration::from_millis(50), 4, 1 << 20);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout(timeout))
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_bucket_name("bucket")
+            .with_access_key_id("mock")
+            .with_secret_access_key("mock");
+        let server = thread::spawn(move || {
+            let mut stream = BufReader::new(listener.accept().unwrap().0);
+            stream.by_ref().lines().map(Result::unwrap).find(String::is_empty);
+            for _ in 0..step_count {
+                thread::sleep(timeout);
+                stream.read_exact(&mut vec![0; step_bytes]).unwrap();
+            }
+            stream.get_mut().write_all(b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n").unwrap();
+        });
+        let store = build_store(builder, timeout).unwrap();
+        store.put(&"object".into(), vec![7; step_count * step_bytes].into()).await.unwrap();
+        server.join().unwrap();
+    }
+}

@@ -1,0 +1,62 @@
+//! Copies into the map what only this node's configuration can say.
+//!
+//! The profile is announced once per start, because the founding map of an empty disk may differ from the cluster's, and
+//! again whenever the map contradicts it, because a late announcement of an earlier process can overwrite it.
+
+use serde::{Deserialize, Serialize};
+use vatline_model::{NodeId, admin::directory::MemberState};
+
+use crate::{
+    context::Context,
+    exchanges::{CALL_TIMEOUT, Exchanges},
+    map::ClusterMap,
+    message::{Command, ExchangeId},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeProfile {
+    /// `host:port` for peers and binary clients.
+    pub address: String,
+    /// The node's own settings of the turn archive, which only the server interprets.
+    pub archive: Option<String>,
+}
+
+/// Returns `None` for a node that is not a member.
+fn read_profile(map: &ClusterMap, node: NodeId) -> Option<NodeProfile> {
+    let membership = map.get_member(node).filter(|membership| membership.state != MemberState::Removed)?;
+    Some(NodeProfile { address: membership.member.peer_address.clone(), archive: map.archives().get(&node).cloned() })
+}
+
+/// Edits the leader's `map`. Another member may still be listed at the address, since two nodes can swap theirs.
+pub fn write_profile(map: &mut ClusterMap, node: NodeId, NodeProfile { address, archive }: NodeProfile) {
+    let Some(stored) = read_profile(map, node) else { return };
+    if stored.address != address {
+        tracing::info!(%node, old_address = stored.address, address, "a node has changed its address");
+        let mut membership = map.get_member(node).expect("the node has a profile").clone();
+        (membership.member.peer_address, membership.member.client_address) = (address.clone(), address);
+        map.set_member(membership);
+    }
+    if stored.archive != archive {
+        map.set_archive(node, archive);
+    }
+}
+
+pub struct ProfileAnnouncer {
+    profile: NodeProfile,
+    is_confirmed: bool,
+    call: Option<ExchangeId>,
+}
+
+impl ProfileAnnouncer {
+    pub fn new(profile: NodeProfile) -> Self {
+        Self { profile, is_confirmed: false, call: None }
+    }
+
+    pub fn tick(&mut self, context: &Context, exchanges: &mut Exchanges) {
+        self.is_confirmed |= exchanges.poll_call(context, &mut self.call).is_some_and(|result| result.is_ok());
+        let is_due = |stored| !self.is_confirmed || stored != self.profile;
+        if self.call.is_none() && read_profile(&context.map, context.node_id).is_some_and(is_due) {
+            self.call = Some(exchanges.start_call(context, Command::SetProfile(self.profile.clone()), CALL_TIMEOUT));
+        }
+    }
+}
