@@ -56,7 +56,16 @@ fn create_schema() -> Schema {
         (FieldOrigin::Initializer, Content::Value(any())),
         (FieldOrigin::Constructor, Content::Counter { min: Bound::Absent, max: Bound::Constant(9.0) }),
         (FieldOrigin::None, Content::Counter { min: Bound::Computed, max: Bound::Unknown }),
-        (FieldOrigin::None, Content::Map { key: ValueType(vec![Guard::String]), value: any() }),
+        (
+            FieldOrigin::None,
+            Content::Map {
+                key: ValueType {
+                    guards: vec![Guard::Number],
+                    enum_members: [("State.Sold".into(), Guard::NumberLiteral(1.0))].into(),
+                },
+                value: any(),
+            },
+        ),
         (FieldOrigin::None, Content::List(any())),
     ];
     let fields = Vec::from(fields.map(|(origin, content)| FieldShape { name: "#Root.total".into(), origin, content }));

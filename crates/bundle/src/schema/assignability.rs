@@ -15,14 +15,14 @@ const MAX_DEPTH: usize = 200;
 
 /// Returns whether `expected` describes every value of `stored`. Only `classes` can have objects.
 pub(super) fn can_read_field(stored: &FieldShape, expected: &FieldShape, classes: &[ClassId]) -> bool {
-    let compare = |stored, expected| Comparison::new(stored, expected, classes);
-    let is_assignable = |stored, expected| compare(stored, expected).is_assignable(ValueType::ROOT, ValueType::ROOT);
+    let is_assignable =
+        |stored, expected| is_assignable((stored, ValueType::ROOT), (expected, ValueType::ROOT), classes);
     match (&stored.content, &expected.content) {
         (Content::Value(stored_type), Content::Value(expected_type)) => {
             // Without an initializer `undefined` is not stored, so a new initializer replaces it.
             let is_initialized =
                 stored.origin != FieldOrigin::Initializer && expected.origin == FieldOrigin::Initializer;
-            let mut comparison = compare(stored_type, expected_type);
+            let mut comparison = Comparison::new(stored_type, expected_type, classes);
             stored_type.iter_members(ValueType::ROOT).all(|(id, guard)| {
                 (is_initialized && *guard == Guard::Undefined) || comparison.is_assignable(id, ValueType::ROOT)
             })
@@ -44,9 +44,25 @@ pub(super) fn can_read_field(stored: &FieldShape, expected: &FieldShape, classes
     }
 }
 
+pub(super) fn is_assignable(
+    stored: (&ValueType, GuardId),
+    expected: (&ValueType, GuardId),
+    classes: &[ClassId],
+) -> bool {
+    Comparison::new(stored.0, expected.0, classes).is_assignable(stored.1, expected.1)
+}
+
+/// Returns the name of an enum member that has different values in the two types.
+pub(super) fn find_changed_enum_member<'a>(stored: &'a Content, expected: &Content) -> Option<&'a str> {
+    stored.list_types().into_iter().zip(expected.list_types()).find_map(|(stored, expected)| {
+        let mut members = stored.enum_members.iter();
+        members.find_map(|(name, value)| (expected.enum_members.get(name)? != value).then_some(name.as_str()))
+    })
+}
+
 impl ValueType {
     fn get_guard(&self, id: GuardId) -> &Guard {
-        &self.0[id.0 as usize]
+        &self.guards[id.0 as usize]
     }
 
     /// Iterates over the members of a union, or else over the guard itself.

@@ -6,7 +6,8 @@ use vatline_model::ClassId;
 
 use super::{
     Bound, ClassHistory, Content, FieldOrigin, FieldShape, Generation, Migration, Shape, ValueType,
-    assignability::can_read_field, format_field_name,
+    assignability::{can_read_field, find_changed_enum_member},
+    format_field_name,
 };
 use crate::describe_guard;
 
@@ -163,6 +164,10 @@ impl Comparison<'_> {
         let declared_fields = self.stored.shapes.iter().flat_map(|shape| &shape.fields);
         for stored in declared_fields.chain(&self.stored.undeclared_fields) {
             let Some(field) = shape.get_field(&stored.name) else { continue };
+            if let Some(member) = find_changed_enum_member(&stored.content, &field.content) {
+                self.require_conversion(field, format!("stores {member}, whose value changes"), "convert it");
+                continue;
+            }
             // After a rollback these objects do not migrate again, so the newer code must read what the older one writes.
             if can_read_field(stored, field, classes)
                 && (!self.stored.is_ahead_of(target) || can_read_field(field, stored, classes))
@@ -188,7 +193,7 @@ impl Comparison<'_> {
             if !removed_names.is_empty() && !is_migrated {
                 let problem =
                     format!("the deploy removes {removed_names} and adds {name}, which loses a renamed value");
-                self.require_migration(problem, "copy or delete the removed field");
+                self.require_migration(problem, "assign the new field or delete the removed one");
             } else if field.origin == FieldOrigin::Constructor {
                 let problem = "is new and has no initializer, so it is undefined in stored objects";
                 self.require_conversion(field, problem.into(), "assign it");
@@ -207,7 +212,7 @@ impl Comparison<'_> {
 
 impl fmt::Display for ValueType {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(&describe_guard(&self.0, Self::ROOT))
+        formatter.write_str(&describe_guard(&self.guards, Self::ROOT))
     }
 }
 

@@ -87,7 +87,7 @@ fn derive_content(source: &str) -> Content {
         },
     };
     Content::Value(literal.map_or_else(ValueType::new_unknown, |literal| {
-        ValueType(vec![Guard::Union(vec![GuardId(1), GuardId(2)]), literal, Guard::Any])
+        ValueType::new(vec![Guard::Union(vec![GuardId(1), GuardId(2)]), literal, Guard::Any])
     }))
 }
 

@@ -8,6 +8,7 @@ mod assignability;
 mod comparison;
 pub(crate) mod format_1;
 mod history;
+mod messages;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,9 +72,13 @@ pub enum Bound {
     Unknown,
 }
 
-/// A table of guards that refer only to each other. The first one is the type.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ValueType(pub Vec<Guard>);
+pub struct ValueType {
+    /// They refer only to each other. The first one is the type.
+    pub guards: Vec<Guard>,
+    /// The literal of each member of the enums in the type, by a name such as `Status.Sold`.
+    pub enum_members: BTreeMap<String, Guard>,
+}
 
 /// What the source of a `migrate` method shows, including the methods, functions and constants that it uses.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,22 +112,36 @@ impl Bound {
 impl ValueType {
     pub const ROOT: GuardId = GuardId(0);
 
+    pub fn new(guards: Vec<Guard>) -> Self {
+        Self { guards, enum_members: BTreeMap::new() }
+    }
+
     pub fn new_unknown() -> Self {
-        Self(vec![Guard::Any])
+        Self::new(vec![Guard::Any])
     }
 
     fn has_valid_indexes(&self) -> bool {
-        self.0.iter().flat_map(Guard::list_children).chain([Self::ROOT]).all(|id| (id.0 as usize) < self.0.len())
+        self.guards
+            .iter()
+            .flat_map(Guard::list_children)
+            .chain([Self::ROOT])
+            .all(|id| (id.0 as usize) < self.guards.len())
+    }
+}
+
+impl Content {
+    fn list_types(&self) -> Vec<&ValueType> {
+        match self {
+            Self::Value(value) | Self::List(value) => vec![value],
+            Self::Map { key, value } => vec![key, value],
+            Self::Counter { .. } => Vec::new(),
+        }
     }
 }
 
 impl Declaration {
     pub(crate) fn has_valid_indexes(&self) -> bool {
-        self.fields.iter().all(|field| match &field.content {
-            Content::Value(value) | Content::List(value) => value.has_valid_indexes(),
-            Content::Map { key, value } => key.has_valid_indexes() && value.has_valid_indexes(),
-            Content::Counter { .. } => true,
-        })
+        self.fields.iter().flat_map(|field| field.content.list_types()).all(ValueType::has_valid_indexes)
     }
 }
 

@@ -34,6 +34,11 @@ pub enum PlanError {
     LoweredVersion { class_name: String, deployed_version: u32, version: u32 },
     #[error("the bundle of format 1 calls `super.migrate`, which would run twice; deploy with the cluster's release")]
     RepeatedMigration,
+    #[error(
+        "the deploy moves the parameter {parameter} of {method}, so a pending message or timer would pass its value to \
+         another one; keep the order, or add a method with the new order"
+    )]
+    MovedParameter { method: String, parameter: String },
 }
 
 /// A class of an application.
@@ -63,6 +68,9 @@ impl DeployPlan {
         };
         if bundle.as_ref().is_some_and(|bundle| super::format_1::repeats_migration(&application.bundle, bundle)) {
             return Err(PlanError::RepeatedMigration);
+        }
+        if let (Some(deployed), Some(bundle)) = (&deployed_bundle, &bundle) {
+            super::messages::check_parameter_order(deployed, bundle)?;
         }
         let mut histories = deployed.map_or_else(Vec::new, |deployed| read_histories(deployed, deployed_bundle));
         let classes = list_classes(application, bundle.as_ref());

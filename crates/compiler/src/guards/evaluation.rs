@@ -239,6 +239,7 @@ impl<'a> GuardBuilder<'a, '_> {
                 }
                 None => Guard::Number,
             };
+            self.enum_members.insert(format!("{}.{name}", declaration.id.name), guard.clone());
             (name.to_string(), self.add_guard(guard))
         });
         members.collect()

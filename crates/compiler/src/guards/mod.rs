@@ -82,6 +82,8 @@ pub(crate) struct GuardBuilder<'a, 'b> {
     /// The slots that the bundle contains, in its order, and the bundle's id of each.
     exported_slots: Vec<GuardId>,
     exported_ids: BTreeMap<GuardId, GuardId>,
+    /// The members of the enums that have been evaluated, by their qualified names.
+    enum_members: BTreeMap<String, Guard>,
 }
 
 impl<'a, 'b> GuardBuilder<'a, 'b> {
@@ -95,6 +97,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             evaluation_depth: 0,
             exported_slots: Vec::new(),
             exported_ids: BTreeMap::new(),
+            enum_members: BTreeMap::new(),
         }
     }
 
@@ -146,7 +149,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
     }
 
     /// Returns the guards that the described methods use, with unions flattened.
-    pub fn finish(mut self) -> Vec<Guard> {
+    pub fn finish(&mut self) -> Vec<Guard> {
         let mut guards = Vec::new();
         while let Some(&slot) = self.exported_slots.get(guards.len()) {
             let members = self.list_members(slot).expect("no slot is being evaluated");

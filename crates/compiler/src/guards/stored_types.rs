@@ -35,7 +35,7 @@ pub(crate) fn describe_stored_type<'a>(
         guard = builder.make_optional(guard);
     }
     builder.export_slot(guard);
-    ValueType(builder.finish())
+    ValueType { guards: builder.finish(), enum_members: builder.enum_members }
 }
 
 impl<'a> GuardBuilder<'a, '_> {

@@ -53,7 +53,7 @@ struct Checker<'a, 'b> {
 impl Runner<'_> {
     /// Returns whether `value` has the declared type of a field.
     pub(super) fn has_type(&self, value: &Value, expected: &ValueType) -> JsResult<bool> {
-        match (Checker { runner: self, guards: &expected.0 }).check_value(ValueType::ROOT, value) {
+        match (Checker { runner: self, guards: &expected.guards }).check_value(ValueType::ROOT, value) {
             Err(Mismatch::Thrown) => Err(Thrown),
             result => Ok(result.is_ok()),
         }

@@ -112,7 +112,7 @@ fn a_change_that_would_misread_objects_is_refused_only_if_there_are_objects() {
         ("m = new PersistentMap<string, number>();", "m = new PersistentMap<string, bigint>();", "convert its entries"),
         ("m = new PersistentList<number>();", "m = new PersistentMap<number, number>();", "Item.m changes"),
         ("a = 1;", "a = 1; b = 0; migrate() { this.b = this.a; }", "does not set it in the objects of version 1"),
-        ("a = 1;", "static version = 2; b = 1; migrate() {}", "copy or delete the removed field in Item.migrate"),
+        ("a = 1;", "static version = 2; b = 1; migrate() {}", "delete the removed one in Item.migrate"),
         ("static version = 2; a = 1;", "static version = 2; a = 1; migrate() { this.a *= 2; }", "Item.migrate is new"),
         (
             "static version = 2; a = 1; migrate(from: number) { if (from < 2) this.a = 2; }",
@@ -145,6 +145,27 @@ fn a_change_that_reads_objects_correctly_is_accepted() {
         cluster.create_item();
         cluster.deploy(&format!("{tree} {convert} {}", format_item(new_members)));
     }
+}
+
+#[test]
+fn a_stored_enum_member_keeps_its_value() {
+    for field in ["state = State.Sold;", "states = new PersistentMap<string, { state: State }>();"] {
+        let format_source = |members| format!("enum State {{ {members} }} {}", format_item(field));
+        let mut cluster = Cluster::new(&format_source("Open, Sold"));
+        cluster.create_item();
+        cluster.expect_refusal(&format_source("Open, Reserved, Sold"), "stores State.Sold, whose value changes");
+        cluster.deploy(&format_source("Open, Sold, Reserved"));
+    }
+}
+
+#[test]
+fn the_parameters_of_a_message_keep_their_order() {
+    let format_source = |parameters, sender| format_item(&format!("pay({parameters}) {{}} start() {{ {sender} }}"));
+    let (sender, swapped) = ("send(getRef(this)).pay(1, 2);", "fee: number, amount: number");
+    let mut cluster = Cluster::new(&format_source("amount: number, fee: number", sender));
+    cluster.expect_refusal(&format_source(swapped, sender), "moves the parameter amount of Item.pay");
+    cluster.deploy(&format_source("cents: number, fee: number, note?: string", sender));
+    Cluster::new(&format_source("amount: number, fee: number", "")).deploy(&format_source(swapped, ""));
 }
 
 #[test]
