@@ -19,13 +19,15 @@ pub const ENCODED_UNDEFINED: &[u8] = &[0];
 pub enum InvocationKind {
     /// A client's call or a delivered message.
     Call,
-    /// Fails with `read_only` at the first write. Migrations happen in memory only.
+    /// Fails with `read_only` at the first write, except in an upgrade: see [`Execution::UpgradesRequired`].
     Query,
     /// Constructs the application's root class as `target`, unless that object exists.
     CreateRoot,
     /// A query that returns the class and the fields of `target` to an operator, without calling a method. If the
     /// invocation has a method and arguments, they are those of an [`crate::admin::transaction::EntryPage`].
     Inspect,
+    /// Upgrades the object of the reference that is the only argument, if it exists and is outdated.
+    Upgrade,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,6 +68,9 @@ pub enum Execution {
     DeployMissing(DeployNumber),
     /// Only in [`Lane::Inline`]: the execution needs more time or memory than that lane allows.
     OverBudget,
+    /// The query has met outdated objects. It runs again after one [`InvocationKind::Upgrade`] with each of these
+    /// arguments has committed.
+    UpgradesRequired(Vec<Bytes>),
 }
 
 /// Where an engine runs.

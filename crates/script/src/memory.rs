@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use vatline_model::{
     AddError, Bounds, CellValue, Engine, Execution, Invocation, InvocationKind, Key, KeyRange, Message, NotFetched,
     ObjectId, Row, RowAddress, SavepointEnd, Scan, TimelineId, Turn, decode_counter, encode_counter,
@@ -73,7 +74,7 @@ pub struct MemoryTurn<'a> {
 }
 
 impl MemoryStore {
-    /// Runs one transaction, and commits it if it returns and is not a query.
+    /// Runs one transaction, and commits it if it returns and is not a query. A query first commits its upgrades.
     pub fn run_transaction(&mut self, engine: &mut dyn Engine, invocation: &Invocation) -> (Execution, Trace) {
         self.last_timeline = self.last_timeline.max(invocation.target.timeline);
         let mut turn = MemoryTurn::new(self, invocation.target.timeline);
@@ -81,12 +82,37 @@ impl MemoryStore {
             let execution = engine.execute(invocation, &mut turn);
             let trace = turn.trace.clone();
             match (&execution, invocation.kind) {
-                (Execution::Returned(_), InvocationKind::Call | InvocationKind::CreateRoot) => turn.commit(),
+                (
+                    Execution::Returned(_),
+                    InvocationKind::Call | InvocationKind::CreateRoot | InvocationKind::Upgrade,
+                ) => turn.commit(),
                 _ => turn.roll_back(),
             }
-            if execution != Execution::Incomplete {
-                return (execution, trace);
+            match execution {
+                Execution::Incomplete => {}
+                Execution::UpgradesRequired(arguments) => {
+                    return self.run_after_upgrades(engine, invocation, arguments);
+                }
+                execution => return (execution, trace),
             }
+        }
+    }
+
+    fn run_after_upgrades(
+        &mut self,
+        engine: &mut dyn Engine,
+        query: &Invocation,
+        arguments: Vec<Bytes>,
+    ) -> (Execution, Trace) {
+        let upgrades = arguments.into_iter().map(|arguments| {
+            let mut seed = [0; 16];
+            blake3::Hasher::new().update(&query.seed).update(&arguments).finalize_xof().fill(&mut seed);
+            Invocation { kind: InvocationKind::Upgrade, arguments, seed, ..query.clone() }
+        });
+        let mut results = upgrades.map(|upgrade| self.run_transaction(engine, &upgrade));
+        match results.find(|(execution, _)| !matches!(execution, Execution::Returned(_))) {
+            Some(failure) => failure,
+            None => self.run_transaction(engine, query),
         }
     }
 }

@@ -35,6 +35,10 @@ impl<'a> Runner<'a> {
                 arguments: Arguments::new(),
                 placement: Placement::Root(target),
             },
+            InvocationKind::Upgrade => {
+                let reference = self.decode_value(&invocation.arguments)?.get_element(0)?;
+                Operation::Upgrade { target: self.require_target(&reference, "upgrade")? }
+            }
             InvocationKind::Inspect => Operation::Inspect { target },
         })
     }

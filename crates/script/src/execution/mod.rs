@@ -151,10 +151,11 @@ impl<'a> Runner<'a> {
     }
 
     pub fn run(self, start: Instant) -> Execution {
-        self.context.enter(&self, self.settings.limits, start, || match self.run_invocation() {
+        let execution = self.context.enter(&self, self.settings.limits, start, || match self.run_invocation() {
             Ok(result) => Execution::Returned(result),
             Err(Thrown) => self.describe_early_end(),
-        })
+        });
+        self.require_committed_upgrades(execution)
     }
 
     fn run_invocation(&self) -> JsResult<Bytes> {

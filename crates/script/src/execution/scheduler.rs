@@ -39,6 +39,7 @@ pub enum Operation {
     GetStatus { target: Reference },
     Collection { collection: Rc<Attachment>, operation: CollectionOperation },
     Inspect { target: Reference },
+    Upgrade { target: Reference },
 }
 
 pub enum Purpose {
@@ -150,6 +151,7 @@ impl Runner<'_> {
             Operation::Facet { target, methods } => self.create_facet(target, methods),
             Operation::Revoke { facet } => self.revoke_facet(facet),
             Operation::Collection { collection, operation } => self.run_collection_operation(collection, operation),
+            Operation::Upgrade { target } => self.upgrade_if_stored(target),
             Operation::Inspect { target } => {
                 self.result.set(Some(self.inspect_object(target)?));
                 Ok(self.context.new_undefined())

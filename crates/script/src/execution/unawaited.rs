@@ -35,7 +35,7 @@ impl Runner<'_> {
                 (CollectionOperation::Scan(_), _) => "PersistentList.slice",
                 (CollectionOperation::Write(..), _) => return None,
             },
-            Operation::Revoke { .. } | Operation::Inspect { .. } => return None,
+            Operation::Revoke { .. } | Operation::Inspect { .. } | Operation::Upgrade { .. } => return None,
         }))
     }
 

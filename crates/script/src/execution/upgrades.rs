@@ -5,13 +5,14 @@
 
 use std::rc::Rc;
 
+use bytes::Bytes;
 use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, format_field_name};
-use vatline_model::ErrorCode;
+use vatline_model::{ErrorCode, Execution, Reference};
 
 use super::{Runner, Step, objects::Instance, scheduler::Purpose};
 use crate::{
     application::Class,
-    layout::{Descriptor, HEADER_COLUMN, Header},
+    layout::{self, Descriptor, HEADER_COLUMN, Header},
     migrations::Upgrade,
     quickjs::{JsResult, Value},
 };
@@ -31,6 +32,9 @@ impl<'a> Runner<'a> {
         let upgrade = self.plan_upgrade(class, &stored)?;
         if stored.has_same_shape(&upgrade.header) {
             return Ok(false);
+        }
+        if !self.current_frame.borrow().as_ref().is_some_and(|frame| frame.is_within_upgrade) {
+            instance.is_upgraded.set(true);
         }
         let is_moving = stored.generation != upgrade.header.generation;
         if is_moving {
@@ -106,5 +110,30 @@ impl<'a> Runner<'a> {
             field.content
         );
         Err(self.fail(ErrorCode::InvalidValue, message))
+    }
+
+    /// Implements [`vatline_model::InvocationKind::Upgrade`].
+    pub(super) fn upgrade_if_stored(&self, target: &Reference) -> Step<Value> {
+        let header = self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN)?;
+        if header.is_some() {
+            self.upgrade_object(&self.load_object(target)?)?;
+        }
+        Ok(self.context.new_undefined())
+    }
+
+    /// Replaces the result of a query that has upgraded objects.
+    pub(super) fn require_committed_upgrades(&self, execution: Execution) -> Execution {
+        if !self.is_query()
+            || !matches!(execution, Execution::Returned(_) | Execution::Failed(_) | Execution::MethodMissing(_))
+        {
+            return execution;
+        }
+        let instances = self.tables.instances.borrow();
+        let encode_reference = |instance: &Rc<Instance>| {
+            vatline_value::Value::encode_array(&[instance.reference.into()]).expect("a reference is a valid value")
+        };
+        let arguments: Vec<Bytes> =
+            instances.iter().filter(|instance| instance.is_upgraded.get()).map(encode_reference).collect();
+        if arguments.is_empty() { execution } else { Execution::UpgradesRequired(arguments) }
     }
 }

@@ -109,11 +109,15 @@ impl Transactions {
 
     pub(crate) fn start_query(&mut self, host: &mut Host, requester: Requester, target: Target, timeout: Duration) {
         let Some(epoch) = self.require_leadership(host, requester, target.reference.timeline) else { return };
-        let timestamp = self.shared.clock.tick(host.now);
-        let first_contacts = [(self.shared.node, timestamp)].into();
-        let snapshot = Box::new(Snapshot { timestamp, first_contacts });
+        let snapshot = self.start_snapshot(host);
         let transaction = self.create_transaction(host, epoch, target, Origin::Query { requester, snapshot }, timeout);
         self.admit_transaction(host, transaction);
+    }
+
+    /// The snapshot includes every transaction that has been answered.
+    pub(super) fn start_snapshot(&mut self, host: &Host) -> Box<Snapshot> {
+        let timestamp = self.shared.clock.tick(host.now);
+        Box::new(Snapshot { timestamp, first_contacts: [(self.shared.node, timestamp)].into() })
     }
 
     /// Messages are never refused: each channel has only one running.
@@ -160,7 +164,7 @@ impl Transactions {
         leader.request_commit(&mut self.shared, host, Urgency::Deferred);
     }
 
-    fn create_transaction(
+    pub(super) fn create_transaction(
         &mut self,
         host: &mut Host,
         epoch: Epoch,

@@ -116,6 +116,7 @@ impl Transactions {
                 host.placement.request_refresh();
                 self.suspend(host, transaction, Phase::Sleeping);
             }
+            Execution::UpgradesRequired(arguments) => self.commit_upgrades(host, transaction, arguments),
             Execution::OverBudget => {
                 transaction.lane = Lane::Background;
                 self.resume(host, transaction);

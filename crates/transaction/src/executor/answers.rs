@@ -117,6 +117,7 @@ impl Transactions {
                     }
                 }
             }
+            Origin::Upgrade { query, .. } => self.finish_upgrade(host, query, body),
             Origin::Delivery { claim } => {
                 let (Some(leader), Claim::Inbox { source, .. }) = (leader, claim) else { return };
                 if let Some(next) = leader.take_next_message(&mut self.shared, host, source) {

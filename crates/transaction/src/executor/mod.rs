@@ -25,6 +25,7 @@ mod round;
 mod scheduling;
 mod shedding;
 mod source;
+mod upgrades;
 mod waiting;
 
 use std::{
@@ -88,6 +89,11 @@ enum Origin {
         requester: Requester,
         snapshot: Box<Snapshot>,
     },
+    /// The upgrade of an object that `query` needs.
+    Upgrade {
+        query: TaskId,
+        claim: Claim,
+    },
 }
 
 #[derive(Debug)]
@@ -117,6 +123,8 @@ enum Phase {
     /// Its attempt is a member, which prepares and then joins the queue of a hot row.
     Linking(Box<Linking>),
     CheckingDeploy,
+    /// A query waits for the upgrades of outdated objects.
+    Upgrading(Box<upgrades::Upgrades>),
     InBackground,
     /// Until an earlier request with the same id has finished.
     Repeating,
@@ -193,7 +201,10 @@ impl Transaction {
 
     fn get_claim(&self) -> Option<Claim> {
         match self.origin {
-            Origin::Call { claim, .. } | Origin::Outcome { claim, .. } | Origin::Delivery { claim } => Some(claim),
+            Origin::Call { claim, .. }
+            | Origin::Outcome { claim, .. }
+            | Origin::Delivery { claim }
+            | Origin::Upgrade { claim, .. } => Some(claim),
             Origin::Query { .. } => None,
         }
     }

@@ -1,0 +1,83 @@
+//! Commits the upgrades of the objects that a query has found outdated, and then starts the query again.
+//!
+//! Each upgrade is a transaction of its own with the query's root, so that a large query exceeds no limit of a
+//! transaction, and one that times out has still made progress.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use vatline_model::{InvocationKind, SessionId, client::ResponseBody};
+
+use super::{Origin, Phase, Target, Transaction};
+use crate::{
+    Host, Transactions,
+    claim::{Claim, Retention},
+    outcomes::OutcomeId,
+    wire::TaskId,
+};
+
+/// The number of upgrades that one query runs at a time.
+const MAX_RUNNING_UPGRADES: usize = 64;
+
+#[derive(Debug)]
+pub(super) struct Upgrades {
+    /// The arguments of those that have not started.
+    pending: std::vec::IntoIter<Bytes>,
+    /// Consecutive ids of one session share one outcome row.
+    session: SessionId,
+    started_count: u64,
+    running_count: usize,
+}
+
+impl Transactions {
+    pub(super) fn commit_upgrades(&mut self, host: &mut Host, mut query: Box<Transaction>, arguments: Vec<Bytes>) {
+        query.invalidate_cache();
+        let mut session = SessionId([0; 16]);
+        self.executor.seeds.read_exact(&mut session.0).expect("the output of BLAKE3 is endless");
+        let upgrades = Upgrades { pending: arguments.into_iter(), session, started_count: 0, running_count: 0 };
+        self.continue_upgrades(host, query, Box::new(upgrades));
+    }
+
+    /// Passes the answer of an upgrade to its query, unless that has ended.
+    pub(super) fn finish_upgrade(&mut self, host: &mut Host, query: TaskId, answer: ResponseBody) {
+        let Some(mut query) = self.executor.waiting.remove(&query) else { return };
+        let mut upgrades = match std::mem::replace(&mut query.phase, Phase::Ready) {
+            Phase::Upgrading(upgrades) => upgrades,
+            // An earlier upgrade has failed, and the query is about to report that.
+            _ => return drop(self.executor.waiting.insert(query.id, query)),
+        };
+        upgrades.running_count -= 1;
+        match answer {
+            ResponseBody::Committed { .. } => self.continue_upgrades(host, query, upgrades),
+            ResponseBody::Refused(failure) => self.refuse(host, query, failure),
+            ResponseBody::Aborted { failure, .. } => self.fail(host, query, failure),
+            _ => self.interrupt(host, query),
+        }
+    }
+
+    fn continue_upgrades(&mut self, host: &mut Host, mut query: Box<Transaction>, mut upgrades: Box<Upgrades>) {
+        let timeout = query.deadline.saturating_sub(host.now.monotonic);
+        let mut transactions = Vec::new();
+        for arguments in upgrades.pending.by_ref().take(MAX_RUNNING_UPGRADES - upgrades.running_count) {
+            upgrades.started_count += 1;
+            let id = OutcomeId::Numbered { session: upgrades.session, number: upgrades.started_count };
+            let claim = Claim::Outcome { id, retention: Retention::UntilAcknowledged };
+            let (kind, reference) = (InvocationKind::Upgrade, query.invocation.target);
+            let target = Target { kind, reference, method: "migrate".into(), arguments };
+            let origin = Origin::Upgrade { query: query.id, claim };
+            transactions.push(self.create_transaction(host, query.epoch, target, origin, timeout));
+        }
+        upgrades.running_count += transactions.len();
+        if upgrades.running_count == 0 {
+            if let Origin::Query { snapshot, .. } = &mut query.origin {
+                *snapshot = self.start_snapshot(host);
+            }
+            return self.resume(host, query);
+        }
+        // The query waits first, because an upgrade can be refused at once.
+        self.suspend(host, query, Phase::Upgrading(upgrades));
+        for transaction in transactions {
+            self.admit_transaction(host, transaction);
+        }
+    }
+}
