@@ -18,7 +18,7 @@ const MIN_BACKLOG_LENGTH: usize = 8;
 /// stopping the senders.
 const CREDIT_PER_DELIVERY: f64 = 0.875;
 /// Bounds of the time without an acknowledgement after which a destination counts as stalled.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 struct Destination {

@@ -1,7 +1,7 @@
 //! A queue that shares execution time between vats, and applies the [`AdmissionRule`] to each vat's own delay.
 //!
 //! Each flow has a virtual time, the cost of its turns so far, and the flow whose next turn would end at the lowest runs
-//! next. A flow that was idle starts at the present virtual time. One that has not run since the queue was last
+//! next. A flow that was idle starts just before the present. One that has not run since the queue was last
 //! empty goes first.
 
 use std::{
@@ -24,6 +24,8 @@ const MAX_CLOCK_STEP: Duration = Duration::from_millis(50);
 const MIN_OBSERVED_COST: f64 = 0.01;
 /// The weight of the latest sample in [`FairQueue::initial_cost`].
 const INITIAL_COST_WEIGHT: f64 = 1.0 / 16.0;
+/// The unused share that an idle flow keeps. With it, a vat below its share does not wait for a round of all others.
+const MAX_CREDIT: Duration = Duration::from_millis(5);
 /// The mean cost of a flow is taken over at most this many turns.
 const MAX_SAMPLE_COUNT: u32 = 1024;
 
@@ -115,7 +117,7 @@ impl<T> FairQueue<T> {
             fresh: VecDeque::new(),
             served: BinaryHeap::new(),
             paused: Vec::new(),
-            virtual_time: Duration::ZERO,
+            virtual_time: MAX_CREDIT,
             length: 0,
             queued_cost: 0.0,
             observed_cost: 0.0,
@@ -227,7 +229,7 @@ impl<T> FairQueue<T> {
 
     /// Counts `cost` against the share of a flow, for work that did not wait in this queue.
     pub fn charge_flow(&mut self, id: FlowId, cost: Duration) {
-        let flow = self.flows.entry(id).or_insert_with(|| Flow::new(self.virtual_time, self.initial_cost));
+        let flow = self.flows.entry(id).or_insert_with(|| Flow::new(self.virtual_time - MAX_CREDIT, self.initial_cost));
         let is_first = flow.sample_count == 0;
         flow.virtual_time += cost;
         flow.sample_count = MAX_SAMPLE_COUNT.min(flow.sample_count + 1);
@@ -256,7 +258,7 @@ impl<T> FairQueue<T> {
     /// Accounts for an entry that the caller adds to the returned flow.
     fn grow_flow(&mut self, id: FlowId) -> &mut Flow<T> {
         self.length += 1;
-        let (virtual_time, initial_cost) = (self.virtual_time, self.initial_cost);
+        let (virtual_time, initial_cost) = (self.virtual_time - MAX_CREDIT, self.initial_cost);
         let flow = self.flows.entry(id).or_insert_with(|| Flow::new(virtual_time, initial_cost));
         self.queued_cost += flow.mean_cost;
         if !mem::replace(&mut flow.is_scheduled, true) {
