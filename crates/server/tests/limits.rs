@@ -1,10 +1,15 @@
-//! Large entries, dropped classes and unusable files, on an embedded node with the real engine and state store.
+//! Large entries and transactions, expired calls, dropped classes and unusable files, on an embedded node with the real engine and state store.
 
 use std::{net::TcpListener, time::Duration};
 
 use tempfile::TempDir;
-use vatline_client::{CallOptions, Client, ClientConfig, Error};
-use vatline_model::{ErrorCode, NodeId, Token, admin::directory::Class};
+use tokio::task::JoinSet;
+use vatline_client::{CallOptions, Client, ClientConfig, Destination, Error, Value};
+use vatline_model::{
+    ErrorCode, NodeId, Token,
+    admin::{AdminRequest, directory::Class},
+};
+use vatline_node::NodeReport;
 use vatline_server::{
     ClusterDirectory, NodePlan, Server, ServerOptions,
     config::{Address, Config, MemberConfig},
@@ -12,11 +17,18 @@ use vatline_server::{
 
 const SOURCE: &str = r#"
 import { Persistent, PersistentMap, create } from "vatline";
-export class Item extends Persistent {}
+export class Item extends Persistent {
+  count(limit: number) { let count = 0; while (count < limit) count++; return count; }
+}
 export default class Root extends Persistent {
   map = new PersistentMap<number, Uint8Array>();
   fill(first: number) { for (let key = first; key < first + 15; key++) this.map.set(key, new Uint8Array(1 << 20)); }
   async count(limit: number) { return (await this.map.scan({ limit })).length; }
+  numbers = new PersistentMap<number, number>();
+  setMany(count: number) { for (let key = 0; key < count; key++) this.numbers.set(key, key); }
+  async scanMany(count: number) { for (let start = 0; start < count; start++) await this.numbers.scan({ start, limit: 1 }); }
+  loop() { for (;;); }
+  createVat() { return create(Item, [], { newVat: true }); }
   async createItem() { await create(Item, []); return true; }
 }"#;
 
@@ -57,6 +69,41 @@ async fn a_scan_of_large_entries_is_bounded() {
     let Err(Error::Aborted(failure)) = client.call(root, "count", &[30.into()]).await else { panic!("no abort") };
     // The page ends with the 20th entry, instead of loading all 30.
     assert!(failure.code == ErrorCode::LimitExceeded && failure.message.contains("returned 2097"), "{failure}");
+}
+
+#[tokio::test]
+async fn a_call_that_would_take_too_long_to_commit_is_aborted() {
+    let (_server, client, root, _path) = start_application().await;
+    for (method, allowed_count, excessive_count) in [("scanMany", 2_000, 16_000), ("setMany", 120_000, 126_000)] {
+        let error = client.call(root, method, &[excessive_count.into()]).await.unwrap_err();
+        assert!(error.code() == ErrorCode::LimitExceeded && error.to_string().contains("commit_cost"), "{error}");
+        client.call(root, method, &[allowed_count.into()]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn expired_calls_get_no_thread_and_their_vat_leaves_one_for_others() {
+    let (_server, client, root, _path) = start_application().await;
+    let Ok(Value::Token(item)) = client.call(root, "createVat", &[]).await else { panic!("no vat was created") };
+    let count_jobs = async || {
+        let report: NodeReport =
+            client.send_admin_request(Destination::Node(NodeId(1)), &AdminRequest::GetNodeReport).await.unwrap();
+        (report.transactions.background_executions_total, report.transactions.running_transaction_count)
+    };
+    let (initial_count, _) = count_jobs().await;
+    let mut calls = JoinSet::new();
+    for _ in 0..30 {
+        let client = client.with_timeout(Duration::from_secs(1));
+        calls.spawn(async move { client.call(root, "loop", &[]).await });
+    }
+    assert!(calls.join_all().await.iter().all(|result| result.as_ref().is_err_and(Error::is_retryable)));
+    client.query(item, "count", &[3_000_000.into()]).await.unwrap();
+    let (_, running_count) = count_jobs().await;
+    assert!(running_count > 3, "the query waited for the endless calls: running_count={running_count}");
+    while count_jobs().await.1 > 0 {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(count_jobs().await.0 - initial_count, 4);
 }
 
 #[tokio::test]

@@ -146,9 +146,9 @@ pub(crate) fn execute_turn(
         return (Execution::DeployMissing(required_deploy), workspace);
     }
     let execution = engine.execute(invocation, &mut turn);
-    match workspace.check_limits() {
-        Err(failure) if claim.is_some() => {
-            workspace.discard_other_timelines(invocation.target.timeline);
+    match claim.map(|claim| (claim, workspace.check_limits())) {
+        Some((claim, Err(failure))) => {
+            workspace.retain_row(&RowAddress { timeline: invocation.target.timeline, key: claim.get_key() });
             (Execution::Failed(failure), workspace)
         }
         _ => (execution, workspace),

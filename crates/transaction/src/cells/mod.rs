@@ -1,5 +1,6 @@
 //! What a transaction reads and writes, apart from where it runs and how it commits.
 
+mod cost;
 mod fetched;
 pub(crate) mod limits;
 mod scan;

@@ -15,6 +15,7 @@ use vatline_model::{
 
 use super::{
     Addition, Digest, Fetched, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write,
+    cost::MAX_COMMIT_COST,
     limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
     overlay_scan,
     table::Table,
@@ -207,9 +208,10 @@ impl Workspace {
         cells.chain(sends).map(|byte_count| byte_count + size_of::<Key>()).sum()
     }
 
-    /// Checks the limits on the vats of a call, counting the new ones that the execution is waiting for.
+    /// Checks the limits of a call, counting the new vats that the execution is waiting for.
     pub fn check_limits(&self) -> Result<(), Failure> {
         self.check_new_vat_count()?;
+        check_limit("commit_cost", self.compute_commit_cost(), MAX_COMMIT_COST)?;
         if self.rows.len() + self.works.len() <= MAX_PARTICIPANT_COUNT {
             return Ok(());
         }
@@ -220,9 +222,14 @@ impl Workspace {
         check_limit("new_vat_count", self.new_vat_count + self.needs.vats.len(), MAX_NEW_VAT_COUNT)
     }
 
-    pub fn discard_other_timelines(&mut self, kept: TimelineId) {
-        self.rows.extract_entries(|address| address.timeline != kept);
-        self.works.extract_entries(|&timeline| timeline != kept);
+    fn compute_commit_cost(&self) -> usize {
+        let row_costs = self.rows.iter().map(|(_, state)| state.work.get_commit_cost());
+        row_costs.chain(self.works.iter().map(|(_, work)| work.compute_commit_cost())).sum()
+    }
+
+    /// Discards everything but the row `kept`, so that the failure of an oversized execution is cheap to commit.
+    pub fn retain_row(&mut self, kept: &RowAddress) {
+        *self = Self { rows: self.rows.extract_entries(|address| address == kept), ..Self::default() };
     }
 
     pub fn is_confined_to(&self, timeline: TimelineId) -> bool {
