@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use tokio::time::Instant;
 use vatline_model::{
     ErrorCode, Token, TransactionId,
     client::{Call, CallKind, RequestBody, ResponseBody},
@@ -126,10 +127,10 @@ impl PreparedCall {
         let root = self.call().target.reference.timeline;
         let (router, retry_budget) = (&self.client.shared.router, &self.client.shared.retry_budget);
         if self.is_unstarted && !self.may_be_proposed {
-            retry_budget.acquire_token(root, &self.call().method)?;
+            retry_budget.acquire_token(Instant::now().into(), root, &self.call().method)?;
         }
         let answer = Delivery::new(router, root, &self.request, &mut self.may_be_proposed).run(self.timeout).await;
-        retry_budget.record_answer(root, &self.call().method, &answer);
+        retry_budget.record_answer(Instant::now().into(), root, &self.call().method, &answer);
         self.is_unstarted |= answer.as_ref().is_err_and(|error| error.get_retry_delay().is_some());
         let response = answer.map_err(|error| match error {
             // The node has the same timeout, and can notice it first.

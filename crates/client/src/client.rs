@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId, Token, TransactionId,
     client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, RequestBody, ResponseBody},
@@ -105,10 +108,10 @@ impl Client {
         let arguments = Value::encode_array(arguments)?;
         check_request_size(method.len() + arguments.len())?;
         let (timeline, timeout_ms) = (target.reference.timeline, encode_timeout(self.timeout));
-        self.shared.retry_budget.acquire_token(timeline, method)?;
+        self.shared.retry_budget.acquire_token(Instant::now().into(), timeline, method)?;
         let request = RequestBody::Query { target, method: method.to_owned(), arguments, timeout_ms };
         let answer = self.send_to_leader(timeline, &request).await;
-        self.shared.retry_budget.record_answer(timeline, method, &answer);
+        self.shared.retry_budget.record_answer(Instant::now().into(), timeline, method, &answer);
         match answer {
             Ok(ResponseBody::QueryResult(result)) => decode_result(&result),
             Ok(response) => Err(Error::from_response(response)),

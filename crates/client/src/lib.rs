@@ -39,5 +39,8 @@ pub use call::{CallOptions, PreparedCall};
 pub use client::{Client, DEFAULT_TIMEOUT, Outcome};
 pub use config::{CLIENT_CONFIG_FILE, ClientConfig, ConfigError, OPERATOR_CREDENTIAL_FILE, Seed};
 pub use error::Error;
+/// For the simulator's client.
+#[doc(hidden)]
+pub use retry_budget::RetryBudget;
 pub use vatline_model::{ErrorCode, Failure, NodeId, TimelineId, Token, TransactionId, client::CallKind};
 pub use vatline_value::{Value, format_token, format_transaction_id, parse_token, parse_transaction_id};

@@ -3,10 +3,13 @@
 //! After a refusal with a retry hint, a request needs a token or must come after the hinted delay. Each answer earns two
 //! tokens, so a client offers at most twice what the node accepts. Other requests are refused without being sent.
 
-use std::{collections::HashMap, hash::BuildHasher, time::Duration};
+use std::{
+    collections::HashMap,
+    hash::BuildHasher,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use vatline_model::{Failure, TimelineId, client::ResponseBody};
 
 use crate::Error;
@@ -27,16 +30,16 @@ struct Throttle {
 
 /// The key is a hash of the timeline and the method.
 #[derive(Default)]
-pub(crate) struct RetryBudget(Mutex<HashMap<u64, Throttle>>);
+pub struct RetryBudget(Mutex<HashMap<u64, Throttle>>);
 
 impl RetryBudget {
     /// Fails with the node's last refusal if the request must not be sent.
-    pub fn acquire_token(&self, timeline: TimelineId, method: &str) -> Result<(), Error> {
+    pub fn acquire_token(&self, now: Instant, timeline: TimelineId, method: &str) -> Result<(), Error> {
         let mut throttles = self.0.lock();
         if throttles.is_empty() {
             return Ok(());
         }
-        let (key, now) = (throttles.hasher().hash_one((timeline, method)), Instant::now());
+        let key = throttles.hasher().hash_one((timeline, method));
         match throttles.get_mut(&key) {
             None => {}
             Some(throttle) if now >= throttle.expiry_time => drop(throttles.remove(&key)),
@@ -47,7 +50,13 @@ impl RetryBudget {
         Ok(())
     }
 
-    pub fn record_answer(&self, timeline: TimelineId, method: &str, answer: &Result<ResponseBody, Error>) {
+    pub fn record_answer(
+        &self,
+        now: Instant,
+        timeline: TimelineId,
+        method: &str,
+        answer: &Result<ResponseBody, Error>,
+    ) {
         let mut throttles = self.0.lock();
         if throttles.is_empty() && answer.is_ok() {
             return;
@@ -56,11 +65,11 @@ impl RetryBudget {
         if let Err(Error::Refused(refusal)) = answer
             && let Some(retry_delay) = refusal.get_retry_delay()
         {
-            let now = Instant::now();
             if throttles.len() == throttles.capacity() {
                 throttles.retain(|_, throttle| now < throttle.expiry_time);
             }
-            let token_count = throttles.get(&key).map_or(INITIAL_TOKEN_COUNT, |throttle| throttle.token_count);
+            let throttle = throttles.get(&key).filter(|throttle| now < throttle.expiry_time);
+            let token_count = throttle.map_or(INITIAL_TOKEN_COUNT, |throttle| throttle.token_count);
             let (retry_time, expiry_time) = (now + retry_delay, now + retry_delay + RECOVERY_TIME);
             throttles
                 .insert(key, Throttle { refusal: refusal.clone(), retry_delay, retry_time, expiry_time, token_count });

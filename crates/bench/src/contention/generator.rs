@@ -35,6 +35,8 @@ pub struct Segment {
     pub rate: f64,
     /// The products that are hot. Without any, there are only orders.
     pub products: Range<usize>,
+    /// Sell-outs per second.
+    pub sell_out_rate: f64,
 }
 
 pub struct Generator<'a> {
@@ -52,7 +54,7 @@ impl<'a> Generator<'a> {
 
     /// Returns the operations of `segment`, in no particular order.
     pub fn draw_operations(&mut self, segment: &Segment) -> Vec<(Duration, Operation)> {
-        let (shape, Segment { period, rate, products }) = (self.shape, segment);
+        let (shape, Segment { period, rate, products, .. }) = (self.shape, segment);
         let orders: Vec<_> =
             self.draw_arrivals(period, *rate).into_iter().map(|time| (time, self.draw_order(products))).collect();
         let mut operations = Vec::new();
@@ -73,7 +75,7 @@ impl<'a> Generator<'a> {
     }
 
     fn add_rare_writes(&mut self, segment: &Segment, operations: &mut Vec<(Duration, Operation)>) {
-        let (shape, Segment { period, rate, products }) = (self.shape, segment);
+        let (shape, Segment { period, rate, products, sell_out_rate }) = (self.shape, segment);
         for time in self.draw_arrivals(period, rate * shape.writer_fraction) {
             operations.push((time, Operation::RaisePrice { account: self.draw_account(&ACCOUNT_VATS) }));
         }
@@ -83,7 +85,7 @@ impl<'a> Generator<'a> {
         for time in list_periodic_times(period, shape.reset_rate) {
             operations.push((time, Operation::Reset { product: self.random.random_range(products.clone()) }));
         }
-        for start in list_periodic_times(period, shape.sell_out_rate) {
+        for start in list_periodic_times(period, *sell_out_rate) {
             let product = self.random.random_range(products.clone());
             for (time, stock) in [(start, SELL_OUT_STOCK), (start + SELL_OUT_DURATION, FULL_STOCK)] {
                 operations.push((time, Operation::SetStock { product, version: self.allocate_id(), stock }));

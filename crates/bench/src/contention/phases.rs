@@ -46,18 +46,25 @@ impl<'a> Run<'a> {
         let (data_set, generator) = (DataSet::create(runner, shape)?, Generator::new(shape, seed));
         let mut run =
             Self { runner, shape, data_set, generator, records: Vec::new(), next_phase_start: Duration::ZERO };
-        run.run_phase(&[Segment { period: SECOND..SECOND * 3, rate: shape.rate / 10.0, products: 0..0 }])?;
+        run.run_phase(&[Segment {
+            period: SECOND..SECOND * 3,
+            rate: shape.rate / 10.0,
+            products: 0..0,
+            sell_out_rate: 0.0,
+        }])?;
         Ok(run)
     }
 
     pub fn measure_steady_load(&mut self, duration: Duration) -> Result<SteadyFigures> {
         let hot_count = self.shape.hot_objects.len();
-        let segments = if self.shape.moves_hot_spot {
+        let mut segments = if self.shape.moves_hot_spot {
             let [first, second] = self.create_segments([(duration / 2, self.shape.rate); 2]);
             vec![first, Segment { products: hot_count..2 * hot_count, ..second }]
         } else {
             self.create_segments([(duration, self.shape.rate)]).into()
         };
+        // Only this phase has sell-outs. The others count commits, which a sell-out stops.
+        segments.iter_mut().for_each(|segment| segment.sell_out_rate = self.shape.sell_out_rate);
         if self.shape.has_outage {
             self.runner.schedule_outage(self.data_set.products[0].reference.timeline, duration / 3..duration)?;
         }
@@ -146,7 +153,7 @@ impl<'a> Run<'a> {
         let mut end = self.next_phase_start;
         loads.map(|(duration, rate)| {
             end += duration;
-            Segment { period: end - duration..end, rate, products: 0..self.shape.hot_objects.len() }
+            Segment { period: end - duration..end, rate, products: 0..self.shape.hot_objects.len(), sell_out_rate: 0.0 }
         })
     }
 

@@ -86,11 +86,11 @@ pub enum ShapeName {
     CounterReset,
     /// One hot field and reads of 10 of 3,000 accounts, which 1% of the calls write.
     StaleReads,
-    /// 30 callers make an eighth of 4,000 calls per second.
+    /// 30 callers make an eighth of 2,000 calls per second.
     SkewedCallers,
     /// Two nodes without a replica of the hot timeline are killed. Only in the simulator.
     NodeOutage,
-    /// One hot field and writes of 9 of 3,000 accounts, with a burst from 300 to 1,200 calls per second.
+    /// One hot field and writes of 9 of 3,000 accounts, with a burst from 150 to 600 calls per second.
     RetryBurst,
     /// Queries of one object beside a hot list.
     PopularQuery,
@@ -139,13 +139,15 @@ impl Shape {
             ShapeName::CounterReset => {
                 Self { rate: 1800.0, hot_objects: vec![Storage::Counter], reset_rate: 0.25, ..plain }
             }
-            ShapeName::StaleReads => Self { timeline_count: 12, read_count: 10, writer_fraction: 0.01, ..plain },
+            ShapeName::StaleReads => {
+                Self { rate: 400.0, timeline_count: 12, read_count: 10, writer_fraction: 0.01, ..plain }
+            }
             ShapeName::SkewedCallers => {
-                Self { rate: 4000.0, frequent_caller_fraction: 0.125, accounts_per_vat: 100, ..plain }
+                Self { rate: 2000.0, frequent_caller_fraction: 0.125, accounts_per_vat: 100, ..plain }
             }
             ShapeName::NodeOutage => Self { rate: 400.0, has_outage: true, ..plain },
             ShapeName::RetryBurst => {
-                Self { rate: 300.0, timeline_count: 10, burst_rate: Some(1200.0), retry_seconds: 10.0, ..plain }
+                Self { rate: 150.0, timeline_count: 10, burst_rate: Some(600.0), retry_seconds: 10.0, ..plain }
             }
             ShapeName::PopularQuery => Self {
                 rate: 600.0,

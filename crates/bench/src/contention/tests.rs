@@ -151,6 +151,7 @@ fn every_order_has_the_timeline_count_of_its_shape() {
             period: Duration::ZERO..Duration::from_millis(50),
             rate: 400.0,
             products: 0..shape.hot_objects.len(),
+            sell_out_rate: 0.0,
         };
         for (_, operation) in Generator::new(&shape, seed).draw_operations(&segment) {
             let Operation::Order(order) = operation else { continue };

@@ -1,9 +1,14 @@
-//! One client session with numbered calls, like that of the Rust client. A request has one outstanding copy at most.
+//! One session with numbered calls and the Rust client's retry budget. A request has one outstanding copy at most.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, bail, ensure};
 use vatline_bench::schedule::{ANSWER_TIMEOUT, Reply, ScheduledRequest};
+use vatline_client::{Error, RetryBudget};
 use vatline_model::{
     Failure, NodeId, SessionId, TimelineId, TransactionId,
     client::{Call, CallKind, Request, RequestBody, Response, ResponseBody},
@@ -49,6 +54,9 @@ pub(super) struct Client {
     /// By request id.
     outstanding: BTreeMap<u64, (usize, NodeId)>,
     next_request_id: u64,
+    retry_budget: RetryBudget,
+    /// Simulated time 0, for `retry_budget`, which uses only differences.
+    clock_origin: Instant,
 }
 
 impl Client {
@@ -63,6 +71,8 @@ impl Client {
             send_timers: EventQueue::new(),
             outstanding: BTreeMap::new(),
             next_request_id: 0,
+            retry_budget: RetryBudget::default(),
+            clock_origin: Instant::now(),
         }
     }
 
@@ -93,7 +103,15 @@ impl Client {
         let (now, pending_count) = (cluster.time(), self.pending.len());
         ensure!(now < self.get_answer_deadline(), "no answer within {ANSWER_TIMEOUT:?}: pending_count={pending_count}");
         while let Some((_, index)) = self.send_timers.pop_until(now) {
-            let (node, request_id) = (self.get_route(self.get_timeline(index)), self.next_request_id);
+            let (timeline, request) = (self.get_timeline(index), &self.pending[&index]);
+            if !request.may_be_proposed
+                && let Err(Error::Refused(failure)) =
+                    self.retry_budget.acquire_token(self.clock_origin + now, timeline, request.scheduled.request.method)
+            {
+                self.handle_refusal(now, index, failure);
+                continue;
+            }
+            let (node, request_id) = (self.get_route(timeline), self.next_request_id);
             self.next_request_id += 1;
             if cluster.send_request(node, false, Request { request_id, body: self.pending[&index].body.clone() }) {
                 self.outstanding.insert(request_id, (index, node));
@@ -119,6 +137,7 @@ impl Client {
         {
             self.return_number(index, |numbers| &mut numbers.unacknowledged);
         }
+        self.update_retry_budget(now, index, &body);
         let request = self.get_request(index);
         request.may_be_proposed |= matches!(body, ResponseBody::Interrupted { .. });
         match body {
@@ -129,13 +148,7 @@ impl Client {
                 self.finish_request(now, index, Ok(Value::decode(&result)?));
             }
             ResponseBody::Refused(_) if request.may_be_proposed => self.send_timers.push(now + RESEND_DELAY, index),
-            ResponseBody::Refused(failure) => {
-                if !self.schedule_retry(now, index, &failure) {
-                    self.return_number(index, |numbers| &mut numbers.released);
-                    self.return_acknowledgements(index);
-                    self.finish_request(now, index, Err(failure));
-                }
-            }
+            ResponseBody::Refused(failure) => self.handle_refusal(now, index, failure),
             ResponseBody::Aborted { failure, .. } if self.schedule_retry(now, index, &failure) => {
                 // An abort is final for its id, so the retry is a new call.
                 let request = self.pending.remove(&index).expect("the request is pending");
@@ -146,6 +159,25 @@ impl Client {
             body => bail!("method={} got response={body:?}", self.pending[&index].scheduled.request.method),
         }
         Ok(())
+    }
+
+    fn update_retry_budget(&self, now: Duration, index: usize, body: &ResponseBody) {
+        let request = &self.pending[&index];
+        let answer = match body {
+            ResponseBody::Refused(failure) if !request.may_be_proposed => Err(Error::Refused(failure.clone())),
+            ResponseBody::Refused(_) | ResponseBody::NotLeader { .. } | ResponseBody::Interrupted { .. } => return,
+            body => Ok(body.clone()),
+        };
+        let (timeline, method) = (self.get_timeline(index), request.scheduled.request.method);
+        self.retry_budget.record_answer(self.clock_origin + now, timeline, method, &answer);
+    }
+
+    fn handle_refusal(&mut self, now: Duration, index: usize, failure: Failure) {
+        if !self.schedule_retry(now, index, &failure) {
+            self.return_number(index, |numbers| &mut numbers.released);
+            self.return_acknowledgements(index);
+            self.finish_request(now, index, Err(failure));
+        }
     }
 
     fn create_body(&mut self, ScheduledRequest { request, .. }: &ScheduledRequest) -> Result<RequestBody> {

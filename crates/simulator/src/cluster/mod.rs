@@ -34,7 +34,8 @@ use crate::{draw_duration, queue::EventQueue, workload::ProgramEngine};
 
 /// The simulated cost of one iteration of a node's loop. Inputs that arrive within it share a flush.
 const MIN_LOOP_TIME: Duration = Duration::from_micros(20);
-/// A node that asks for this many flushes in a row, each without waiting, is in a busy loop.
+/// A node that asks for this many flushes without waiting is in a busy loop. Flushes that follow new input do not
+/// count, because a saturated node never waits.
 const MAX_BUSY_RUN_COUNT: u32 = 100;
 /// The assumed size of a request or a response.
 const CLIENT_FRAME_BYTES: usize = 200;
@@ -308,6 +309,7 @@ impl Cluster {
         let Some(process) = machine.process.as_mut().filter(|process| process.next_run_at == self.time) else { return };
         process.next_run_at = Duration::MAX;
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
+        let is_run_without_input = process.inputs.is_empty();
         process.handle_inputs(now);
         machine.has_founding_permit &= !process.node.has_stored_replica();
 
@@ -371,7 +373,8 @@ impl Cluster {
             return self.crash_node(node, crash);
         }
         let deadline = process.started_at.saturating_add(process.node.get_deadline());
-        process.busy_run_count = if deadline <= self.time { process.busy_run_count + 1 } else { 0 };
+        process.busy_run_count =
+            if deadline <= self.time { process.busy_run_count + u32::from(is_run_without_input) } else { 0 };
         assert!(process.busy_run_count < MAX_BUSY_RUN_COUNT, "node={node} spins at time={:?}", self.time);
         self.request_run(node, deadline.max(self.time + MIN_LOOP_TIME));
         for event in events {

@@ -1,0 +1,175 @@
+//! Bounds the trips, frames and log entries of each kind of transaction in `examples/furlong`.
+//!
+//! A trip is a one-way network hop on the critical path, including the request and the answer. Every hop takes exactly
+//! `TRIP_TIME` and all else takes almost no time, so the median latency gives the trips, whatever the messages are.
+//! A wait for a timer or for another transaction counts as the trips that would fit in it. Frames are those between
+//! nodes, including those after the answer, less those of an idle cluster. `--no-capture` prints the costs.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use vatline_bench::{
+    furlong::SOURCES,
+    schedule::{Request, ScheduleRunner, ScheduledRequest},
+};
+use vatline_model::Token;
+use vatline_simulator::{application::ApplicationCluster, cluster::ClusterOptions};
+use vatline_value::Value;
+
+const TRIP_TIME: Duration = Duration::from_millis(2);
+const LABEL_COUNT: usize = 60;
+const RIGHTS_PER_LABEL: usize = 10;
+/// Transactions at this interval share no frame or entry.
+const ISOLATED_INTERVAL: Duration = Duration::from_millis(200);
+/// 1,200 per second.
+const HOT_INTERVAL: Duration = Duration::from_micros(833);
+/// Long enough for the cleanup that follows an answer.
+const CLEANUP_TIME: Duration = Duration::from_secs(3);
+/// Long enough for the directory to drop the unused spare vats and balance the rest.
+const SETUP_CLEANUP_TIME: Duration = Duration::from_secs(150);
+
+#[derive(Debug)]
+struct Cost {
+    trip_count: f64,
+    frame_count: f64,
+    entry_count: f64,
+}
+
+struct Label {
+    label: Token,
+    catalog: Token,
+    account: Token,
+}
+
+/// A right, its payee, its catalog and the buyer are in four timelines, which have four leaders.
+#[derive(Clone, Copy)]
+struct Sale {
+    right: Token,
+    buyer: Token,
+}
+
+struct Marketplace {
+    runner: ApplicationCluster,
+    sales: Vec<Sale>,
+}
+
+impl Marketplace {
+    fn new(node_count: u32, has_hot_catalog: bool) -> Self {
+        let mut options = ClusterOptions {
+            network_latency: TRIP_TIME,
+            max_sync_time: Duration::from_micros(8),
+            max_loop_time: Duration::from_micros(20),
+            ..ClusterOptions::new(node_count)
+        };
+        // A frame replaces a heartbeat, so subtracting the heartbeats of an idle cluster would hide it.
+        options.settings.replication.tick_interval = Duration::from_secs(3600);
+        let (mut runner, mut rng) = (ApplicationCluster::new(1, options), SmallRng::seed_from_u64(1));
+        let labels = create_labels(&mut runner);
+        let (mut requests, mut buyers) = (Vec::new(), Vec::new());
+        while requests.len() < LABEL_COUNT * RIGHTS_PER_LABEL {
+            let [seller, payee, buyer, catalog] = [(); 4].map(|()| labels.choose(&mut rng).unwrap());
+            let catalog = if has_hot_catalog { &labels[0] } else { catalog };
+            let leaders =
+                [seller, payee, buyer, catalog].map(|label| runner.get_leader(label.label.reference.timeline));
+            if BTreeSet::from(leaders).len() == leaders.len() {
+                let listing: Vec<Value> = vec![1.into(), vec![payee.account].into(), catalog.catalog.into()];
+                requests.push(Request::call(seller.label, "publishRights", [vec![listing].into()]));
+                buyers.push(buyer.account);
+            }
+        }
+        let sales = runner.run_requests(requests).unwrap().into_iter().zip(buyers);
+        let sales = sales.map(|(rights, buyer)| Sale { right: rights[0].as_token().unwrap(), buyer }).collect();
+        runner.run_for(SETUP_CLEANUP_TIME);
+        runner.cluster.network.has_jitter = false;
+        Self { runner, sales }
+    }
+
+    fn measure_cost(&mut self, request_count: u32, interval: Duration, create_request: fn(Sale) -> Request) -> Cost {
+        let Self { runner, sales } = self;
+        let mut requests = (0..request_count).zip(sales.iter().cycle()).map(|(index, &sale)| ScheduledRequest {
+            send_time: interval * index,
+            retry_timeout: Duration::ZERO,
+            request: create_request(sale),
+        });
+        let (start, initial) = (runner.cluster.time(), runner.count_traffic().unwrap());
+        let replies = (0..).zip(runner.run_schedule(&mut requests).unwrap());
+        let mut latencies: Vec<_> =
+            replies.map(|(index, reply)| reply.result.map(|_| reply.time - interval * index).unwrap()).collect();
+        latencies.sort_unstable();
+        runner.run_for(CLEANUP_TIME);
+        let loaded = runner.count_traffic().unwrap();
+        runner.run_for(runner.cluster.time() - start);
+        let totals = [initial, loaded, runner.count_traffic().unwrap()];
+        let subtract_idle = |[initial, loaded, idle]: [u64; 3]| {
+            ((loaded - initial) as f64 - (idle - loaded) as f64) / f64::from(request_count)
+        };
+        Cost {
+            trip_count: latencies[latencies.len() / 2].div_duration_f64(TRIP_TIME).round(),
+            frame_count: subtract_idle(totals.map(|traffic| traffic.frame_count)),
+            entry_count: subtract_idle(totals.map(|traffic| traffic.entry_count)),
+        }
+    }
+}
+
+fn create_labels(runner: &mut ApplicationCluster) -> Vec<Label> {
+    let root = runner.deploy_sources(SOURCES).unwrap();
+    let labels = runner.run_requests((0..LABEL_COUNT).map(|_| Request::call(root, "createLabel", [])).collect());
+    let labels: Vec<_> = labels.unwrap().iter().map(|label| label.as_token().unwrap()).collect();
+    let requests = labels.iter().map(|&label| Request::call(label, "open", [vec![1_000_000].into()]));
+    let objects = runner.run_requests(requests.collect()).unwrap();
+    let create_label = |(label, objects): (Token, Value)| Label {
+        label,
+        catalog: objects["catalog"].as_token().unwrap(),
+        account: objects["accounts"][0].as_token().unwrap(),
+    };
+    labels.into_iter().zip(objects).map(create_label).collect()
+}
+
+fn measure_isolated_cost(create_request: fn(Sale) -> Request) -> Cost {
+    Marketplace::new(30, false).measure_cost(30, ISOLATED_INTERVAL, create_request)
+}
+
+fn measure_hot_purchase_cost(node_count: u32) -> Cost {
+    Marketplace::new(node_count, true).measure_cost(3600, HOT_INTERVAL, create_purchase)
+}
+
+fn create_purchase(sale: Sale) -> Request {
+    Request::call(sale.right, "purchase", [sale.buyer.into(), false.into()])
+}
+
+/// A cost far below its bound fails too: either the measurement is broken, or the bound no longer protects a gain.
+#[track_caller]
+fn assert_within_bounds(actual: Cost, max: Cost) {
+    println!("{actual:?}");
+    let [counts, max_counts] = [&actual, &max].map(|cost| [cost.trip_count, cost.frame_count, cost.entry_count]);
+    let is_within_bounds = counts.iter().zip(max_counts).all(|(count, max)| (0.75 * max..=max).contains(count));
+    assert!(is_within_bounds, "actual={actual:?} must be from 75 to 100% of max={max:?}");
+}
+
+#[test]
+fn one_timeline_call_has_bounded_cost() {
+    let cost = measure_isolated_cost(|sale| Request::call(sale.right, "recordPlay", []));
+    assert_within_bounds(cost, Cost { trip_count: 4.0, frame_count: 4.0, entry_count: 1.0 });
+}
+
+#[test]
+fn ordinary_purchase_has_bounded_cost() {
+    let cost = measure_isolated_cost(create_purchase);
+    assert_within_bounds(cost, Cost { trip_count: 11.0, frame_count: 66.0, entry_count: 11.0 });
+}
+
+#[test]
+fn query_has_bounded_cost() {
+    let cost = measure_isolated_cost(|sale| Request::query(sale.right, "auditSale", [sale.buyer.into()]));
+    assert_within_bounds(cost, Cost { trip_count: 8.0, frame_count: 22.0, entry_count: 4.0 });
+}
+
+#[test]
+fn hot_purchase_on_9_nodes_has_bounded_cost() {
+    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 18.0, frame_count: 13.5, entry_count: 2.4 });
+}
+
+#[test]
+fn hot_purchase_on_30_nodes_has_bounded_cost() {
+    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 25.0, frame_count: 27.0, entry_count: 3.5 });
+}
