@@ -194,6 +194,11 @@ impl Comparison<'_> {
                 let problem =
                     format!("the deploy removes {removed_names} and adds {name}, which loses a renamed value");
                 self.require_migration(problem, "assign the new field or delete the removed one");
+            } else if self.stored.is_ahead_of(self.reader.target)
+                && stored.migrations.iter().any(|(_, migration)| migration.uses_name(&field.name, 1))
+            {
+                let problem = format!("the deploy restores {name}, but migrated objects would not convert it again");
+                self.require_migration(problem, "convert them back");
             } else if field.origin == FieldOrigin::Constructor {
                 let problem = "is new and has no initializer, so it is undefined in stored objects";
                 self.require_conversion(field, problem.into(), "assign it");

@@ -169,6 +169,9 @@ impl Class<'_> {
         if current.shapes.last().is_some_and(has_same_migration) && self.version == history.declared_version {
             return Ok(current_version);
         }
+        if self.version > history.declared_version && self.declaration.migration.is_some() {
+            return Ok(self.version);
+        }
         let mut shapes = history.iter_shapes(self.name);
         let earlier = shapes.rfind(|(_, other)| has_same_migration(other) && shape.has_same_field_names(other));
         let rollback_version = earlier.map(|(version, _)| version).filter(|&earlier_version| {

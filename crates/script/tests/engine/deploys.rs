@@ -239,6 +239,19 @@ fn a_rollback_that_cannot_read_migrated_objects_must_convert_them_back() {
     [item, untouched].into_iter().for_each(|item| cluster.expect_fields(item, r#"{"cents": 5}"#));
 }
 
+#[test]
+fn a_migration_returns_with_a_higher_version_after_it_was_converted_back() {
+    let second = "total = 0; migrate() { this.total += this.bonus; delete this.bonus; }";
+    let (mut cluster, item) = store_item("total = 5; bonus = 2;");
+    cluster.deploy(&format_item(&format!("static version = 2; {second}")));
+    cluster.expect_fields(item, r#"{"total": 7}"#);
+    cluster.expect_refusal(&format_item("static version = 2; total = 5; bonus = 2;"), "restores Item.bonus");
+    cluster.deploy(&format_item("static version = 3; total = 5; bonus = 2; migrate() { this.total -= this.bonus; }"));
+    cluster.expect_fields(item, r#"{"total": 5, "bonus": 2}"#);
+    cluster.deploy(&format_item(&format!("static version = 4; {second}")));
+    cluster.expect_fields(item, r#"{"total": 7}"#);
+}
+
 fn format_hierarchy(base_members: &str, item_members: &str) -> String {
     format!(
         "class Base extends Persistent {{ steps: string[] = []; read() {{ return this.steps; }} {base_members} }}
