@@ -3,6 +3,8 @@
 //! A transaction makes about a hundred short-lived allocations. mimalloc hands out every free block of a page before it
 //! reuses one, so most of them would miss the CPU cache. The stack returns the block that was freed last. See
 //! `journal/efficiency.md`.
+//!
+//! It also counts the bytes that mimalloc has handed out, for the memory budget.
 
 #![allow(unsafe_code)]
 
@@ -10,6 +12,7 @@ use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
     ptr,
+    sync::atomic::{AtomicIsize, Ordering},
 };
 
 use mimalloc::MiMalloc;
@@ -22,7 +25,35 @@ const CLASS_COUNT: usize = 264;
 /// The most that one thread keeps in one class.
 const MAX_CLASS_BYTES: usize = 64 << 10;
 
+/// A thread publishes its allocations when they add up to this much.
+const MAX_UNPUBLISHED_BYTES: usize = 64 << 10;
+
+static ALLOCATED_BYTES: AtomicIsize = AtomicIsize::new(0);
+
 pub struct CachingAllocator;
+
+/// Returns the size of the live blocks and of those in the stacks.
+pub fn get_allocated_bytes() -> usize {
+    ALLOCATED_BYTES.load(Ordering::Relaxed).max(0) as usize
+}
+
+#[inline]
+fn record_resize(old_bytes: usize, new_bytes: usize) {
+    let mut unpublished_bytes = UNPUBLISHED_BYTES.get().wrapping_add(new_bytes as isize - old_bytes as isize);
+    if unpublished_bytes.unsigned_abs() >= MAX_UNPUBLISHED_BYTES {
+        ALLOCATED_BYTES.fetch_add(std::mem::take(&mut unpublished_bytes), Ordering::Relaxed);
+    }
+    UNPUBLISHED_BYTES.set(unpublished_bytes);
+}
+
+/// Returns `block`, and counts it unless it is null.
+#[inline]
+fn record_allocation(block: *mut u8, old_bytes: usize, new_bytes: usize) -> *mut u8 {
+    if !block.is_null() {
+        record_resize(old_bytes, new_bytes);
+    }
+    block
+}
 
 /// Free blocks of one class. The first word of each points to the next.
 struct BlockStack {
@@ -33,6 +64,7 @@ struct BlockStack {
 struct ThreadCache([BlockStack; CLASS_COUNT]);
 
 thread_local! {
+    static UNPUBLISHED_BYTES: Cell<isize> = const { Cell::new(0) };
     static CACHE: ThreadCache = const {
         ThreadCache([const { BlockStack { top: Cell::new(ptr::null_mut()), byte_count: Cell::new(0) } }; CLASS_COUNT])
     };
@@ -73,8 +105,10 @@ impl Drop for ThreadCache {
             while let Some(block) = stack.pop_block(layout.size()) {
                 // SAFETY: mimalloc allocated the block with the layout of its class.
                 unsafe { MiMalloc.dealloc(block, layout) };
+                record_resize(layout.size(), 0);
             }
         }
+        ALLOCATED_BYTES.fetch_add(UNPUBLISHED_BYTES.take(), Ordering::Relaxed);
     }
 }
 
@@ -98,13 +132,14 @@ unsafe impl GlobalAlloc for CachingAllocator {
         let layout = class.map_or(layout, get_class_layout);
         let cached = class.and_then(|class| CACHE.try_with(|cache| cache.0[class].pop_block(layout.size())).ok()?);
         // SAFETY: the size is not zero.
-        cached.unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+        cached.unwrap_or_else(|| record_allocation(unsafe { MiMalloc.alloc(layout) }, 0, layout.size()))
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        let layout = find_class(layout).map_or(layout, get_class_layout);
         // SAFETY: the size is not zero.
-        unsafe { MiMalloc.alloc_zeroed(find_class(layout).map_or(layout, get_class_layout)) }
+        record_allocation(unsafe { MiMalloc.alloc_zeroed(layout) }, 0, layout.size())
     }
 
     #[inline]
@@ -116,6 +151,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
             let push_block = |class: usize| CACHE.try_with(|cache| cache.0[class].push_block(block, layout.size()));
             if class.map(push_block) != Some(Ok(true)) {
                 MiMalloc.dealloc(block, layout);
+                record_resize(layout.size(), 0);
             }
         }
     }
@@ -126,7 +162,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             match (find_class(layout), find_class(new_layout)) {
-                (None, None) => MiMalloc.realloc(block, layout, new_size),
+                (None, None) => record_allocation(MiMalloc.realloc(block, layout, new_size), layout.size(), new_size),
                 (class, new_class) if class == new_class => block,
                 _ => {
                     let new_block = self.alloc(new_layout);

@@ -5,6 +5,8 @@
 //! - A page fault on a huge page takes up to milliseconds, so a busy heap is faulted in ahead of its use.
 //! - A busy node would reuse purged memory within a checkpoint interval, so it purges rarely. It purges only whole huge
 //!   pages, because a smaller purge splits one for good.
+//! - Free pages count toward the machine's limit but not toward the memory budget. So from half of that limit on, the
+//!   heap has no reserve, and beyond two thirds it returns memory as soon as it is freed.
 //!
 //! See `journal/efficiency.md`.
 
@@ -16,6 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use vatline_model::MemoryBudget;
 use vatline_server::{get_process_cpu_seconds, get_resident_memory_bytes};
 
 /// Indexes in `mi_option_e` of mimalloc 3, for which its bindings have no constants.
@@ -33,14 +36,17 @@ const MIN_LARGE_HEAP_BYTES: u64 = 128 << 20;
 /// That covers a doubling of the load.
 const RESERVE_DIVISOR: usize = 5;
 const MIN_RESERVE_BYTES: usize = 64 << 20;
+/// Above the rate at which a node has been seen to fault in memory.
+const MAX_GROWTH_BYTES_PER_SECOND: f64 = 2e9;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The fraction of a core from which the process counts as busy.
 const MIN_BUSY_UTILIZATION: f64 = 0.2;
 const IDLE_PURGE_INTERVAL: Duration = Duration::from_secs(15);
 const BUSY_PURGE_INTERVAL: Duration = Duration::from_secs(600);
 
-/// Starts the thread that manages the heap. Call it before any other thread starts.
-pub fn start_heap_manager() -> io::Result<()> {
+/// Starts the thread that manages the heap, and returns its budget. Call it before any other thread starts.
+pub fn start_heap_manager(limit_bytes: usize) -> io::Result<MemoryBudget> {
     set_huge_pages_enabled(false);
     // SAFETY: the options exist in the pinned release, and no other thread is running.
     unsafe {
@@ -48,14 +54,33 @@ pub fn start_heap_manager() -> io::Result<()> {
         libmimalloc_sys::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, (HUGE_PAGE_BYTES >> 10) as c_long);
         libmimalloc_sys::mi_option_set_default(MAX_ARENA_OBJECT_SIZE_OPTION, (MAX_ARENA_OBJECT_BYTES >> 10) as c_long);
     }
-    thread::Builder::new().name("heap".into()).spawn(manage_heap).map(drop)
+    thread::Builder::new().name("heap".into()).spawn(move || manage_heap(limit_bytes as u64))?;
+    Ok(MemoryBudget::new(limit_bytes, crate::allocator::get_allocated_bytes))
 }
 
-fn manage_heap() {
+/// Sleeps for [`POLL_INTERVAL`], and meanwhile purges whenever the resident size is above `max_bytes`.
+fn limit_resident_size(max_bytes: u64) {
+    let deadline = Instant::now() + POLL_INTERVAL;
+    while let Some(remaining_time) = deadline.checked_duration_since(Instant::now()) {
+        let headroom_bytes = max_bytes.saturating_sub(get_resident_memory_bytes().unwrap_or(0));
+        if headroom_bytes == 0 {
+            purge_free_memory();
+        }
+        let safe_time = Duration::from_secs_f64(headroom_bytes as f64 / MAX_GROWTH_BYTES_PER_SECOND);
+        thread::sleep(safe_time.max(MIN_POLL_INTERVAL).min(remaining_time));
+    }
+}
+
+fn purge_free_memory() {
+    // SAFETY: any thread may collect at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) };
+}
+
+fn manage_heap(limit_bytes: u64) {
     let (mut last_cpu_seconds, mut is_large) = (0.0, false);
     let (mut purged_at, mut busy_at) = (Instant::now(), Instant::now());
     loop {
-        thread::sleep(POLL_INTERVAL);
+        limit_resident_size(limit_bytes / 3 * 2);
         let (cpu_seconds, resident_bytes) = (get_process_cpu_seconds(), get_resident_memory_bytes().unwrap_or(0));
         if !is_large && resident_bytes >= MIN_LARGE_HEAP_BYTES {
             is_large = true;
@@ -66,13 +91,12 @@ fn manage_heap() {
         }
         if cpu_seconds - last_cpu_seconds >= MIN_BUSY_UTILIZATION * POLL_INTERVAL.as_secs_f64() {
             busy_at = Instant::now();
-            if is_large {
+            if is_large && resident_bytes < limit_bytes / 2 {
                 fault_in_reserve(MIN_RESERVE_BYTES.max(resident_bytes as usize / RESERVE_DIVISOR));
             }
         }
         if purged_at.max(busy_at).elapsed() >= IDLE_PURGE_INTERVAL || purged_at.elapsed() >= BUSY_PURGE_INTERVAL {
-            // SAFETY: any thread may collect at any time.
-            unsafe { libmimalloc_sys::mi_collect(true) };
+            purge_free_memory();
             purged_at = Instant::now();
         }
         last_cpu_seconds = cpu_seconds;

@@ -74,9 +74,10 @@ impl MemoryBudget {
         self.get_pressure() == MemoryPressure::Exhausted
     }
 
-    /// Returns the limit on the heap of one execution, and on the rows that it fetches.
+    /// Returns the limit on the heap of one execution, and on the rows that it fetches. It leaves a quarter of the budget
+    /// below exhaustion, so that an execution reaches it instead of being refused forever.
     pub fn get_max_execution_bytes(&self) -> usize {
-        MAX_EXECUTION_BYTES.min(self.0.limit_bytes / 2)
+        MAX_EXECUTION_BYTES.min(self.0.limit_bytes / 8 * 3)
     }
 
     /// Returns false if `execution`, which grows to `byte_count` by allocating `added_bytes`, must end with

@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use vatline_bundle::Bundle;
 use vatline_model::{
-    DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, Lane, Turn, admin::directory::Class,
+    DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, Lane, MemoryBudget, Turn, admin::directory::Class,
 };
 
 use crate::{
     ConsoleSink, Limits,
     application::Application,
     execution::{Runner, Settings, Tables},
+    quickjs::heap_account::HeapAccount,
 };
 
 /// The application is loaded again once its heap is this much larger than at first. QuickJS never shrinks its tables
@@ -22,6 +23,8 @@ const MAX_RETAINED_HEAP_BYTES: usize = 4 << 20;
 pub struct ScriptEngine {
     lane: Lane,
     limits: Limits,
+    /// `None` in the inline lane, whose executions are small.
+    memory: Option<MemoryBudget>,
     application: Option<Application>,
     /// Empty between executions. It is kept for its capacity.
     tables: Tables,
@@ -39,11 +42,18 @@ impl ScriptEngine {
         Self {
             lane,
             limits,
+            memory: None,
             application: None,
             tables: Tables::default(),
             console_sink: None,
             busy_time: Duration::ZERO,
         }
+    }
+
+    /// Makes later executions draw on `memory`. One that it has no room for fails with `overloaded`.
+    pub fn set_memory_budget(&mut self, memory: &MemoryBudget) {
+        self.limits.heap_bytes = self.limits.heap_bytes.min(memory.get_max_execution_bytes());
+        self.memory = (self.lane == Lane::Background).then(|| memory.clone());
     }
 
     /// Sets the receiver of console output. Without one, the output is discarded.
@@ -79,7 +89,11 @@ impl Engine for ScriptEngine {
         let Some(application) = &mut self.application else { return Execution::DeployMissing(DeployNumber(1)) };
         let start = Instant::now();
         let settings = Settings { lane: self.lane, limits: &self.limits, has_console: self.console_sink.is_some() };
+        let account = self.memory.as_ref().map(|memory| HeapAccount::new(memory, invocation));
+        application.context.budget().heap_account.replace(account);
         let execution = Runner::new(application, settings, &self.tables, invocation, turn).run(start);
+        let shortage = application.context.budget().heap_account.take().and_then(HeapAccount::into_shortage);
+        let execution = shortage.map_or(execution, Execution::Failed);
 
         let console_lines = self.tables.take_console_lines();
         if let (Execution::Returned(_) | Execution::Failed(_), Some(sink)) = (&execution, &mut self.console_sink) {

@@ -33,6 +33,8 @@ pub struct Config {
     /// The file that lets a new node help to found the cluster. The node deletes it.
     #[serde(default = "get_default_founding_permit_file")]
     pub founding_permit_file: PathBuf,
+    /// `None` derives it from the machine.
+    pub memory_limit_bytes: Option<usize>,
     pub security: SecurityConfig,
     pub http: HttpConfig,
     #[serde(default)]
@@ -300,6 +302,13 @@ impl Config {
         Ok(config)
     }
 
+    pub fn get_memory_limit_bytes(&self) -> usize {
+        let is_loopback = |address: &Address| address.get_default_listen_address().ip().is_loopback();
+        let is_local = |address: &Address| address.host() == self.address.host() || is_loopback(address);
+        let neighbors = self.members.iter().filter(|member| member.id != self.node_id && is_local(&member.address));
+        self.memory_limit_bytes.unwrap_or_else(|| crate::memory_limit::detect_memory_limit(1 + neighbors.count()))
+    }
+
     pub fn validate(&self) -> anyhow::Result<()> {
         let Self { network, replication, storage, execution, placement, http, .. } = self;
         let (second, hour) = (Duration::from_secs(1), Duration::from_secs(3600));
@@ -324,6 +333,9 @@ impl Config {
         check_range("execution.max_running_transactions", execution.max_running_transactions, 1..=10_000_000)?;
         check_range("placement.repair_delay", placement.repair_delay, second..=hour * 24 * 365)?;
         check_range("placement.max_concurrent_moves", placement.max_concurrent_moves, 1..=100_000)?;
+        if let Some(limit_bytes) = self.memory_limit_bytes {
+            check_range("memory_limit_bytes", limit_bytes, 256 << 20..=1 << 50)?;
+        }
         if let Some(archive) = &self.archive {
             check_range("archive.upload_interval", archive.upload_interval, second / 10..=hour * 24)?;
             check_range("archive.max_spool_bytes", archive.max_spool_bytes, 1 << 16..=1 << 50)?;

@@ -36,6 +36,7 @@ mod founding_permit;
 mod http;
 mod inbox;
 mod known_members;
+mod memory_limit;
 mod pacing;
 mod process;
 mod protocol;

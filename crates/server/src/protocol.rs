@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use vatline_model::{
-    ConnectionId, NodeId,
+    ConnectionId, MemoryBudget, NodeId,
     admin::{
         AdminRequest,
         server::{ServerReport, ServerRequest},
@@ -101,6 +101,7 @@ pub struct ProtocolThread {
     pub log: LogHandle,
     pub background: BackgroundPool,
     pub console: ConsoleLog,
+    pub memory: MemoryBudget,
     pub report: ServerReport,
     pub shutdown: Shutdown,
 }
@@ -275,6 +276,8 @@ impl ProtocolThread {
             cpu_seconds_total: process::get_process_cpu_seconds(),
             protocol_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),
             resident_memory_bytes: process::get_resident_memory_bytes().unwrap_or(0),
+            memory_used_bytes: self.memory.get_used_bytes() as u64,
+            memory_limit_bytes: self.memory.get_limit_bytes() as u64,
             log_retained_bytes: self.log.get_retained_bytes(),
             background_thread_count: self.background.get_thread_count(),
             stuck_executions_total: self.background.get_stuck_count(),

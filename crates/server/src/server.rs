@@ -14,7 +14,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::{runtime::Runtime, sync::watch};
 use vatline_client::{Client, ClientConfig, Seed};
 use vatline_directory::NodeProfile;
-use vatline_model::{Engine, Lane, admin::server::ServerReport};
+use vatline_model::{Engine, Lane, MemoryBudget, admin::server::ServerReport};
 use vatline_node::{Node, Storage};
 use vatline_script::{ConsoleSink, Limits, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
 use vatline_storage::{DataDirectory, DataDirectoryOptions, StorageError};
@@ -42,7 +42,7 @@ const LISTEN_BACKLOG: i32 = 4096;
 const MAX_HTTP_THREAD_COUNT: usize = 2;
 
 /// Creates an engine on the calling thread. The engine passes its console output to the sink.
-pub type EngineFactory = Arc<dyn Fn(Lane, ConsoleSink) -> Box<dyn Engine> + Send + Sync>;
+pub type EngineFactory = Arc<dyn Fn(Lane, ConsoleSink, &MemoryBudget) -> Box<dyn Engine> + Send + Sync>;
 
 /// What a program that embeds a node can replace.
 #[derive(Clone)]
@@ -52,18 +52,22 @@ pub struct ServerOptions {
     pub settings: vatline_node::Settings,
     /// The CPU time after which the watchdog fails a background execution. It must exceed the engine's own limit.
     pub stuck_timeout: Duration,
+    /// Only the program knows its allocator, so the default has no limit. See [`Config::get_memory_limit_bytes`].
+    pub memory: MemoryBudget,
 }
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        let create_engine = |lane, sink| -> Box<dyn Engine> {
+        let create_engine = |lane, sink, memory: &MemoryBudget| -> Box<dyn Engine> {
             let mut engine = ScriptEngine::new(lane);
             engine.set_console_sink(sink);
+            engine.set_memory_budget(memory);
             Box::new(engine)
         };
         Self {
             create_engine: Arc::new(create_engine),
             settings: vatline_node::Settings::default(),
+            memory: MemoryBudget::default(),
             stuck_timeout: Limits::for_lane(Lane::Background).get_max_cpu_time() * 3 / 2,
         }
     }
@@ -104,8 +108,10 @@ pub struct Server {
 
 impl Server {
     /// Recovers the data directory, and returns when the node listens. It may not have joined the cluster yet.
-    pub fn start(config: Config, options: ServerOptions) -> anyhow::Result<Self> {
+    pub fn start(mut config: Config, options: ServerOptions) -> anyhow::Result<Self> {
         config.validate()?;
+        let network = &mut config.network;
+        network.max_client_buffer_bytes = network.max_client_buffer_bytes.min(options.memory.get_limit_bytes() / 6);
         process::raise_file_descriptor_limit();
         let security = &config.security;
         let ca_certificate = read_text_file(&security.authority_certificate_file)?;
@@ -127,7 +133,7 @@ impl Server {
         let node_socket = bind_socket(config.get_listen_address())?;
         let http_socket = bind_socket(config.http.get_listen_address())?;
         let http_thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_HTTP_THREAD_COUNT);
-        let console = ConsoleLog::new();
+        let (console, memory) = (ConsoleLog::new(), options.memory.clone());
 
         // The engine, and so the node, cannot move between threads.
         let (inbox_sender, inbox_receiver) = mpsc::channel();
@@ -168,7 +174,7 @@ impl Server {
         });
         let router = build_router(Gateway::new(client, IdKey::new(&cluster_key), inbox.clone())).merge(web_console);
         runtime.spawn(async move {
-            serve_http(listener, https, router, stop_receiver).await;
+            serve_http(listener, https, router, memory, stop_receiver).await;
             inbox.send_input(Input::HttpStopped);
         });
         let http_url = format!("{scheme}://{}", config.http.address);
@@ -234,10 +240,10 @@ impl Startup {
         };
         let founding_permit = FoundingPermit::load(&config, &known_members, condition)?;
 
-        let engine_console = console.clone();
+        let (engine_console, memory) = (console.clone(), options.memory.clone());
         let create_engine: CreateEngine = Arc::new(move |lane| {
             let console = engine_console.clone();
-            (options.create_engine)(lane, Box::new(move |line| console.append_line(line)))
+            (options.create_engine)(lane, Box::new(move |line| console.append_line(line)), &memory)
         });
 
         let node_config = vatline_node::Config {
@@ -246,7 +252,7 @@ impl Startup {
             last_known_members: known_members.members().to_vec(),
             cluster_key: ClusterKey::new(cluster_key),
             seed: generate_random_bytes(),
-            settings: config.apply_to_settings(options.settings),
+            settings: config.apply_to_settings(options.settings).with_memory_budget(&options.memory),
         };
         let storage = Storage {
             condition,
@@ -280,6 +286,7 @@ impl Startup {
             ),
             inbox,
             console,
+            memory: options.memory,
             report: ServerReport::default(),
             shutdown: Shutdown::default(),
         })

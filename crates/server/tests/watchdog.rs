@@ -76,7 +76,9 @@ async fn a_stuck_execution_is_aborted_and_its_thread_replaced() {
     config.execution.background_thread_count = 1;
     let create_engine = ServerOptions::default().create_engine;
     let options = ServerOptions {
-        create_engine: Arc::new(move |lane, sink| Box::new(StuckEngine(lane, create_engine(lane, sink)))),
+        create_engine: Arc::new(move |lane, sink, memory| {
+            Box::new(StuckEngine(lane, create_engine(lane, sink, memory)))
+        }),
         stuck_timeout: Duration::from_secs(1),
         ..ServerOptions::default()
     };

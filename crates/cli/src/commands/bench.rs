@@ -48,7 +48,7 @@ pub struct Arguments<Options: clap::Args> {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     // A page fault or a purge in the generator would count as latency.
-    crate::heap::start_heap_manager()?;
+    crate::heap::start_heap_manager(usize::MAX)?;
     match command {
         Command::Furlong(Arguments { cluster, options }) => {
             let report = furlong::run(&cluster.load_client_config()?, &options)?;

@@ -50,7 +50,8 @@ pub fn run(
         return Ok(());
     }
     install_log_subscriber(config.logging);
-    crate::heap::start_heap_manager()?;
+    let memory = crate::heap::start_heap_manager(config.get_memory_limit_bytes())?;
+    tracing::info!(memory_limit_bytes = memory.get_limit_bytes(), "starting");
     if is_reserving_core {
         #[cfg(target_os = "linux")]
         crate::affinity::start_affinity_manager()?;
@@ -58,7 +59,7 @@ pub fn run(
 
     // Registered first, so that a signal during recovery is not lost.
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
-    let server = Server::start(config, ServerOptions::default())?;
+    let server = Server::start(config, ServerOptions { memory, ..ServerOptions::default() })?;
     let handle = server.handle().clone();
     thread::Builder::new().name("signals".into()).spawn(move || {
         let mut is_stopping = false;

@@ -10,4 +10,6 @@ mod harness;
 mod http_api;
 mod lifecycle;
 mod membership;
+#[cfg(target_os = "linux")]
+mod memory;
 mod upgrades;

@@ -40,6 +40,11 @@ pub struct ServerReport {
     pub protocol_thread_cpu_seconds_total: f64,
     /// 0 if the operating system does not report it.
     pub resident_memory_bytes: u64,
+    /// The live heap, which is what counts toward `memory_limit_bytes`.
+    #[serde(default)]
+    pub memory_used_bytes: u64,
+    #[serde(default)]
+    pub memory_limit_bytes: u64,
     pub log_syncs_total: u64,
     pub log_sync_seconds_total: f64,
     pub log_written_bytes_total: u64,

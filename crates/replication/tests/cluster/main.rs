@@ -6,6 +6,7 @@ mod disks;
 mod failover;
 mod harness;
 mod membership;
+mod memory;
 mod random_faults;
 mod snapshots;
 mod stalled_changes;

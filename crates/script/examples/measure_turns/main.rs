@@ -6,6 +6,7 @@
 //! rows miss the CPU cache. The times include an in-memory row store, and exclude replication, framing and tokens.
 
 #[path = "../../../cli/src/allocator.rs"]
+#[expect(dead_code, reason = "the measurement has no memory budget")]
 mod allocator;
 mod cluster;
 

@@ -5,12 +5,13 @@
 //! cannot continue, and pending jobs end at their first call.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     ffi::c_int,
     ptr::NonNull,
     time::{Duration, Instant},
 };
 
+use super::heap_account::HeapAccount;
 use crate::Limits;
 
 /// The number of calls and jumps between two polls. With QuickJS's own 10,000, a loop around a built-in function that
@@ -31,6 +32,8 @@ pub enum Resource {
 }
 
 pub struct Budget {
+    /// `None` if the execution does not draw on a memory budget.
+    pub heap_account: RefCell<Option<HeapAccount>>,
     limits: Cell<Limits>,
     /// `JSContext::interrupt_counter`, while the context exists.
     interrupt_counter: Cell<Option<NonNull<c_int>>>,
@@ -54,6 +57,7 @@ pub struct Budget {
 impl Budget {
     pub(super) fn new(limits: Limits) -> Self {
         Self {
+            heap_account: RefCell::new(None),
             limits: Cell::new(limits),
             interrupt_counter: Cell::new(None),
             is_running: Cell::new(false),
@@ -143,7 +147,7 @@ impl Budget {
     /// Counts memory that the host holds until the execution ends.
     pub fn charge_heap(&self, byte_count: usize) {
         self.heap_ceiling.set(self.heap_ceiling.get().saturating_sub(byte_count));
-        if self.allocated_bytes.get() > self.heap_ceiling.get() {
+        if self.allocated_bytes.get() > self.heap_ceiling.get() || !self.admit_growth(0) {
             self.exhaust(Resource::Heap);
         }
     }
@@ -223,11 +227,19 @@ impl Budget {
             return true;
         }
         let is_below_ceiling = || self.allocated_bytes.get().saturating_add(added_bytes) <= self.heap_ceiling.get();
-        if block_bytes > self.max_block_bytes.get() || !is_below_ceiling() {
+        if block_bytes > self.max_block_bytes.get() || !is_below_ceiling() || !self.admit_growth(added_bytes) {
             self.exhaust(Resource::Heap);
         }
         self.check_clock();
         !self.is_interrupted() || (block_bytes <= SMALL_BLOCK_BYTES && is_below_ceiling())
+    }
+
+    /// Asks the node's memory budget, unless the execution is unwinding.
+    fn admit_growth(&self, added_bytes: usize) -> bool {
+        self.heap_account.borrow_mut().as_mut().filter(|_| !self.is_interrupted()).is_none_or(|account| {
+            let remaining_bytes = self.heap_ceiling.get().saturating_sub(self.allocated_bytes.get() + added_bytes);
+            account.admit_growth(self.limits.get().heap_bytes.saturating_sub(remaining_bytes), added_bytes)
+        })
     }
 
     pub(super) fn record_resize(&self, old_bytes: usize, new_bytes: usize) {

@@ -14,6 +14,7 @@ mod allocator;
 mod budget;
 mod callbacks;
 mod context;
+pub mod heap_account;
 mod value;
 
 pub use budget::{Budget, Resource};

@@ -15,7 +15,9 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
+use vatline_model::MemoryBudget;
 
+use super::write_timeout::WriteTimeout;
 use crate::process::get_connection_quota;
 
 const MAX_CONNECTION_COUNT: usize = 10_000;
@@ -29,6 +31,7 @@ pub async fn serve_http(
     listener: TcpListener,
     tls: Option<Arc<rustls::ServerConfig>>,
     router: Router,
+    memory: MemoryBudget,
     is_stopping: watch::Receiver<bool>,
 ) {
     let max_connection_count = MAX_CONNECTION_COUNT.min(get_connection_quota());
@@ -39,7 +42,7 @@ pub async fn serve_http(
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < max_connection_count => match accepted {
                 Ok((socket, _)) => {
-                    connections.spawn(serve_socket(socket, tls.clone(), router.clone(), is_stopping.clone()));
+                    connections.spawn(serve_socket(socket, tls.clone(), router.clone(), memory.clone(), is_stopping.clone()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -61,14 +64,15 @@ async fn serve_socket(
     socket: TcpStream,
     tls: Option<Arc<rustls::ServerConfig>>,
     router: Router,
+    memory: MemoryBudget,
     is_stopping: watch::Receiver<bool>,
 ) {
     if socket.set_nodelay(true).is_err() {
         return;
     }
-    let Some(tls) = tls else { return serve_stream(socket, router, is_stopping).await };
+    let Some(tls) = tls else { return serve_stream(WriteTimeout::new(socket, memory), router, is_stopping).await };
     match timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(tls).accept(socket)).await {
-        Ok(Ok(stream)) => serve_stream(stream, router, is_stopping).await,
+        Ok(Ok(stream)) => serve_stream(WriteTimeout::new(stream, memory), router, is_stopping).await,
         Ok(Err(error)) => tracing::debug!(%error, "an HTTPS handshake failed"),
         Err(_) => tracing::debug!(timeout = ?HANDSHAKE_TIMEOUT, "an HTTPS handshake timed out"),
     }

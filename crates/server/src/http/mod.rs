@@ -8,6 +8,7 @@ mod body;
 mod json;
 mod listener;
 mod monitoring;
+mod write_timeout;
 
 use std::sync::Arc;
 

@@ -68,7 +68,9 @@ pub async fn run(Arguments { entry_path, base_port, reexecution_interval, cluste
     install_log_subscriber(LoggingConfig { level: LogLevel::Warn, ..config.logging });
     let http_address = config.http.address.clone();
     let options = ServerOptions {
-        create_engine: Arc::new(move |lane, sink| Box::new(DevelopmentEngine::new(lane, sink, reexecution_interval))),
+        create_engine: Arc::new(move |lane, sink, _| {
+            Box::new(DevelopmentEngine::new(lane, sink, reexecution_interval))
+        }),
         ..ServerOptions::default()
     };
     let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

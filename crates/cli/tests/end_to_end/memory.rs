@@ -1,0 +1,138 @@
+//! Inputs that need more memory than the node has.
+
+use std::{fs, io::Write, net::TcpStream, thread};
+
+use serde_json::{Value as Json, json};
+
+use crate::harness::{TestCluster, wait_until};
+
+const LIMIT_BYTES: usize = 512 << 20;
+const MEGABYTE: usize = 1_000_000;
+
+/// One node with a budget of [`LIMIT_BYTES`]. Dropping it checks the node's peak resident size.
+struct LimitedNode {
+    cluster: TestCluster,
+    root: Json,
+}
+
+impl LimitedNode {
+    fn start() -> Self {
+        let cluster = TestCluster::start(1);
+        cluster.run(&["cluster", "stop"]);
+        let config_path = cluster.path.join("nodes/1/node.toml");
+        let config = format!("memory_limit_bytes = {LIMIT_BYTES}\n{}", fs::read_to_string(&config_path).unwrap());
+        fs::write(config_path, config).unwrap();
+        cluster.run(&["cluster", "start"]);
+        let application_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/memory.ts");
+        Self { root: cluster.run_json(&["deploy", application_path])["root"].take(), cluster }
+    }
+
+    /// Repeats the request while it is refused as `overloaded`, and returns the document of the response.
+    fn send_request(&self, path: &str, target: &Json, method: &str, arguments: Json) -> Json {
+        let body = json!({"ref": target, "method": method, "args": arguments, "timeout_ms": 120_000});
+        let mut response = Default::default();
+        wait_until(|| {
+            response = self.cluster.post(1, path, body.clone());
+            response.0 != 429
+        });
+        response.1
+    }
+
+    fn call(&self, target: &Json, method: &str, arguments: Json) -> Json {
+        let mut document = self.send_request("/v1/call", target, method, arguments);
+        assert_eq!(document["outcome"], "committed", "{document}");
+        document["result"].take()
+    }
+
+    fn assert_limit_exceeded(&self, path: &str, method: &str, arguments: Json, limit_name: &str) {
+        let error = self.send_request(path, &self.root, method, arguments)["error"].take();
+        assert!(error["code"] == "limit_exceeded" && error["message"].to_string().contains(limit_name), "{error}");
+    }
+
+    fn read_metric(&self, name: &str) -> usize {
+        let (_, text) = self.cluster.send_http(1, "GET", "/metrics", b"").unwrap();
+        text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+    }
+}
+
+impl Drop for LimitedNode {
+    fn drop(&mut self) {
+        if !thread::panicking() {
+            let status = fs::read_to_string(format!("/proc/{}/status", self.cluster.read_node(1)["pid"])).unwrap();
+            let peak_text = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+            let peak_bytes = peak_text.trim().parse::<usize>().unwrap() << 10;
+            assert!(peak_bytes < LIMIT_BYTES, "peak_bytes={peak_bytes}");
+        }
+    }
+}
+
+fn run_concurrently(thread_count: usize, action: impl Fn(usize) + Sync) {
+    let action = &action;
+    thread::scope(|scope| (0..thread_count).for_each(|index| drop(scope.spawn(move || action(index)))));
+}
+
+#[test]
+fn a_small_change_neither_retains_nor_logs_a_large_field() {
+    let node = LimitedNode::start();
+    let item = node.call(&node.root, "createItems", json!([0, 1, MEGABYTE, false]))[0].take();
+    let metric_names = ["vatline_server_memory_used_bytes", "vatline_server_log_written_bytes_total"];
+    let initial_values = metric_names.map(|name| node.read_metric(name));
+    run_concurrently(8, |_| (0..50).for_each(|_| drop(node.call(&item, "increment", json!([])))));
+    for (name, initial_value) in metric_names.into_iter().zip(initial_values) {
+        assert!(node.read_metric(name) < initial_value + 10 * MEGABYTE, "name={name}");
+    }
+    assert_eq!(node.call(&item, "getCount", json!([])), 400);
+}
+
+#[test]
+fn large_writers_and_handlers_all_commit() {
+    let node = LimitedNode::start();
+    let items = node.call(&node.root, "createItems", json!([0, 150, 0, true]));
+    run_concurrently(150, |index| drop(node.call(&items[index], "overwrite", json!([4 * MEGABYTE]))));
+    node.call(&node.root, "sendOverwrites", json!([items[0], 600, MEGABYTE]));
+    wait_until(|| node.send_request("/v1/query", &items[0], "getCount", json!([]))["result"] == 601);
+}
+
+#[test]
+fn large_executions_take_turns_or_exceed_a_limit() {
+    let node = LimitedNode::start();
+    run_concurrently(4, |_| assert_eq!(node.call(&node.root, "allocateBuffers", json!([170])), 170));
+    node.assert_limit_exceeded("/v1/call", "allocateBuffers", json!([300]), "heap_bytes");
+    run_concurrently(30, |index| drop(node.call(&node.root, "createItems", json!([index * 10, 10, MEGABYTE, false]))));
+    run_concurrently(4, |_| node.assert_limit_exceeded("/v1/query", "sumCounts", json!([]), "max_fetched_bytes"));
+}
+
+#[test]
+fn new_vats_and_participants_are_limited() {
+    let node = LimitedNode::start();
+    node.assert_limit_exceeded("/v1/call", "createVatsForever", json!([]), "max_new_vat_count=2048");
+    node.assert_limit_exceeded("/v1/call", "createItems", json!([0, 2049, 0, true]), "max_new_vat_count=2048");
+    for first_index in [0, 2048] {
+        node.call(&node.root, "createItems", json!([first_index, 2048, 0, true]));
+    }
+    node.assert_limit_exceeded("/v1/call", "incrementAll", json!([4096]), "max_participant_count=4096");
+    node.call(&node.root, "incrementAll", json!([4095]));
+    assert_eq!(node.send_request("/v1/query", &node.root, "sumCounts", json!([]))["result"], 4095);
+}
+
+#[test]
+fn unread_responses_are_dropped() {
+    let node = LimitedNode::start();
+    let body = json!({"ref": node.root, "method": "createText", "args": [15 << 20]}).to_string();
+    let send_query = |_| {
+        let mut stream = TcpStream::connect(node.cluster.read_node(1)["http_address"].as_str().unwrap()).unwrap();
+        write!(stream, "POST /v1/query HTTP/1.1\r\nHost: test\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+            .unwrap();
+        stream
+    };
+    let streams: Vec<_> = (0..40).map(send_query).collect();
+    streams.iter().for_each(|stream| assert_eq!(stream.peek(&mut [0]).unwrap(), 1));
+    wait_until(|| node.read_metric("vatline_server_memory_used_bytes") < 50 * MEGABYTE);
+}
+
+#[test]
+fn a_bulk_load_of_small_rows_is_slowed() {
+    let node = LimitedNode::start();
+    run_concurrently(100, |index| drop(node.call(&node.root, "setEntries", json!([index * 20_000, 20_000, 50]))));
+    assert_eq!(node.call(&node.root, "getEntryCount", json!([])), 2_000_000);
+}

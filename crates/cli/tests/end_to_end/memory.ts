@@ -1,0 +1,68 @@
+import { Persistent, PersistentMap, create, send, type Ref } from "vatline";
+
+export class Item extends Persistent {
+  count = 0;
+  content: Uint8Array;
+
+  constructor(byteCount: number) {
+    super();
+    this.content = new Uint8Array(byteCount);
+  }
+
+  increment() {
+    return ++this.count;
+  }
+
+  getCount() {
+    return this.count;
+  }
+
+  overwrite(byteCount: number) {
+    this.content = new Uint8Array(byteCount).fill(++this.count);
+  }
+}
+
+export default class Root extends Persistent {
+  items = new PersistentMap<number, Ref<Item>>();
+  entries = new PersistentMap<number, string>();
+
+  async createItems(firstIndex: number, itemCount: number, byteCount: number, hasOwnVat: boolean) {
+    const createItem = () => (hasOwnVat ? create(Item, [byteCount], { newVat: true }) : create(Item, [byteCount]));
+    const items = await Promise.all(Array.from({ length: itemCount }, createItem));
+    items.forEach((item, offset) => this.items.set(firstIndex + offset, item));
+    return items;
+  }
+
+  async createVatsForever() {
+    for (;;) await create(Item, [0], { newVat: true });
+  }
+
+  async sumCounts() {
+    const counts = await Promise.all((await this.items.scan({})).map(([, item]) => item.getCount()));
+    return counts.reduce((sum, count) => sum + count, 0);
+  }
+
+  async incrementAll(itemCount: number) {
+    await Promise.all((await this.items.scan({ limit: itemCount })).map(([, item]) => item.increment()));
+  }
+
+  createText(length: number) {
+    return "x".repeat(length);
+  }
+
+  allocateBuffers(mebibyteCount: number) {
+    return Array.from({ length: mebibyteCount }, () => new Uint8Array(1 << 20).fill(1)).length;
+  }
+
+  sendOverwrites(item: Ref<Item>, messageCount: number, byteCount: number) {
+    for (let index = 0; index < messageCount; index++) send(item).overwrite(byteCount);
+  }
+
+  setEntries(firstKey: number, entryCount: number, length: number) {
+    for (let key = firstKey; key < firstKey + entryCount; key++) this.entries.set(key, "x".repeat(length));
+  }
+
+  getEntryCount() {
+    return this.entries.getSize();
+  }
+}
