@@ -40,6 +40,9 @@ With these, the slowest method held the inline lane for 19 ms (printing a 60,000
 After an interrupt, small allocations still succeed for 256 KiB, so that QuickJS unwinds on its ordinary paths instead
 of its out-of-memory paths.
 
+The search for the counter and the wrappers were later replaced by a patch that polls inside QuickJS, because the
+wrappers changed results. See [engine-conformance.md](engine-conformance.md).
+
 ## The clock
 
 The thread's CPU clock is a system call, so it is first read after 1 ms of elapsed time, and again only when the elapsed

@@ -6,7 +6,9 @@
 //! # Invariants
 //! - Every import specifier in [`Module::code`] is [`RUNTIME_MODULE`] or the exact [`Module::name`] of another module.
 //! - No module has mutable state, a top-level `await` or a dynamic import.
-//! - `#x` in class `C` is the ordinary property `#C.x`. Every name that the compiler generates starts with `#`.
+//! - The field `#x` of class `C` has the name `#C.x`, and a method with [`format_reader_name`]. The code of format 1
+//!   has none, and uses that name as an ordinary property.
+//! - Every name that the compiler generates starts with `#`.
 //! - Every index in a bundle is in range. [`Bundle::decode`] checks this.
 
 mod guard;
@@ -114,6 +116,11 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("bundle refers to a {kind} that it does not contain")]
     DanglingIndex { kind: &'static str },
+}
+
+/// Returns the name of the generated prototype method that returns the private field `field_name`.
+pub fn format_reader_name(field_name: &str) -> String {
+    format!("#read {field_name}")
 }
 
 /// Returns the id of the class named `class_name`: the first four bytes of the name's BLAKE3 hash, little-endian.

@@ -21,7 +21,10 @@ use oxc::{
     span::{GetSpanMut, SourceType, Span},
 };
 
-use crate::{graph::SourceModule, syntax::SpanEraser};
+use crate::{
+    graph::SourceModule,
+    syntax::{SpanEraser, instantiate_template},
+};
 
 const NAME_PREFIX: &str = "__blocking_";
 /// The exports of the engine's `js/blocking.js`.
@@ -59,7 +62,7 @@ pub(crate) fn add_variants<'a>(allocator: &'a Allocator, class: &mut Class<'a>) 
     }
     class.body.body.extend(variants);
     let Expression::ClassExpression(mut template) =
-        rewriter.instantiate("class { static { __blocking_extractVariants(this.prototype); } }", [])
+        instantiate_template(allocator, "class { static { __blocking_extractVariants(this.prototype); } }", [])
     else {
         unreachable!("the template is a class")
     };
@@ -97,15 +100,6 @@ impl<'a> AwaitRewriter<'a> {
         self.is_supported.then(|| ClassElement::MethodDefinition(oxc::allocator::Box::new_in(variant, &self.builder)))
     }
 
-    /// Parses `template`, and replaces each `$` with the next of `operands`.
-    fn instantiate<const COUNT: usize>(&self, template: &'a str, operands: [Expression<'a>; COUNT]) -> Expression<'a> {
-        let parser = Parser::new(self.allocator, template, SourceType::mjs());
-        let mut expression = parser.parse_expression().expect("the template is an expression");
-        SpanEraser.visit_expression(&mut expression);
-        Substitution(operands.into_iter()).visit_expression(&mut expression);
-        expression
-    }
-
     /// Replaces the object of `member` with the temporary variable, and returns it.
     fn extract_object(&self, member: &mut StaticMemberExpression<'a>) -> Expression<'a> {
         // A stack trace points to the variable, where that of the original points to the property.
@@ -128,7 +122,7 @@ impl<'a> AwaitRewriter<'a> {
                 let receiver = self.extract_object(member);
                 let call = self.translate_call("__blocking_awaitCall($, $)", call)?;
                 let template = "((__blocking_value = $) == null ? __blocking_awaitValue(void 0) : $)";
-                Some(self.instantiate(template, [receiver, call]))
+                Some(instantiate_template(self.allocator, template, [receiver, call]))
             }
             _ => None,
         }
@@ -139,16 +133,17 @@ impl<'a> AwaitRewriter<'a> {
         let (receiver, name_span) = match &mut call.callee {
             _ if call.optional => return None,
             Expression::Identifier(function) if matches!(function.name.as_str(), "create" | "facet" | "revoke") => {
-                (self.instantiate("void 0", []), function.span)
+                (instantiate_template(self.allocator, "void 0", []), function.span)
             }
             Expression::StaticMemberExpression(member) if may_be_host_object(&member.object) => {
                 let receiver = self.extract_object(member);
                 member.span = member.property.span;
-                (self.instantiate("__blocking_value = $", [receiver]), member.property.span)
+                (instantiate_template(self.allocator, "__blocking_value = $", [receiver]), member.property.span)
             }
             _ => return None,
         };
-        let mut translation = self.instantiate(template, [receiver, call.callee.take_in(&self.builder)]);
+        let mut translation =
+            instantiate_template(self.allocator, template, [receiver, call.callee.take_in(&self.builder)]);
         if let Expression::CallExpression(intrinsic) = &mut translation {
             intrinsic.arguments.extend(call.arguments.drain(..));
             (intrinsic.span, *intrinsic.callee.span_mut()) = (call.span, name_span);
@@ -170,7 +165,7 @@ impl<'a> AwaitRewriter<'a> {
                 for element in &mut array.elements {
                     self.translate_element(element.as_expression_mut()?)?;
                 }
-                Some(self.instantiate("__blocking_awaitAll($)", [argument.take_in(&self.builder)]))
+                Some(instantiate_template(self.allocator, "__blocking_awaitAll($)", [argument.take_in(&self.builder)]))
             }
             Expression::CallExpression(mapping) => {
                 let Expression::StaticMemberExpression(member) = &mut mapping.callee else { return None };
@@ -185,7 +180,8 @@ impl<'a> AwaitRewriter<'a> {
                 }
                 self.translate_element(callback.body.as_expression_mut()?)?;
                 let original = oxc::allocator::Box::new_in(call.take_in(&self.builder), &self.builder);
-                Some(self.instantiate(
+                Some(instantiate_template(
+                    self.allocator,
                     "(__blocking_isPlainArray(__blocking_value = $) \
                       ? __blocking_awaitAll($) : __blocking_awaitValue($))",
                     [list, Expression::CallExpression(submission), Expression::CallExpression(original)],
@@ -237,17 +233,5 @@ struct AwaitFinder(bool);
 impl VisitMut<'_> for AwaitFinder {
     fn visit_await_expression(&mut self, _: &mut AwaitExpression) {
         self.0 = true;
-    }
-}
-
-struct Substitution<I>(I);
-
-impl<'a, I: Iterator<Item = Expression<'a>>> VisitMut<'a> for Substitution<I> {
-    fn visit_expression(&mut self, expression: &mut Expression<'a>) {
-        if matches!(expression, Expression::Identifier(identifier) if identifier.name == "$") {
-            *expression = self.0.next().expect("each `$` has an operand");
-        } else {
-            walk_mut::walk_expression(self, expression);
-        }
     }
 }

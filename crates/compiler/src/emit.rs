@@ -1,13 +1,13 @@
 //! Generates the JavaScript of each module.
 //!
-//! Besides removing types, it rewrites import specifiers to module names, turns `#x` into an ordinary property, adds a
-//! method for each field initializer and each [`blocking`] variant, exports the persistent classes, and passes every
-//! other top-level value to the engine's `__harden`, which freezes it deeply.
+//! Besides removing types, it rewrites import specifiers to module names, adds a method for each field initializer,
+//! stored private field and [`blocking`] variant, exports the persistent classes, and passes every other top-level
+//! value to the engine's `__harden`, which freezes it deeply.
 
 use std::{fmt::Write, path::Path};
 
 use oxc::{
-    allocator::{Allocator, CloneIn, TakeIn},
+    allocator::{Allocator, CloneIn},
     ast::{ast::*, builder::AstBuilder},
     ast_visit::{VisitMut, walk_mut},
     codegen::{Codegen, CodegenOptions, CommentOptions},
@@ -16,7 +16,7 @@ use oxc::{
     span::{SourceType, Span},
     transformer::{TransformOptions, Transformer},
 };
-use vatline_bundle::{Module, Position, SourceMap};
+use vatline_bundle::{Module, Position, SourceMap, format_reader_name};
 
 use crate::{
     CompileError, blocking,
@@ -24,10 +24,11 @@ use crate::{
         ClassTable, format_initializer_name, format_private_name, get_class_name, get_literal_default, get_member_name,
         is_stored_field,
     },
+    corrections,
     diagnostics::Report,
     graph::{Definition, Graph, Meaning, SourceModule},
     migrations::{CallRemover, find_repeated_migrations},
-    syntax::{SpanEraser, list_fields, list_methods},
+    syntax::{SpanEraser, instantiate_template, list_fields, list_methods},
 };
 
 /// Returns the modules that have code, in the order of `graph`. Without `class_table`, they are not for the engine.
@@ -64,18 +65,19 @@ fn emit_module<'a>(
         allocator: &allocator,
         builder: AstBuilder::new(&allocator),
         persistent_spans: classes.map(|class| class.declaration.span).collect(),
-        enclosing_classes: Vec::new(),
         allows_variants: blocking::allows_variants(module),
         has_variants: false,
     };
     rewriter.visit_program(&mut program);
     rewrite_imports(&allocator, graph, module, &mut program);
 
+    let enum_members = corrections::list_enum_members(&program);
     let path = Path::new(&module.file.name);
     let scoping = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program).semantic.into_scoping();
     let transformed =
         Transformer::new(&allocator, path, &TransformOptions::default()).build_with_scoping(scoping, &mut program);
     report.add_diagnostics(&module.file, transformed.diagnostics.errors().cloned());
+    corrections::correct_program(&allocator, &mut program, enum_members);
 
     let options = CodegenOptions {
         comments: CommentOptions::disabled(),
@@ -88,7 +90,7 @@ fn emit_module<'a>(
         (to_position(token.get_dst_line(), token.get_dst_col()), to_position(token.get_src_line(), token.get_src_col()))
     });
     let source_map = SourceMap { mappings: mappings.collect() };
-    let mut code = generated.code;
+    let mut code = corrections::correct_code(&generated.code);
     code.extend(rewriter.has_variants.then(blocking::format_import));
     Module { name: module.file.name.clone(), code, source_map }
 }
@@ -189,8 +191,6 @@ struct ClassRewriter<'a> {
     allocator: &'a Allocator,
     builder: AstBuilder<'a>,
     persistent_spans: Vec<Span>,
-    /// The name and the private names of each class around the current node, the innermost last.
-    enclosing_classes: Vec<(&'a str, Vec<&'a str>)>,
     allows_variants: bool,
     has_variants: bool,
 }
@@ -200,28 +200,8 @@ impl<'a> ClassRewriter<'a> {
         Expression::new_string_literal(span, self.allocator.alloc_str(text), None, &self.builder)
     }
 
-    fn make_private_name(&self, identifier: &PrivateIdentifier<'a>) -> Expression<'a> {
-        let name = identifier.name.as_str();
-        let class = self.enclosing_classes.iter().rfind(|class| class.1.contains(&name));
-        let (class_name, _) = class.expect("the semantic analysis refuses an undeclared private name");
-        self.make_string(identifier.span, &format_private_name(class_name, name))
-    }
-
-    fn rewrite_private_access(&self, member: &mut MemberExpression<'a>) {
-        if let MemberExpression::PrivateFieldExpression(access) = member {
-            let (object, name) = (access.object.take_in(&self.builder), self.make_private_name(&access.field));
-            *member = MemberExpression::new_computed_member_expression(
-                access.span,
-                object,
-                name,
-                access.optional,
-                &self.builder,
-            );
-        }
-    }
-
     /// Returns the method `"name"() { return value; }`.
-    fn make_initializer(&self, name: &str, value: &Expression<'a>) -> ClassElement<'a> {
+    fn make_method(&self, name: &str, value: &Expression<'a>) -> ClassElement<'a> {
         let mut template =
             Parser::new(self.allocator, "class C { m() { return 0; } }", SourceType::mjs()).parse().program;
         SpanEraser.visit_program(&mut template);
@@ -237,6 +217,17 @@ impl<'a> ClassRewriter<'a> {
         unreachable!("the template is a class with one method")
     }
 
+    fn add_readers(&self, class: &mut Class<'a>) {
+        let names =
+            list_fields(class).filter(|field| is_stored_field(field)).filter_map(|field| field.key.private_name());
+        let readers = names.map(|name| {
+            let value = instantiate_template(self.allocator, self.allocator.alloc_str(&format!("this.#{name}")), []);
+            self.make_method(&format_reader_name(&format_private_name(get_class_name(class), &name)), &value)
+        });
+        let readers: Vec<_> = readers.collect();
+        class.body.body.extend(readers);
+    }
+
     fn add_initializers(&self, class: &mut Class<'a>) {
         let class_name = get_class_name(class);
         let parameters = list_methods(class)
@@ -249,7 +240,7 @@ impl<'a> ClassRewriter<'a> {
         let fields = fields.filter_map(|field| Some((get_member_name(class_name, &field.key)?, field.value.as_ref()?)));
         let initializers = parameters
             .chain(fields)
-            .map(|(name, value)| self.make_initializer(&format_initializer_name(class_name, &name), value));
+            .map(|(name, value)| self.make_method(&format_initializer_name(class_name, &name), value));
         let initializers: Vec<_> = initializers.collect();
         class.body.body.extend(initializers);
     }
@@ -260,30 +251,8 @@ impl<'a> VisitMut<'a> for ClassRewriter<'a> {
         if self.persistent_spans.contains(&class.span) {
             self.has_variants |= self.allows_variants && blocking::add_variants(self.allocator, class);
             self.add_initializers(class);
+            self.add_readers(class);
         }
-        let private_names = class.body.body.iter().filter_map(|element| element.property_key()?.private_name());
-        self.enclosing_classes.push((get_class_name(class), private_names.map(|name| name.as_str()).collect()));
         walk_mut::walk_class(self, class);
-        self.enclosing_classes.pop();
-    }
-
-    fn visit_property_key(&mut self, key: &mut PropertyKey<'a>) {
-        if let PropertyKey::PrivateIdentifier(identifier) = key {
-            *key = self.make_private_name(identifier).into();
-        }
-        walk_mut::walk_property_key(self, key);
-    }
-
-    fn visit_member_expression(&mut self, member: &mut MemberExpression<'a>) {
-        self.rewrite_private_access(member);
-        walk_mut::walk_member_expression(self, member);
-    }
-
-    fn visit_expression(&mut self, expression: &mut Expression<'a>) {
-        if let Expression::PrivateInExpression(test) = expression {
-            let (name, object) = (self.make_private_name(&test.left), test.right.take_in(&self.builder));
-            *expression = Expression::new_binary_expression(test.span, name, BinaryOperator::In, object, &self.builder);
-        }
-        walk_mut::walk_expression(self, expression);
     }
 }

@@ -11,6 +11,7 @@
 
 mod blocking;
 mod classes;
+mod corrections;
 mod diagnostics;
 mod emit;
 mod failure_handlers;

@@ -69,7 +69,8 @@ pub(crate) fn check_module<'a>(graph: &Graph<'a>, module: &SourceModule<'a>, rep
             report.add_error(&module.file, span, message, help);
         }
     }
-    WriteFinder { graph, module, report, is_static_context: false }.visit_program(module.program);
+    WriteFinder { graph, module, report, is_static_context: false, is_local_class: false }
+        .visit_program(module.program);
 }
 
 struct Violation {
@@ -346,8 +347,10 @@ struct WriteFinder<'a, 'b> {
     graph: &'b Graph<'a>,
     module: &'b SourceModule<'a>,
     report: &'b mut Report,
-    /// Whether `this` is a class.
+    /// Whether `this` is a module-level class.
     is_static_context: bool,
+    /// Whether the innermost class is inside a function.
+    is_local_class: bool,
 }
 
 impl<'a> WriteFinder<'a, '_> {
@@ -430,8 +433,17 @@ impl<'a> Visit<'a> for WriteFinder<'a, '_> {
         walk::walk_call_expression(self, call);
     }
 
+    fn visit_class(&mut self, class: &Class<'a>) {
+        let scoping = &self.module.scoping;
+        let is_local = scoping.scope_ancestors(class.scope_id()).any(|scope| scoping.scope_flags(scope).is_function());
+        let was_local = std::mem::replace(&mut self.is_local_class, is_local);
+        walk::walk_class(self, class);
+        self.is_local_class = was_local;
+    }
+
     fn visit_class_element(&mut self, element: &ClassElement<'a>) {
-        let was_static_context = std::mem::replace(&mut self.is_static_context, element.r#static());
+        let was_static_context =
+            std::mem::replace(&mut self.is_static_context, element.r#static() && !self.is_local_class);
         walk::walk_class_element(self, element);
         self.is_static_context = was_static_context;
     }

@@ -1,6 +1,12 @@
 //! Operations on syntax trees that several passes use.
 
-use oxc::{ast::ast::*, ast_visit::VisitMut, span::Span};
+use oxc::{
+    allocator::Allocator,
+    ast::ast::*,
+    ast_visit::{VisitMut, walk_mut},
+    parser::Parser,
+    span::{SourceType, Span},
+};
 
 pub(crate) fn get_annotation<'a>(
     annotation: &'a Option<oxc::allocator::Box<'a, TSTypeAnnotation<'a>>>,
@@ -36,5 +42,30 @@ pub(crate) struct SpanEraser;
 impl VisitMut<'_> for SpanEraser {
     fn visit_span(&mut self, span: &mut Span) {
         *span = Span::default();
+    }
+}
+
+/// Parses `template`, and replaces each `$` with the next of `operands`.
+pub(crate) fn instantiate_template<'a, const COUNT: usize>(
+    allocator: &'a Allocator,
+    template: &'a str,
+    operands: [Expression<'a>; COUNT],
+) -> Expression<'a> {
+    let parser = Parser::new(allocator, template, SourceType::mjs());
+    let mut expression = parser.parse_expression().expect("the template is an expression");
+    SpanEraser.visit_expression(&mut expression);
+    Substitution(operands.into_iter()).visit_expression(&mut expression);
+    expression
+}
+
+struct Substitution<I>(I);
+
+impl<'a, I: Iterator<Item = Expression<'a>>> VisitMut<'a> for Substitution<I> {
+    fn visit_expression(&mut self, expression: &mut Expression<'a>) {
+        if matches!(expression, Expression::Identifier(identifier) if identifier.name == "$") {
+            *expression = self.0.next().expect("each `$` has an operand");
+        } else {
+            walk_mut::walk_expression(self, expression);
+        }
     }
 }

@@ -148,9 +148,7 @@ fn class_metadata_lists_callable_methods_and_fields() {
     ];
     assert_eq!(fields, expected);
     let code = &bundle.modules[0].code;
-    for expected in
-        ["this[\"#Base.secret\"]", "\"#Root.secret\" in this", "this?.[\"#Root.get\"]()", "Root as __class_Root"]
-    {
+    for expected in ["#read #Base.secret", "#secret in this", "this?.#get()", "Root as __class_Root"] {
         assert!(code.contains(expected), "expected={expected}, code={code}");
     }
     for initializer in root.fields.iter().flat_map(|field| &field.initializer) {

@@ -33,7 +33,7 @@ export default class Runaway extends Persistent {
   searchSparse() { for (;;) new Array(HUGE).indexOf(1); }
   mapSparse() { for (;;) new Array(HUGE).map(String); }
   shiftArrayLike() { Array.prototype.shift.call({ length: 2 ** 50 }); }
-  joinChangingLength() { let length = 0; Array.prototype.join.call({ get length() { return length++ * HUGE; } }, ""); }
+  joinChangingLength() { let length = 0; Array.prototype.join.call({ get length() { return ++length * HUGE; } }, ""); }
   copySparse() { Array.from({ length: HUGE }); }
   spreadSparse() { return [...new Array(HUGE)]; }
   stringifySparse() { JSON.stringify(new Array(HUGE)); }

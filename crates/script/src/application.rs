@@ -23,7 +23,6 @@ const SANDBOX_MODULES: &[(&str, &str)] = &[
     ("vatline:blocking", include_str!("js/blocking.js")),
     ("vatline:builtins", include_str!("js/builtins.js")),
     ("vatline:console", include_str!("js/console.js")),
-    ("vatline:date", include_str!("js/date.js")),
     ("vatline:harden", include_str!("js/harden.js")),
     ("vatline:host", "export const host = globalThis.host; delete globalThis.host;"),
     ("vatline:migrations", include_str!("js/migrations.js")),
@@ -162,6 +161,10 @@ impl FieldName {
         let counter_column = layout::get_counter_column(&column);
         Self { atom, column, counter_column, initializer: None, is_undefined_omitted: false }
     }
+
+    pub fn is_declared(&self) -> bool {
+        self.is_undefined_omitted || self.initializer.is_some()
+    }
 }
 
 pub struct Method {
@@ -174,6 +177,10 @@ pub struct Method {
 impl Class {
     pub fn get_member(&self, key: Atom) -> Option<&Member> {
         self.members.get(&key.get_id())
+    }
+
+    pub fn find_field(&self, column: &[u8]) -> Option<&FieldName> {
+        self.fields.iter().map(Rc::as_ref).find(|name| *name.column == *column)
     }
 
     pub fn get_method(&self, key: Atom) -> Option<&Method> {
@@ -249,8 +256,8 @@ struct LoadingHost<'a>(&'a Context);
 
 impl Host for LoadingHost<'_> {
     fn call_function(&self, function_id: u16, _data: &Value, _this: &Value, arguments: &[Value]) -> JsResult<Value> {
-        match (Native::from_id(function_id), arguments.first().map(Value::get_kind)) {
-            (Native::ChargeSteps, Some(Kind::Number(step_count))) => self.0.budget().charge_steps(step_count),
+        match (Native::from_id(function_id), arguments.first()) {
+            (Native::FreezePrivateMembers, Some(object)) => return object.freeze_private_members(),
             (Native::HasConsole, _) => {}
             _ => {
                 return Err(self
@@ -259,6 +266,11 @@ impl Host for LoadingHost<'_> {
             }
         }
         self.0.check_interrupt().map(|()| self.0.new_undefined())
+    }
+
+    /// Serves [`find_field_key`].
+    fn get_property(&self, _handle: u64, key: Atom) -> JsResult<Option<Value>> {
+        self.0.new_key(key).map(Some)
     }
 }
 
@@ -343,7 +355,7 @@ fn index_class(
         let name = Rc::new(FieldName {
             initializer: field.initializer.as_ref().map(|name| prototype.get_named(name)).transpose()?,
             is_undefined_omitted: field.initializer.is_none(),
-            ..FieldName::new_undeclared(context.new_atom(&field.name)?, field.name.as_bytes().into())
+            ..FieldName::new_undeclared(find_field_key(context, &prototype, &field.name)?, field.name.as_bytes().into())
         });
         members.insert(name.atom.as_atom().get_id(), Member::Field(name.clone()));
         fields.push(name);
@@ -371,6 +383,16 @@ fn index_class(
         members,
         methods,
     })
+}
+
+/// Returns the key with which code accesses a declared field. That of a `#private` field is a private name, which only
+/// its class can mention, so a generated method reads the field of an object that returns each key as its value.
+fn find_field_key(context: &Context, prototype: &Value, field_name: &str) -> JsResult<OwnedAtom> {
+    let reader = prototype.get_named(&bundle::format_reader_name(field_name))?;
+    if reader.is_undefined() {
+        return context.new_atom(field_name);
+    }
+    reader.call(&context.new_host_object(prototype, 0)?, &[])?.to_atom()
 }
 
 fn hash_initializers(class: &bundle::Class) -> [u8; 4] {

@@ -177,6 +177,11 @@ pub fn get_counter_column(field_column: &Key) -> Key {
     field_column.clone().with_suffix(&[COUNTER_SUFFIX])
 }
 
+/// Returns whether `column` has the form `#C.x`, under which the field `#x` of class `C` is stored.
+pub fn is_private_column(column: &[u8]) -> bool {
+    column.starts_with(b"#") && column.contains(&b'.')
+}
+
 pub fn is_field_column(column: &[u8]) -> bool {
     column.last().is_some_and(|&byte| byte != COUNTER_SUFFIX)
 }

@@ -48,8 +48,6 @@ pub struct Limits {
     pub bigint_block_bytes: usize,
     /// The JavaScript stack, in bytes. It is reduced to what the thread has left, less 512 KiB.
     pub stack_bytes: usize,
-    /// The number of elements that one call of a built-in function may visit without polling for an interrupt.
-    pub builtin_step_count: u64,
 }
 
 impl Limits {
@@ -69,7 +67,6 @@ impl Limits {
                 block_bytes: 512 << 10,
                 bigint_block_bytes: 20 << 10,
                 stack_bytes: 256 << 10,
-                builtin_step_count: 1 << 16,
             },
             Lane::Background => Self {
                 cpu_time: Duration::from_secs(3),
@@ -79,7 +76,6 @@ impl Limits {
                 block_bytes: 128 << 20,
                 bigint_block_bytes: 128 << 20,
                 stack_bytes: 8 << 20,
-                builtin_step_count: 1 << 24,
             },
         }
     }

@@ -50,7 +50,7 @@ define_natives! {
     GetRandom = "getRandom",
     HasConsole = "hasConsole",
     WriteConsole = "writeConsole",
-    ChargeSteps = "chargeSteps",
+    FreezePrivateMembers = "freezePrivateMembers",
     AwaitAll = "awaitAll",
     AwaitCall = "awaitCall",
     AwaitValue = "awaitValue",

@@ -114,7 +114,9 @@ impl Runner<'_> {
                     return Ok(None);
                 }
                 let column = name.with_text(|text| Key::from(text))?;
-                if !(1..=MAX_KEY_BYTES).contains(&column.len()) {
+                let is_private =
+                    layout::is_private_column(&column) && self.get_class(instance).find_field(&column).is_some();
+                if is_private || !(1..=MAX_KEY_BYTES).contains(&column.len()) {
                     return Ok(None);
                 }
                 self.charge_heap(size_of::<FieldName>() + column.len())?;
@@ -132,6 +134,14 @@ impl Runner<'_> {
         Ok(Some(fields.len() - 1))
     }
 
+    /// Returns the property key of the field that is stored in `column`.
+    pub(super) fn get_field_key(&self, instance: &Instance, column: &[u8]) -> JsResult<OwnedAtom> {
+        match self.get_class(instance).find_field(column) {
+            Some(name) => Ok(self.context.share_atom(name.atom.as_atom())),
+            None => self.context.new_atom(column),
+        }
+    }
+
     pub(super) fn read_object_cell(&self, instance: &Instance, column: &[u8]) -> Option<CellValue> {
         self.turn().read_cell(&instance.row, column).expect("the row of a loaded object is fetched")
     }
@@ -147,7 +157,7 @@ impl Runner<'_> {
     /// Decodes the group of fields that share objects with the undecoded field at `index`.
     #[cold]
     fn load_linked_fields(&self, instance: &Instance, index: usize) -> JsResult<()> {
-        let find_column = |column: &Key| self.find_field(instance, self.context.new_atom(&**column)?.as_atom());
+        let find_column = |column: &Key| self.find_field(instance, self.get_field_key(instance, column)?.as_atom());
         let list_columns = |index: usize| instance.fields.borrow()[index].list_linked_columns();
         let Some(first_index) = list_columns(index).first().map_or(Ok(None), find_column)? else { return Ok(()) };
         let (columns, mut shared_objects) = (list_columns(first_index), SharedObjects::default());
@@ -203,12 +213,17 @@ impl Runner<'_> {
         match self.find_field(instance, key)? {
             Some(index) => self.replace_field(instance, index, value),
             None if value.is_none() => Ok(()),
-            None => {
-                let (class, name) = (&self.get_class(instance).name, self.describe_key(key));
-                let rule = format!("a string of 1 to {MAX_KEY_BYTES} bytes that is not the name of a method");
-                Err(self.fail(ErrorCode::InvalidValue, format!("a field name of {class} must be {rule}, got {name:?}")))
-            }
+            None => Err(self.refuse_field_name(instance, key)),
         }
+    }
+
+    #[cold]
+    fn refuse_field_name(&self, instance: &Instance, key: Atom) -> Thrown {
+        let (class, name) = (&self.get_class(instance).name, self.describe_key(key));
+        let rule = format!(
+            "a string of 1 to {MAX_KEY_BYTES} bytes that is not the name of a method or of the form #Class.field"
+        );
+        self.fail(ErrorCode::InvalidValue, format!("a field name of {class} must be {rule}, got {name:?}"))
     }
 
     fn replace_field(&self, instance: &Rc<Instance>, index: usize, value: Option<Value>) -> JsResult<()> {
@@ -219,6 +234,10 @@ impl Runner<'_> {
                 field.stored.as_deref().and_then(Descriptor::decode).is_some() || field.has_annotation(),
             )
         };
+        // A later deploy could declare the private field that this name denotes.
+        if layout::is_private_column(&name.column) && !name.is_declared() && value.is_some() {
+            return Err(self.refuse_field_name(instance, name.atom.as_atom()));
+        }
         if has_dependents {
             self.load_field(instance, index)?;
         }
@@ -237,7 +256,7 @@ impl Runner<'_> {
         let class = self.get_class(instance);
         let row = self.read_object_row(instance);
         for (column, _) in row.columns().filter(|(column, _)| layout::is_field_column(column)) {
-            self.find_field(instance, self.context.new_atom(column)?.as_atom())?;
+            self.find_field(instance, self.get_field_key(instance, column)?.as_atom())?;
             self.context.budget().check_clock();
         }
         let fields = instance.fields.borrow();
@@ -247,7 +266,7 @@ impl Runner<'_> {
             .filter(|name| class.get_member(name.atom.as_atom()).is_none())
             .collect();
         undeclared.sort_unstable_by_key(|name| &name.column);
-        let names = class.fields.iter().chain(undeclared).filter(|name| !name.column.starts_with(b"#"));
+        let names = class.fields.iter().chain(undeclared).filter(|name| !layout::is_private_column(&name.column));
         Ok(names.map(|name| self.context.share_atom(name.atom.as_atom())).collect())
     }
 
@@ -328,11 +347,10 @@ impl Runner<'_> {
             return Ok(false);
         }
         self.require_writable(|| format!("change {}", self.describe_field(instance, name)))?;
-        let is_declared = name.is_undefined_omitted || name.initializer.is_some();
         let (old_bytes, new_bytes) = (stored.as_ref().map_or(0, |cell| cell.len()), cell.map_or(0, <[u8]>::len));
         *stored = cell.map(CellValue::copy_from_slice);
         self.write_cell(&instance.row, &name.column, stored.clone())?;
-        Ok(new_bytes > old_bytes && (new_bytes > SMALL_FIELD_BYTES || !is_declared))
+        Ok(new_bytes > old_bytes && (new_bytes > SMALL_FIELD_BYTES || !name.is_declared()))
     }
 
     /// Reads the whole row, which conflicts with every other write of the object, only if it may be over the limit.

@@ -72,12 +72,7 @@ impl Host for Runner<'_> {
                 Ok(context.new_boolean(self.settings.has_console && has_capacity))
             }
             Native::WriteConsole => self.write_console(first, second).map(return_undefined),
-            Native::ChargeSteps => {
-                if let Kind::Number(step_count) = first.get_kind() {
-                    context.budget().charge_steps(step_count);
-                }
-                context.check_interrupt().map(return_undefined)
-            }
+            Native::FreezePrivateMembers => first.freeze_private_members(),
             Native::AwaitAll => self.await_all(first),
             Native::AwaitCall => self.await_call(arguments),
             Native::AwaitValue => self.await_value(first),

@@ -211,14 +211,13 @@ impl<'a> Runner<'a> {
     }
 
     fn describe_limit(&self, resource: Resource) -> String {
-        let Limits { heap_bytes, block_bytes, stack_bytes, builtin_step_count, .. } = self.settings.limits;
+        let Limits { heap_bytes, block_bytes, stack_bytes, .. } = self.settings.limits;
         match resource {
             Resource::CpuTime => format!("CPU time exceeds cpu_time={:.1?}", self.context.budget().get_cpu_limit()),
             Resource::Heap => {
                 format!("memory exceeds heap_bytes={heap_bytes}, or one allocation exceeds block_bytes={block_bytes}")
             }
             Resource::Stack => format!("the call stack exceeds stack_bytes={stack_bytes}"),
-            Resource::BuiltinSteps => format!("a built-in function exceeds builtin_step_count={builtin_step_count}"),
         }
     }
 

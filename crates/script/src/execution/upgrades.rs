@@ -83,7 +83,7 @@ impl<'a> Runner<'a> {
 
     /// The deploy only saw that a migration uses `field`. This fails unless the field now matches its declaration.
     fn verify_conversion(&self, instance: &Rc<Instance>, field: &FieldShape, stored_version: u32) -> JsResult<()> {
-        let value = self.get_field(instance, self.context.new_atom(&field.name)?.as_atom())?;
+        let value = self.get_field(instance, self.get_field_key(instance, field.name.as_bytes())?.as_atom())?;
         let value = value.unwrap_or_else(|| self.context.new_undefined());
         let name = format!("{}.{}", self.get_class(instance).name, format_field_name(&field.name));
         let matches_bound = |declared: &Bound, stored: Option<i64>| match *declared {

@@ -1,5 +1,7 @@
 // Deep freezing, which keeps state from leaking between executions.
 
+import { host } from "vatline:host";
+
 const { defineProperty, getOwnPropertyDescriptor, getPrototypeOf, freeze } = Object;
 /** Freezing does not make these immutable. */
 const STATEFUL_TYPES = [ArrayBuffer, Date, Map, Promise, Set, WeakMap, WeakSet];
@@ -7,7 +9,7 @@ const STATEFUL_TYPES = [ArrayBuffer, Date, Map, Promise, Set, WeakMap, WeakSet];
 /** The built-in prototypes, once they are hardened. Later traversals stop at them. */
 const hardenedPrototypes = new Set();
 
-/** Freezes everything that is reachable from `root` through properties, accessors and prototypes. Returns all of it. */
+/** Freezes everything that is reachable from `root` through public and private members and prototypes. Returns it. */
 function freezeReachable(root) {
   const objects = new Set();
   const add = (value) => {
@@ -21,6 +23,7 @@ function freezeReachable(root) {
     // A module namespace is read-only already, and refuses to be frozen.
     if (getOwnPropertyDescriptor(object, Symbol.toStringTag)?.value !== "Module") freeze(object);
     add(getPrototypeOf(object));
+    host.freezePrivateMembers(object).forEach(add);
     for (const key of Reflect.ownKeys(object)) {
       const { value, get, set } = getOwnPropertyDescriptor(object, key);
       add(value);

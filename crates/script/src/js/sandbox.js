@@ -4,7 +4,6 @@ import * as api from "vatline";
 import * as blocking from "vatline:blocking";
 import "vatline:builtins";
 import { referencePrototype } from "vatline:console";
-import "vatline:date";
 import { allowOverrides, harden, hardenIntrinsics } from "vatline:harden";
 import { host } from "vatline:host";
 
@@ -95,6 +94,8 @@ globalThis.structuredClone = host.structuredClone;
 // The compiler passes each module-level binding to it.
 globalThis.__harden = harden;
 Math.random = host.getRandom;
+// `new Date()` calls it, by `patches/date-environment.patch`.
+Date.now = host.getTime;
 
 // QuickJS never shrinks its tables of atoms and shapes. Growing them now spares ordinary executions a large allocation.
 Array.from({ length: 512 }, (_, index) => ({ [`key${index}`]: index }));

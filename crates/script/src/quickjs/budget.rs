@@ -1,6 +1,8 @@
 //! Enforces the limits on CPU time, heap and stack of one execution.
 //!
-//! The limits are checked when QuickJS polls for interrupts, which it does at calls and jumps, and when it allocates.
+//! The limits are checked when QuickJS polls for interrupts, which it does at calls, at jumps and in the loops of
+//! built-in functions, and when it allocates.
+//!
 //! Once a budget is interrupted, every poll throws, so code that swallows the interrupt (a promise executor does)
 //! cannot continue, and pending jobs end at their first call.
 
@@ -28,7 +30,6 @@ pub enum Resource {
     CpuTime,
     Heap,
     Stack,
-    BuiltinSteps,
 }
 
 pub struct Budget {
@@ -150,14 +151,6 @@ impl Budget {
         if self.allocated_bytes.get() > self.heap_ceiling.get() || !self.admit_growth(0) {
             self.exhaust(Resource::Heap);
         }
-    }
-
-    /// Announces a call of a built-in function that visits `step_count` elements without polling.
-    pub fn charge_steps(&self, step_count: f64) {
-        if step_count > self.limits.get().builtin_step_count as f64 {
-            self.exhaust(Resource::BuiltinSteps);
-        }
-        self.check_clock();
     }
 
     /// Applies [`Limits::bigint_block_bytes`] for the rest of the execution.

@@ -3,7 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
-    ffi::{CStr, CString, c_int, c_void},
+    ffi::{CStr, CString, c_int},
     mem::ManuallyDrop,
     ptr::{self, NonNull},
     rc::Rc,
@@ -16,10 +16,11 @@ use vatline_model::Lane;
 use super::{Budget, Host, JsResult, OwnedAtom, Settlement, Thrown, Value, allocator, callbacks};
 use crate::Limits;
 
-/// The value to which QuickJS sets its interrupt counter before it calls the handler.
-const QUICKJS_POLL_INTERVAL: c_int = 10_000;
-/// `JS_ARENA_MAX_SMALL_SIZE`.
-const MAX_ARENA_BLOCK_BYTES: usize = 512;
+// Added by `patches/interrupts.patch`.
+unsafe extern "C" {
+    fn JS_GetInterruptCounter(context: *mut qjs::JSContext) -> NonNull<c_int>;
+}
+
 /// The distance between the budget's stack limit and QuickJS's own, whose error the application could catch. It holds
 /// the frames that are pushed between two polls.
 const STACK_MARGIN_BYTES: usize = 128 << 10;
@@ -71,7 +72,7 @@ impl Context {
             let plain_object = qjs::JS_NewObject(raw_context);
             let plain_class = qjs::JS_GetClassID(plain_object);
             qjs::JS_FreeValue(raw_context, plain_object);
-            budget.set_interrupt_counter(Some(find_interrupt_counter(raw_runtime, raw_context)));
+            budget.set_interrupt_counter(Some(JS_GetInterruptCounter(raw_context)));
             let uncatchable_error = qjs::JS_NewError(raw_context);
             assert!(!qjs::JS_IsException(uncatchable_error), "cannot allocate a QuickJS error");
             qjs::JS_SetUncatchableError(raw_context, uncatchable_error);
@@ -411,33 +412,4 @@ impl Drop for Runtime {
 /// Converts QuickJS's "negative on exception, else a boolean".
 pub(super) fn check_status(status: c_int) -> JsResult<bool> {
     if status < 0 { Err(Thrown) } else { Ok(status > 0) }
-}
-
-/// Returns the address of `JSContext::interrupt_counter`, for which QuickJS has no setter.
-///
-/// A new context polls at its first call, which sets the counter to [`QUICKJS_POLL_INTERVAL`], and each later call
-/// decrements it. The counter is the one word of the context that follows that sequence.
-///
-/// # Safety
-/// The context must be live, and have no interrupt handler.
-unsafe fn find_interrupt_counter(runtime: *mut qjs::JSRuntime, context: *mut qjs::JSContext) -> NonNull<c_int> {
-    // SAFETY: the context is one zero-initialized allocation of the runtime, and only words within it are read.
-    // It is too large for an arena, so its usable size is the requested one, without uninitialized padding.
-    // `Function.prototype` is a native function without side effects.
-    unsafe {
-        let word_count = qjs::js_malloc_usable_size_rt(runtime, context.cast::<c_void>()) as usize / size_of::<c_int>();
-        assert!(word_count * size_of::<c_int>() > MAX_ARENA_BLOCK_BYTES, "the context has word_count={word_count}");
-        let function = qjs::JS_GetFunctionProto(context);
-        let call_and_read = || -> Vec<c_int> {
-            qjs::JS_Call(context, function, qjs::JS_UNDEFINED, 0, ptr::null_mut());
-            (0..word_count).map(|index| context.cast::<c_int>().add(index).read_volatile()).collect()
-        };
-        let (first, second) = (call_and_read(), call_and_read());
-        qjs::JS_FreeValue(context, function);
-        let is_counter =
-            |&index: &usize| (2..=QUICKJS_POLL_INTERVAL).contains(&first[index]) && second[index] == first[index] - 1;
-        let indexes: Vec<usize> = (0..word_count).filter(is_counter).collect();
-        assert_eq!(indexes.len(), 1, "this QuickJS release has another interrupt counter: indexes={indexes:?}");
-        NonNull::new_unchecked(context.cast::<c_int>().add(indexes[0]))
-    }
 }

@@ -193,6 +193,16 @@ impl Value {
         unsafe { self.context.wrap(qjs::JS_GetPrototype(self.context.as_raw(), self.raw)) }.is_object()
     }
 
+    /// Makes the `#private` fields read-only. Returns their values and, for a function, the private methods it uses.
+    pub fn freeze_private_members(&self) -> JsResult<Self> {
+        // Added by `patches/private-members.patch`.
+        unsafe extern "C" {
+            fn JS_FreezePrivateMembers(context: *mut qjs::JSContext, object: qjs::JSValue) -> qjs::JSValue;
+        }
+        // SAFETY: the value is live, and the result is owned.
+        unsafe { self.context.adopt(JS_FreezePrivateMembers(self.context.as_raw(), self.raw)) }
+    }
+
     pub fn remove_prototype(&self) -> JsResult<()> {
         // SAFETY: the value is live.
         check_status(unsafe { qjs::JS_SetPrototype(self.context.as_raw(), self.raw, qjs::JS_NULL) }).map(drop)

@@ -46,12 +46,12 @@ fn limits_of_the_inline_lane_are_never_reported_as_failures() {
         export default class Root extends Persistent {
           allocate() { try { return new Uint8Array(8 << 20).length; } catch { return -1; } }
           descend() { try { return recurse(1500); } catch { return -1; } }
-          join() { try { return new Array(1e6).join('').length; } catch { return -1; } }
+          join() { try { return new Array(1e6).join('-').length; } catch { return -1; } }
         }";
     let limits = Limits { cpu_time: Duration::from_secs(60), ..Limits::for_lane(Lane::Inline) };
     let mut inline = Harness::with_engine(ScriptEngine::with_limits(Lane::Inline, limits), source);
     let mut background = Harness::new(source);
-    for (method, expected) in [("allocate", "8388608"), ("descend", "1500"), ("join", "0")] {
+    for (method, expected) in [("allocate", "8388608"), ("descend", "1500"), ("join", "999999")] {
         assert_eq!(
             inline.execute(InvocationKind::Call, inline.root, method, &[]),
             Execution::OverBudget,

@@ -3,7 +3,9 @@
 mod blocking;
 mod calls;
 mod collections;
+mod conformance;
 mod deploys;
+mod differential;
 mod facets;
 mod fetches;
 mod fields;

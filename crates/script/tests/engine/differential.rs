@@ -1,0 +1,42 @@
+//! Compares the compiler and the engine with Node.js, on the random programs of `../differential`.
+//!
+//! `VATLINE_DIFFERENTIAL_SEEDS=100..200` selects other seeds.
+
+use std::{ffi::OsStr, process::Command};
+
+use crate::harness::*;
+
+const CASES_PER_SEED: &str = "2000";
+
+/// Runs Node.js in the time zone of the sandbox, and returns its standard output.
+pub fn run_node(arguments: &[impl AsRef<OsStr>]) -> String {
+    let mut command = Command::new("node");
+    let output = command.args(arguments).env("TZ", "UTC").current_dir(env!("CARGO_MANIFEST_DIR")).output();
+    let output = output.expect("this test needs Node.js");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn random_programs_behave_as_in_node() {
+    let seeds = std::env::var("VATLINE_DIFFERENTIAL_SEEDS").unwrap_or("0..4".into());
+    let (first_seed, end_seed) = seeds.split_once("..").expect("expected a range such as 0..4");
+    let mut differences = Vec::new();
+    for seed in first_seed.parse::<u32>().unwrap()..end_seed.parse().unwrap() {
+        let output = run_node(&["tests/differential/generate.js", &seed.to_string(), CASES_PER_SEED]);
+        let (source, cases): (String, Vec<(String, String)>) = serde_json::from_str(&output).unwrap();
+        // The compiler generates no blocking variants in a module that has such a name.
+        for suffix in ["", "const __blocking_disabled = true;"] {
+            let mut harness = Harness::new(&format!("{source}{suffix}"));
+            for (index, (body, expected)) in cases.iter().enumerate() {
+                let actual = harness.call(&format!("run{index}"), &[]);
+                if actual != Ok(expected.as_str().into()) {
+                    differences.push(format!("seed={seed} {suffix}\n{body}\nexpected={expected:?}\nactual={actual:?}"));
+                }
+            }
+        }
+    }
+    differences.sort_by_key(String::len);
+    let shortest = differences[..differences.len().min(20)].join("\n\n");
+    assert!(differences.is_empty(), "difference_count={}\n{shortest}", differences.len());
+}

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Usage: scripts/test-with-sanitizer.sh [TEST_FILTER...]
+#
+# Runs the engine's tests with AddressSanitizer in the binding and in QuickJS, whose assertions are then enabled too.
+# It needs a nightly toolchain, and a C compiler that accepts -fsanitize=address.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# The stack limit compares addresses of local variables, which the first check would move to the heap.
+export ASAN_OPTIONS=detect_stack_use_after_return=0:${ASAN_OPTIONS:-}
+# An explicit --target keeps the flag away from build scripts.
+RUSTFLAGS="${RUSTFLAGS:-} -Zsanitizer=address" cargo +nightly test --locked --package vatline-script --test engine \
+  --target "$(rustc --print host-tuple)" --target-dir "${CARGO_TARGET_DIR:-target}/sanitizer" -- "$@"
