@@ -10,6 +10,7 @@ use super::program::*;
 struct Object {
     version: usize,
     is_destroyed: bool,
+    has_lost_write: bool,
     /// An index into [`Model::facets`].
     grant: Option<usize>,
     total: i64,
@@ -51,7 +52,6 @@ pub struct Model<'a> {
     objects: Vec<Object>,
     facets: Vec<Facet>,
     pub messages: VecDeque<ModelCall>,
-    has_lost_write: bool,
 }
 
 fn mix(state: i64, values: impl IntoIterator<Item = i64>) -> i64 {
@@ -62,7 +62,7 @@ impl<'a> Model<'a> {
     pub fn new(program: &'a Program) -> Self {
         let object = Object { version: 1, counter: MAX_COUNT / 2, item_counts: vec![0], ..Object::default() };
         let objects = vec![object; OBJECT_COUNT];
-        Self { program, version: 1, objects, facets: Vec::new(), messages: VecDeque::new(), has_lost_write: false }
+        Self { program, version: 1, objects, facets: Vec::new(), messages: VecDeque::new() }
     }
 
     pub fn run_transaction<T>(
@@ -71,7 +71,7 @@ impl<'a> Model<'a> {
     ) -> Result<T, ErrorCode> {
         let mut changed = self.clone();
         let result = action(&mut changed)?;
-        if changed.has_lost_write {
+        if changed.objects.iter().any(|object| object.has_lost_write && !object.is_destroyed) {
             return Err(ErrorCode::InvalidValue);
         }
         *self = changed;
@@ -228,7 +228,7 @@ impl<'a> Model<'a> {
                 object.item_counts.push(state);
             }
             Statement::SumItems => state = mix(state, object.items.iter().map(|&item| object.item_counts[item])),
-            Statement::LoseWrite => self.has_lost_write |= is_rare,
+            Statement::LoseWrite => object.has_lost_write |= is_rare,
             Statement::Throw if is_rare => return Err(ErrorCode::ApplicationError),
             Statement::Throw => {}
             Statement::Destroy => object.is_destroyed |= is_rare,
