@@ -40,7 +40,7 @@ use std::{
 use bytes::Bytes;
 use vatline_model::{
     CellValue, ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane, NotFetched,
-    ObjectId, RowAddress, Turn,
+    ObjectId, Reference, RowAddress, Turn,
 };
 
 pub use self::tables::Tables;
@@ -91,6 +91,8 @@ pub struct Runner<'a> {
     result: Cell<Option<Bytes>>,
     /// Set by the first failure.
     early_end: Cell<Option<Box<Execution>>>,
+    /// The objects that a query has upgraded for its own calls, including calls that were undone.
+    upgraded_objects: RefCell<Vec<Reference>>,
     written_bytes: Cell<usize>,
     read_key_bytes: Cell<usize>,
     id_generator: Generator,
@@ -143,6 +145,7 @@ impl<'a> Runner<'a> {
             unconstructed: Cell::new(None),
             result: Cell::new(None),
             early_end: Cell::new(None),
+            upgraded_objects: RefCell::default(),
             written_bytes: Cell::new(0),
             read_key_bytes: Cell::new(0),
             id_generator: Generator::new(invocation.seed, 0),

@@ -35,8 +35,6 @@ pub struct Instance {
     pub is_destroyed: Cell<bool>,
     /// As the turn has it.
     pub header: Cell<Header>,
-    /// Whether a call outside any migration has caused its upgrade.
-    pub is_upgraded: Cell<bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -98,7 +96,6 @@ impl Runner<'_> {
             is_new: stored_header.is_none(),
             is_destroyed: Cell::new(false),
             header: Cell::new(stored_header.unwrap_or(class.header)),
-            is_upgraded: Cell::new(false),
         });
         self.tables.instances.borrow_mut().push(instance.clone());
         self.tables.instance_indexes.borrow_mut().insert((instance.row.timeline, object), index);

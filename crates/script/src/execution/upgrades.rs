@@ -33,9 +33,6 @@ impl<'a> Runner<'a> {
         if stored.has_same_shape(&upgrade.header) {
             return Ok(false);
         }
-        if !self.current_frame.borrow().as_ref().is_some_and(|frame| frame.is_within_upgrade) {
-            instance.is_upgraded.set(true);
-        }
         let is_moving = stored.generation != upgrade.header.generation;
         if is_moving {
             self.add_to_class_count(instance, -1);
@@ -50,6 +47,9 @@ impl<'a> Runner<'a> {
         let fields = &self.application.bundle.schema.declarations[instance.class_index].fields;
         for field in fields.iter().filter(|field| upgrade.converts_field(field) && !instance.is_destroyed.get()) {
             self.verify_conversion(instance, field, stored.version)?;
+        }
+        if self.is_query() && !self.current_frame.borrow().as_ref().is_some_and(|frame| frame.is_within_upgrade) {
+            self.upgraded_objects.borrow_mut().push(instance.reference);
         }
         Ok(true)
     }
@@ -128,12 +128,12 @@ impl<'a> Runner<'a> {
         {
             return execution;
         }
-        let instances = self.tables.instances.borrow();
-        let encode_reference = |instance: &Rc<Instance>| {
-            vatline_value::Value::encode_array(&[instance.reference.into()]).expect("a reference is a valid value")
+        let encode_reference = |reference: Reference| {
+            vatline_value::Value::encode_array(&[reference.into()]).expect("a reference is a valid value")
         };
-        let arguments: Vec<Bytes> =
-            instances.iter().filter(|instance| instance.is_upgraded.get()).map(encode_reference).collect();
+        let mut arguments: Vec<Bytes> = self.upgraded_objects.take().into_iter().map(encode_reference).collect();
+        arguments.sort_unstable();
+        arguments.dedup();
         if arguments.is_empty() { execution } else { Execution::UpgradesRequired(arguments) }
     }
 }

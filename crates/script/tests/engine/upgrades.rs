@@ -72,3 +72,18 @@ fn older_engine_waits_for_the_deploy_that_wrote_the_object() {
         Execution::DeployMissing(DeployNumber(2))
     );
 }
+
+#[test]
+fn query_commits_an_upgrade_that_an_undone_call_has_shown() {
+    let mut harness = Harness::new(FIRST);
+    let other = [harness.call("make", &[]).unwrap()];
+    harness.deploy(
+        "export default class Root extends Persistent {
+           id = Math.random(); touch() {} fail() { throw new Error(String(this.id)); }
+           async read(other: Ref<Root>) { return (await tryCall(other).fail()).error.message; }
+         }",
+    );
+    harness.expect_success("touch");
+    let shown = decode_execution(harness.execute(InvocationKind::Query, harness.root, "read", &other)).unwrap();
+    assert_eq!(harness.call("read", &other), Ok(shown));
+}
