@@ -37,7 +37,8 @@ start as one module constant must not change together.
 
 `if (!this.m.has(key)) throw` passed whenever a later `await` let the read finish. Now a call fails unless it has awaited
 each result of the API. Requiring that of every promise would refuse an async helper that is started and left alone, which
-is valid JavaScript.
+is valid JavaScript. So another promise must be awaited only once code has converted it to a boolean or another primitive,
+which a patch to QuickJS reports. That covers `if (!this.isAllowed())` and `filter(async ...)`.
 
 ## Host objects as data, and options
 

@@ -123,6 +123,10 @@ impl Host for Runner<'_> {
     fn track_rejection(&self, promise: Value, is_handled: bool) {
         self.tables.track_rejection(promise, is_handled);
     }
+
+    fn track_conversion(&self, promise: &Value) {
+        self.require_await(promise, Some(Origin::Conversion));
+    }
 }
 
 impl Runner<'_> {
@@ -170,7 +174,8 @@ impl Runner<'_> {
             NativeResult::Value(value) => Ok(value),
             NativeResult::Settled(value, origin) => {
                 let promise = self.context.new_resolved_promise(&value)?;
-                self.require_await(&promise, origin).map(|()| promise)
+                self.require_await(&promise, origin);
+                Ok(promise)
             }
             NativeResult::Operation(operation) => self.submit_operation(operation),
         }

@@ -17,6 +17,8 @@ use crate::{
 pub enum Origin {
     Call(OwnedAtom),
     Function(&'static str),
+    /// Any promise that code has tested or computed with.
+    Conversion,
 }
 
 impl Runner<'_> {
@@ -40,18 +42,17 @@ impl Runner<'_> {
     }
 
     /// Makes the current call fail unless it awaits `promise`, passes it a handler or returns it.
-    pub(super) fn require_await(&self, promise: &Value, origin: Option<Origin>) -> JsResult<()> {
-        let Some(origin) = origin else { return Ok(()) };
-        let frame = self.get_current_frame()?;
+    pub(super) fn require_await(&self, promise: &Value, origin: Option<Origin>) {
+        let (Some(origin), Some(frame)) = (origin, &*self.current_frame.borrow()) else { return };
         let mut promises = frame.unawaited_promises.borrow_mut();
         if promises.len() == promises.capacity() {
             // A promise keeps its result alive.
             promises.retain(|(promise, _)| !promise.is_handled_promise());
-            let retained_count = promises.len();
+            let (retained_count, old_capacity) = (promises.len(), promises.capacity());
             promises.reserve(retained_count);
+            self.context.budget().charge_heap((promises.capacity() - old_capacity) * size_of::<(Value, Origin)>());
         }
         promises.push((promise.clone(), origin));
-        Ok(())
     }
 
     /// `completion` is what the method of `frame` returned.
@@ -69,6 +70,9 @@ impl Runner<'_> {
                 None => return Ok(()),
                 Some((_, Origin::Call(method))) => &self.describe_key(method.as_atom()),
                 Some((_, Origin::Function(name))) => *name,
+                Some((_, Origin::Conversion)) => {
+                    return Err(fail("never awaited a promise that it used as a condition or an operand".into()));
+                }
             };
         Err(fail(format!("never awaited the result of {function}")))
     }

@@ -50,6 +50,9 @@ pub trait Host {
 
     /// Reports that `promise` was rejected without a handler, or that it has since got one.
     fn track_rejection(&self, _promise: Value, _is_handled: bool) {}
+
+    /// Reports that `promise` is converted to a boolean or another primitive. It must not throw.
+    fn track_conversion(&self, _promise: &Value) {}
 }
 
 pub(super) static HOST_OBJECT_METHODS: qjs::JSClassExoticMethods = qjs::JSClassExoticMethods {
@@ -236,6 +239,17 @@ pub(super) unsafe extern "C" fn track_rejection(
         host.track_rejection(promise, is_handled);
         Ok(())
     });
+}
+
+pub(super) unsafe extern "C" fn track_conversion(raw_context: *mut qjs::JSContext, promise: qjs::JSValue) {
+    // SAFETY: see the module.
+    unsafe {
+        let context = Context::borrow_raw(raw_context);
+        let _ = context.with_host(|host| {
+            host.track_conversion(&context.borrow(promise));
+            Ok(())
+        });
+    }
 }
 
 pub(super) unsafe extern "C" fn poll_interrupt(raw_context: *mut qjs::JSContext, _opaque: *mut c_void) -> c_int {

@@ -29,6 +29,14 @@ const STACK_RESERVE_BYTES: usize = 512 << 10;
 /// Garbage cycles accumulate up to this size, which bounds the duration of a collection between executions.
 const MAX_GARBAGE_BYTES: usize = 512 << 10;
 
+// Defined by `patches/promise-use.patch`.
+unsafe extern "C" {
+    fn JS_SetPromiseConversionHook(
+        runtime: *mut qjs::JSRuntime,
+        hook: unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue),
+    );
+}
+
 /// A shared handle. The runtime is freed with the last handle or value.
 #[derive(Clone)]
 pub struct Context(Rc<Runtime>);
@@ -94,6 +102,7 @@ impl Context {
             qjs::JS_SetContextOpaque(raw_context, opaque.cast_mut().cast());
             qjs::JS_SetInterruptHandler(raw_runtime, Some(callbacks::poll_interrupt), ptr::null_mut());
             qjs::JS_SetHostPromiseRejectionTracker(raw_runtime, Some(callbacks::track_rejection), ptr::null_mut());
+            JS_SetPromiseConversionHook(raw_runtime, callbacks::track_conversion);
             let (normalize, load) = (callbacks::normalize_module_name, callbacks::load_module);
             qjs::JS_SetModuleLoaderFunc(raw_runtime, Some(normalize), Some(load), ptr::null_mut());
             Self(runtime)

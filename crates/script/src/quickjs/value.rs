@@ -235,18 +235,12 @@ impl Value {
 
     /// Returns whether the value is a promise that has been awaited or given a handler.
     pub fn is_handled_promise(&self) -> bool {
-        /// The start of `JSPromiseData`, for which the pinned release has no accessor.
-        #[repr(C)]
-        struct PromiseData {
-            state: c_int,
-            reactions: [usize; 4],
-            is_handled: u8,
+        // Defined by `patches/promise-use.patch`.
+        unsafe extern "C" {
+            fn JS_IsHandledPromise(value: qjs::JSValue) -> bool;
         }
-        // SAFETY: the value is live, and the opaque pointer of a promise is its `JSPromiseData`.
-        unsafe {
-            qjs::JS_IsPromise(self.raw)
-                && (*qjs::JS_GetAnyOpaque(self.raw, &mut 0).cast::<PromiseData>()).is_handled != 0
-        }
+        // SAFETY: the value is live.
+        unsafe { JS_IsHandledPromise(self.raw) }
     }
 
     /// Passes `String(self)` to `action` as UTF-8, in which an unpaired surrogate is encoded like a code point.

@@ -94,6 +94,12 @@ fn result_that_is_never_awaited_aborts() {
             ("if (peer.isAllowed()) await map.getSize();", "isAllowed"),
             ("return counter.get() < 1;", "Counter.get"),
             ("return list.getLength() === 0;", "PersistentList.getLength"),
+            ("if (!this.isListed('nobody')) throw new Error(); await peer.isAllowed();", "used as a condition"),
+            (
+                "const keys = ['nobody'].filter(async (key) => await map.has(key)); await map.getSize(); return keys;",
+                "used as a condition",
+            ),
+            ("return (async () => 5)() as any > 1;", "used as a condition"),
         ],
     );
     expect_results(&[
