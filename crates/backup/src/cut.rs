@@ -57,6 +57,8 @@ pub(crate) enum Source {
     Unknown,
     /// No majority has a replica yet, so nothing is committed. Unlike the later variants, this can change.
     Uncreated,
+    /// No replica answers. A salvage accepts that for the directory alone, since every node has a copy of the map.
+    Lost,
     /// The replica whose log ends at the highest term and index. Only for a timeline without a majority.
     Salvaged {
         term: u64,
@@ -144,8 +146,7 @@ impl Pins {
             ensure!(catalog.deploy_number == deploy_number, "deploy={} arrived meanwhile", catalog.deploy_number);
             cut.timelines
                 .extend(catalog.timelines.into_iter().map(|entry| CutTimeline { entry, source: Source::Unknown }));
-            // A restore builds the directory's rows anew.
-            cut.timelines.first_mut().context("the node has no cluster map yet")?.source = Source::Empty;
+            ensure!(!cut.timelines.is_empty(), "the node has no cluster map yet");
             if cut.timelines.len() >= catalog.timeline_count as usize {
                 return Ok(());
             }
@@ -180,7 +181,7 @@ impl Pins {
             nodes.is_empty() || 2 * nodes.iter().filter(|node| self.nodes.contains(node)).count() > nodes.len()
         };
         let timelines = cut.find_timelines(|id, CutTimeline { entry, source }| {
-            let is_exempt = id == TimelineId::DIRECTORY || *source == Source::Uncreated || lost_timelines.contains(&id);
+            let is_exempt = *source == Source::Uncreated || lost_timelines.contains(&id);
             !(is_exempt || (has_majority(&entry.replicas) && has_majority(&entry.destination)))
         });
         let cause = refusal.map(|refusal| format!(" ({refusal})")).unwrap_or_default();
@@ -200,7 +201,11 @@ impl Pins {
             }
         }
         for ((id, timeline), states) in (0..).map(TimelineId).zip(&mut cut.timelines).zip(states) {
-            timeline.update_source(&states, lost_timelines.contains(&id));
+            let is_lost = lost_timelines.contains(&id);
+            timeline.update_source(&states, is_lost);
+            if is_lost && id == TimelineId::DIRECTORY {
+                timeline.source = timeline.source.max(Source::Lost);
+            }
         }
         count_sources(cut) > previous_count
     }
@@ -245,7 +250,7 @@ impl CutTimeline {
     /// Returns the nodes to read from, in order of preference.
     pub fn list_source_nodes(&self) -> Vec<NodeId> {
         match self.source {
-            Source::Unknown | Source::Uncreated | Source::Empty => Vec::new(),
+            Source::Unknown | Source::Uncreated | Source::Lost | Source::Empty => Vec::new(),
             Source::Salvaged { node, .. } => vec![node],
             Source::Sealed(node) => {
                 let hosts = self.entry.replicas.iter().chain(&self.entry.destination).copied();

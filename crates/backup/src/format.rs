@@ -30,7 +30,7 @@ pub struct Manifest {
     pub cut: Timestamp,
     /// Timelines that had no majority, and whose rows are those of one replica. They may not match the others.
     pub salvaged_timelines: Vec<TimelineId>,
-    /// Indexed by timeline id. That of the directory has no rows.
+    /// Indexed by timeline id. The rows of the directory are its closures of streams. A restore builds the others anew.
     pub timelines: Vec<TimelineRecord>,
     pub chunks: Vec<ChunkRecord>,
     pub code: Option<DeployedCode>,

@@ -152,7 +152,8 @@ async fn attempt_backup(
     Ok(Manifest {
         start_time_ms,
         cut: cut.timestamp,
-        salvaged_timelines: cut.find_timelines(|_, timeline| matches!(timeline.source, Source::Salvaged { .. })),
+        salvaged_timelines: cut
+            .find_timelines(|_, timeline| matches!(timeline.source, Source::Lost | Source::Salvaged { .. })),
         timelines: result?.0,
         chunks: writer.chunks,
         code: cut.code,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use vatline_model::{
-    Key, KeyRange, RowUpdate, ScanPage, TimelineId, Timestamp,
+    Key, KeyRange, KeySpace, RowUpdate, ScanPage, TimelineId, Timestamp,
     admin::{backup::RowPage, replication::ChainPosition},
 };
 use vatline_storage::{MemoryStore, StateReader};
@@ -50,11 +50,14 @@ impl ExportJob {
     pub fn execute(self) -> RowPage {
         let mut cached_overlay = self.overlay.lock().expect("no holder of the lock panics");
         let overlay = cached_overlay.take().unwrap_or_else(|| self.build_overlay());
-        let range = KeyRange { start: self.start.clone(), ..get_full_range() };
+        // The directory's higher keys describe the nodes of this cluster, which a restored one does not share.
+        let is_directory = self.timeline == TimelineId::DIRECTORY;
+        let end = if is_directory { Key::new(KeySpace::Object) } else { get_full_range().end };
+        let range = KeyRange { start: self.start.clone(), end };
         let (mut page, empty_store) = (ScanPage::default(), MemoryStore::new());
         let source = (self.view.as_deref().unwrap_or(&empty_store), self.timeline);
         let push_row = |key, row| page.push_row(key, row, u32::MAX, PAGE_BYTES);
-        let updates = overlay.rows.range(self.start.clone()..);
+        let updates = overlay.rows.range(self.start.clone()..).take_while(|(key, _)| range.contains(key));
         let is_last = visit_overlaid_rows(source, &range, false, updates, push_row).is_continue();
         let rows = postcard::to_stdvec(&page.rows).expect("rows are serializable").into();
         let page = RowPage { position: overlay.position, rows, is_last };

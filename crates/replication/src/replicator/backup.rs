@@ -160,7 +160,7 @@ impl Replicator {
             expiry_time,
         };
         for replica in self.replicas.values() {
-            if replica.has_rows && replica.timeline != TimelineId::DIRECTORY {
+            if replica.has_rows {
                 pin.add_timeline(replica.timeline, replica.log(), true);
             }
         }
@@ -185,7 +185,7 @@ impl Replicator {
         }
         let pin = self.pins.get_mut(&id).expect("the pin was just renewed");
         let (mut unsealed_leaders, mut open_count, mut needs_checkpoint) = (Vec::new(), 0, false);
-        for (&timeline, replica) in self.replicas.iter().filter(|(timeline, _)| **timeline != TimelineId::DIRECTORY) {
+        for (&timeline, replica) in &self.replicas {
             let log = replica.log();
             if !pin.timelines.contains_key(&timeline) && replica.has_rows && log.first_index() == 1 {
                 pin.add_timeline(timeline, log, false);

@@ -32,9 +32,8 @@ fn read_page(cluster: &mut Cluster, node: NodeId) -> RowPage {
     job.execute()
 }
 
-/// Timeline 0 is the directory, which takes no part.
 fn begin_backup(timeline_count: u32) -> Cluster {
-    let mut cluster = start_cluster(3, 1 + timeline_count, |config| config.checkpoint_interval = ms(600_000));
+    let mut cluster = start_cluster(3, timeline_count, |config| config.checkpoint_interval = ms(600_000));
     cluster.step_probability = 0.0;
     cluster.run_for(ms(1_000));
     for node in [NODE_1, NODE_2] {
@@ -59,7 +58,7 @@ fn timelines_are_sealed_in_portions_and_with_one_checkpoint() {
 
 #[test]
 fn follower_without_a_checkpoint_has_the_same_rows_at_the_cut() {
-    let mut cluster = begin_backup(1);
+    let mut cluster = begin_backup(2);
     request_seal(&mut cluster, NODE_2);
     while !request_seal(&mut cluster, NODE_1) {
         cluster.run_for(ms(600));

@@ -8,7 +8,7 @@ use rand::Rng;
 use serde::de::DeserializeOwned;
 use vatline_directory::RestoredMap;
 use vatline_model::{
-    Key, NodeId, Row, TimelineId, Timestamp,
+    Key, KeySpace, NodeId, Row, TimelineId, Timestamp,
     admin::{
         AdminRequest,
         backup::{BackupId, BackupRequest, CutState, PinnedReplica, RowPage},
@@ -92,7 +92,7 @@ pub fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Back
         disturb_cluster(simulation);
     }
     let (mut pages, deadline) = (BTreeMap::new(), simulation.time() + TIMEOUT);
-    while pages.len() < catalog.timelines.len() - 1 {
+    while pages.len() < catalog.timelines.len() {
         assert!(simulation.time() < deadline, "only sealed_count={} timelines", pages.len());
         for &node in &nodes {
             let replicas: Option<Vec<_>> = ask_node(simulation, node, BackupRequest::Seal { id: ID, cut })?;
@@ -111,6 +111,10 @@ pub fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Back
     Ok(Backup { cut, catalog, pages })
 }
 
+fn decode_rows(page: &RowPage) -> Vec<(Key, Row)> {
+    postcard::from_bytes(&page.rows).unwrap()
+}
+
 /// The new cluster's wall clocks are behind the cut.
 pub fn restore_backup(seed: u64, Backup { cut, catalog, pages }: Backup) -> Result<Simulation, Violation> {
     let mut simulation = Simulation::new(seed, ClusterOptions::new(1 + seed as u32 % 6));
@@ -125,11 +129,11 @@ pub fn restore_backup(seed: u64, Backup { cut, catalog, pages }: Backup) -> Resu
         let timelines = (0..map.get_timeline_count()).map(TimelineId);
         for timeline in timelines.filter(|&timeline| map.get_replicas(timeline).contains(&node)) {
             let page = pages.get(&timeline);
-            let rows: Vec<(Key, Row)> = match page {
-                _ if timeline == TimelineId::DIRECTORY => map.encode_rows(|_| false),
-                Some(page) => postcard::from_bytes(&page.rows).unwrap(),
-                None => Vec::new(),
-            };
+            let mut rows = page.map(decode_rows).unwrap_or_default();
+            if timeline == TimelineId::DIRECTORY {
+                assert!(rows.iter().all(|(key, _)| *key < Key::new(KeySpace::Object)), "the backup has the old map");
+                rows.extend(map.encode_rows(|_| false));
+            }
             rows.into_iter().for_each(|(key, row)| checkpoint.write_row(timeline, key, row));
             let position = page.map(|page| page.position).unwrap_or_default();
             replicas.write_replica(&mut checkpoint, (node, timeline), map.get_replicas(timeline), position);
