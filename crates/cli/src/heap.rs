@@ -4,7 +4,7 @@
 //!   and then replace the small pages too, which hold the oldest and most used state.
 //! - A page fault on a huge page takes up to milliseconds, so a busy heap is faulted in ahead of its use.
 //! - A busy node would reuse purged memory within a checkpoint interval, so it purges rarely. It purges only whole huge
-//!   pages, because a smaller purge splits one for good.
+//!   pages, because a smaller purge splits one. An idle node with a small live heap goes back to small pages.
 //! - Free pages count toward the machine's limit but not toward the memory budget. So from half of that limit on, the
 //!   heap has no reserve, and beyond two thirds it returns memory as soon as it is freed.
 //!
@@ -20,6 +20,8 @@ use std::{
 
 use vatline_model::MemoryBudget;
 use vatline_server::{get_process_cpu_seconds, get_resident_memory_bytes};
+
+use crate::allocator::get_allocated_bytes;
 
 /// Indexes in `mi_option_e` of mimalloc 3, for which its bindings have no constants.
 const PURGE_DELAY_OPTION: c_int = 15;
@@ -55,34 +57,46 @@ pub fn start_heap_manager(limit_bytes: usize) -> io::Result<MemoryBudget> {
         libmimalloc_sys::mi_option_set_default(MAX_ARENA_OBJECT_SIZE_OPTION, (MAX_ARENA_OBJECT_BYTES >> 10) as c_long);
     }
     thread::Builder::new().name("heap".into()).spawn(move || manage_heap(limit_bytes as u64))?;
-    Ok(MemoryBudget::new(limit_bytes, crate::allocator::get_allocated_bytes))
+    Ok(MemoryBudget::new(limit_bytes, get_allocated_bytes))
 }
 
-/// Sleeps for [`POLL_INTERVAL`], and meanwhile purges whenever the resident size is above `max_bytes`.
-fn limit_resident_size(max_bytes: u64) {
-    let deadline = Instant::now() + POLL_INTERVAL;
+/// Sleeps for [`POLL_INTERVAL`], and meanwhile shrinks the heap whenever the resident size is above `max_bytes`. Returns
+/// true if it was.
+fn limit_resident_size(max_bytes: u64) -> bool {
+    let (deadline, mut has_shrunk) = (Instant::now() + POLL_INTERVAL, false);
     while let Some(remaining_time) = deadline.checked_duration_since(Instant::now()) {
         let headroom_bytes = max_bytes.saturating_sub(get_resident_memory_bytes().unwrap_or(0));
         if headroom_bytes == 0 {
-            purge_free_memory();
+            shrink_heap();
+            has_shrunk = true;
         }
         let safe_time = Duration::from_secs_f64(headroom_bytes as f64 / MAX_GROWTH_BYTES_PER_SECOND);
         thread::sleep(safe_time.max(MIN_POLL_INTERVAL).min(remaining_time));
     }
+    has_shrunk
 }
 
-fn purge_free_memory() {
-    // SAFETY: any thread may collect at any time.
-    unsafe { libmimalloc_sys::mi_collect(true) };
+/// Returns all free memory to the kernel, and goes back to small pages.
+fn shrink_heap() {
+    set_huge_pages_enabled(false);
+    // SAFETY: any thread may collect at any time. Only a purge reads the option, and no other thread purges, because
+    // this one always does before the purge delay has passed.
+    unsafe {
+        libmimalloc_sys::mi_option_set(MINIMAL_PURGE_SIZE_OPTION, 1);
+        libmimalloc_sys::mi_collect(true);
+        libmimalloc_sys::mi_option_set(MINIMAL_PURGE_SIZE_OPTION, (HUGE_PAGE_BYTES >> 10) as c_long);
+    }
 }
 
 fn manage_heap(limit_bytes: u64) {
     let (mut last_cpu_seconds, mut is_large) = (0.0, false);
     let (mut purged_at, mut busy_at) = (Instant::now(), Instant::now());
     loop {
-        limit_resident_size(limit_bytes / 3 * 2);
+        is_large &= !limit_resident_size(limit_bytes / 3 * 2);
         let (cpu_seconds, resident_bytes) = (get_process_cpu_seconds(), get_resident_memory_bytes().unwrap_or(0));
-        if !is_large && resident_bytes >= MIN_LARGE_HEAP_BYTES {
+        let is_sparse =
+            (get_allocated_bytes() as u64) < MIN_LARGE_HEAP_BYTES / 2 && busy_at.elapsed() >= IDLE_PURGE_INTERVAL;
+        if !is_large && !is_sparse && (MIN_LARGE_HEAP_BYTES..limit_bytes / 4).contains(&resident_bytes) {
             is_large = true;
             set_huge_pages_enabled(true);
             if let Err(error) = collapse_small_pages() {
@@ -96,7 +110,13 @@ fn manage_heap(limit_bytes: u64) {
             }
         }
         if purged_at.max(busy_at).elapsed() >= IDLE_PURGE_INTERVAL || purged_at.elapsed() >= BUSY_PURGE_INTERVAL {
-            purge_free_memory();
+            if is_sparse {
+                shrink_heap();
+                is_large = false;
+            } else {
+                // SAFETY: any thread may collect at any time.
+                unsafe { libmimalloc_sys::mi_collect(true) };
+            }
             purged_at = Instant::now();
         }
         last_cpu_seconds = cpu_seconds;

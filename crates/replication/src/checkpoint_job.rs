@@ -102,8 +102,8 @@ impl CheckpointJob {
         }
         drop(folder);
         drop(snapshot_writes);
-        for (timeline, stored) in &replicas {
-            checkpoint.set_replica_metadata(*timeline, Some(encode_metadata(stored)));
+        for (timeline, stored) in replicas {
+            checkpoint.set_replica_metadata(timeline, Some(encode_metadata(&stored)));
         }
         let log_start = checkpoint.log_start;
         store.apply_checkpoint(checkpoint)?;

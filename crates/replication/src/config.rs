@@ -102,7 +102,7 @@ impl Config {
             (&mut self.history_bytes, 8),
             (&mut self.checkpoint_bytes, 24),
             (&mut self.max_unsynced_bytes, 32),
-            (&mut self.max_uncommitted_bytes, 32),
+            (&mut self.max_uncommitted_bytes, 64),
             (&mut self.snapshot_buffer_bytes, 32),
         ] {
             *byte_count = (*byte_count).min(memory.get_limit_bytes() / divisor);

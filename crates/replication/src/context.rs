@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub events: VecDeque<TimelineEvent>,
     pub counters: ReplicationReport,
     pub cache_account: CacheAccount,
+    /// The size of the entries that the leaders have proposed and not committed.
+    pub uncommitted_bytes: usize,
     pub queues: Queues,
     /// Every reachable peer has had the chance to object to this node's disk.
     pub is_ready: bool,
@@ -95,6 +97,7 @@ impl Context {
             events: VecDeque::new(),
             counters: ReplicationReport::default(),
             cache_account: CacheAccount { max_bytes: config.cache_bytes, ..CacheAccount::default() },
+            uncommitted_bytes: 0,
             queues: Queues::default(),
             is_ready: false,
             is_disk_copied: config.is_disk_copied,

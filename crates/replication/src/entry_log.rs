@@ -24,6 +24,8 @@ use crate::{
 };
 
 const TYPICAL_ENTRY_BYTES: usize = 224;
+/// A sealed run that is mostly unused gives up its capacity beyond this.
+const MAX_SPARE_BYTES: usize = 64 << 10;
 const MIN_EXTRAPOLATED_RUN_BYTES: usize = 4 << 20;
 
 /// Everything except the rows that the entries up to `index` determine.
@@ -298,7 +300,8 @@ impl EntryLog {
         if self.capacity_hint.0 > 0 {
             let (entry_count, byte_count) = mem::take(&mut self.capacity_hint);
             self.open.headers.reserve(entry_count);
-            self.open.data.reserve(byte_count);
+            // One small entry after a few large ones must not reserve their size.
+            self.open.data.reserve(byte_count.min(entry_count * 4 * data.len().max(TYPICAL_ENTRY_BYTES)));
         }
         self.open.put_entry(index, term, data);
         self.last_term = term;
@@ -335,6 +338,9 @@ impl EntryLog {
         }
         let mut run = mem::replace(&mut self.open, unapplied);
         run.truncate_after(self.applied.index);
+        if run.data.capacity() - run.data.len() > MAX_SPARE_BYTES.max(run.data.len()) {
+            run.data.shrink_to_fit();
+        }
         self.capacity_hint = (run.headers.len() * 5 / 4, run.data.len() * 5 / 4);
         let run = Arc::new(run);
         self.sealed.push_back(run.clone());

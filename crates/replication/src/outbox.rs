@@ -19,6 +19,9 @@ use crate::{
 const MIN_BATCH_BYTES: usize = vatline_storage::BLOCK_BYTES;
 /// A bundle of this size takes no further message.
 const FULL_BUNDLE_BYTES: usize = 256 << 10;
+/// Entries beyond this much for one peer in one flush are dropped, as the transport would drop them, and retransmitted
+/// later. A follower that is behind in many timelines asks for the entries of all of them at once.
+const MAX_FLUSHED_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 struct PeerOutput {
@@ -59,6 +62,8 @@ pub(crate) struct Outbox {
     released_peers: Vec<NodeId>,
     /// The peers whose `held` can have messages.
     held_peers: Vec<NodeId>,
+    /// The size of the full bundles for each peer since the messages were last drained.
+    flushed_bytes: FxHashMap<NodeId, usize>,
 }
 
 impl Outbox {
@@ -79,6 +84,7 @@ impl Outbox {
             peers: FxHashMap::default(),
             released_peers: Vec::new(),
             held_peers: Vec::new(),
+            flushed_bytes: FxHashMap::default(),
         }
     }
 
@@ -167,6 +173,11 @@ impl Outbox {
         route: Route,
         message: &ReplicaMessage,
     ) {
+        if self.flushed_bytes.get(&node).is_some_and(|&byte_count| byte_count >= MAX_FLUSHED_BYTES)
+            && matches!(message, ReplicaMessage::Append { entries, .. } if !entries.is_empty())
+        {
+            return;
+        }
         let is_durable = sequence <= self.durable_sequence;
         if !is_durable && sequence < self.batch.first_sequence() {
             let mut bundle = Bundle::default();
@@ -184,6 +195,7 @@ impl Outbox {
         }
         bundle.push_message(route, message);
         if bundle.get_byte_count() >= FULL_BUNDLE_BYTES {
+            *self.flushed_bytes.entry(node).or_default() += bundle.get_byte_count();
             if is_durable { self.release_messages(node, None) } else { self.close_held_bundle(node) }
         }
     }
@@ -202,6 +214,7 @@ impl Outbox {
         while let Some(node) = self.released_peers.pop() {
             self.release_messages(node, None);
         }
+        self.flushed_bytes.clear();
         self.released_messages.pop_front()
     }
 }

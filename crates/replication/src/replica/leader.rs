@@ -50,6 +50,8 @@ pub(crate) struct Leader {
     /// Whether the leader is in `Queues::active_leaders`.
     is_active: bool,
     last_index_at_tick: u64,
+    /// This leader's part of `Context::uncommitted_bytes`.
+    uncommitted_bytes: usize,
 }
 
 impl Leader {
@@ -58,7 +60,13 @@ impl Leader {
         prefetch_value(&self.is_serving);
         prefetch_value(&self.term);
         prefetch_value(&self.reported_index);
+        prefetch_value(&self.uncommitted_bytes);
         self.change.prefetch_status();
+    }
+
+    fn set_uncommitted_bytes(&mut self, context: &mut Context, byte_count: usize) {
+        context.uncommitted_bytes += byte_count;
+        context.uncommitted_bytes -= mem::replace(&mut self.uncommitted_bytes, byte_count);
     }
 
     pub fn open_batch(&mut self, spare_batches: &mut Vec<Batch>) -> &mut Batch {
@@ -120,6 +128,7 @@ impl Replica {
         let leader = self.leader.as_deref_mut().expect("the leader was just created");
         if log.applied.index > leader.reported_index {
             leader.reported_index = log.applied.index;
+            leader.set_uncommitted_bytes(context, log.get_unapplied_bytes());
             if mem::replace(&mut leader.is_serving, true) {
                 context.events.push_back(TimelineEvent::Committed { timeline, batch: BatchNumber(log.applied.index) });
             } else {
@@ -155,6 +164,7 @@ impl Replica {
             queued_urgency: None,
             is_active: false,
             last_index_at_tick: 0,
+            uncommitted_bytes: 0,
         }));
         self.survey = None;
         context.counters.elections_total += 1;
@@ -164,7 +174,8 @@ impl Replica {
 
     /// Discards the leader's state. `raft` has stepped down, or the replica is being discarded.
     pub fn drop_leader(&mut self, context: &mut Context) {
-        let Some(leader) = self.leader.take() else { return };
+        let Some(mut leader) = self.leader.take() else { return };
+        leader.set_uncommitted_bytes(context, 0);
         context.queues.eviction_order.swap_remove(&self.timeline);
         if leader.is_serving {
             context.events.push_back(TimelineEvent::LeadershipLost { timeline: self.timeline });
@@ -219,6 +230,7 @@ impl Replica {
         let (next_index, last_index) = (leader.next_index, self.raft.store().last_index());
         assert!(next_index == last_index + 1, "next_index={next_index} does not follow last_index={last_index}");
         leader.next_index += 1;
+        leader.set_uncommitted_bytes(context, leader.uncommitted_bytes + data.len());
         context.counters.entries_proposed_total += 1;
         context.counters.entry_bytes_proposed_total += data.len() as u64;
         self.activate_leader(context);
