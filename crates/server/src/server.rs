@@ -111,7 +111,7 @@ impl Server {
     pub fn start(mut config: Config, options: ServerOptions) -> anyhow::Result<Self> {
         config.validate()?;
         let network = &mut config.network;
-        network.max_client_buffer_bytes = network.max_client_buffer_bytes.min(options.memory.get_limit_bytes() / 6);
+        network.max_client_buffer_bytes = network.max_client_buffer_bytes.min(options.memory.get_limit_bytes() / 8);
         process::raise_file_descriptor_limit();
         let security = &config.security;
         let ca_certificate = read_text_file(&security.authority_certificate_file)?;
@@ -172,7 +172,8 @@ impl Server {
             client: client_config,
             is_operator_credential: Box::new(move |credential| operator_digest.is_digest_of(credential)),
         });
-        let router = build_router(Gateway::new(client, IdKey::new(&cluster_key), inbox.clone())).merge(web_console);
+        let router = build_router(Gateway::new(client, IdKey::new(&cluster_key), inbox.clone(), memory.clone()))
+            .merge(web_console);
         runtime.spawn(async move {
             serve_http(listener, https, router, memory, stop_receiver).await;
             inbox.send_input(Input::HttpStopped);

@@ -105,7 +105,7 @@ pub fn describe_commit(id: &str, result: Option<&Value>) -> JsonValue {
 }
 
 pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
-    let (request, _permit) = read_request(body, &gateway.body_budget).await?;
+    let (request, _permit) = read_request(body, &gateway).await?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
     let (id_text, id) = request.id.unzip();
     let options = CallOptions { id, kind: CallKind::Retained, timeout: Some(request.timeout) };
@@ -129,7 +129,7 @@ pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Api
 }
 
 pub async fn handle_query(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
-    let (request, _permit) = read_request(body, &gateway.body_budget).await?;
+    let (request, _permit) = read_request(body, &gateway).await?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
     match gateway.client.with_timeout(request.timeout).query(request.target, &method, &request.arguments).await {
         Ok(result) => Ok(Json(JsonValue::from_iter([("result", convert_result(&result))]))),
@@ -138,7 +138,7 @@ pub async fn handle_query(State(gateway): State<Arc<Gateway>>, body: Body) -> Ap
 }
 
 pub async fn handle_outcome(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
-    let (request, _permit) = read_request(body, &gateway.body_budget).await?;
+    let (request, _permit) = read_request(body, &gateway).await?;
     let (id_text, id) = request.id.ok_or_else(|| refuse_request("id is required"))?;
     match gateway.client.with_timeout(request.timeout).get_outcome(request.target, &id).await {
         Ok(Outcome::Committed) => Ok(Json(json!({"outcome": "committed", "id": id_text}))),

@@ -5,16 +5,12 @@ use std::time::Duration;
 use axum::body::Body;
 use http_body_util::BodyExt;
 use serde_json::Value as Json;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    task::block_in_place,
-    time::timeout,
-};
+use tokio::{sync::SemaphorePermit, task::block_in_place, time::timeout};
 use vatline_client::DEFAULT_TIMEOUT;
-use vatline_model::{ErrorCode, Failure, Token, TransactionId};
+use vatline_model::{ErrorCode, Failure, MemoryPressure, Token, TransactionId};
 use vatline_value::{Value, parse_token, parse_transaction_id};
 
-use super::json::parse_json;
+use super::{Gateway, json::parse_json};
 
 /// Holds the largest value, 16 MiB, in base64.
 const MAX_BODY_BYTES: usize = 24 << 20;
@@ -22,6 +18,8 @@ const MAX_BODY_BYTES: usize = 24 << 20;
 pub const MAX_TOTAL_BODY_BYTES: usize = 96 << 20;
 /// What a request counts for beside its body. It limits the number of running requests.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
+/// The parsed arguments, their encoding and the frame that carries them.
+const BODY_COPY_COUNT: usize = 3;
 /// A larger body is parsed without holding up the other connections of its thread.
 const MAX_INLINE_PARSE_BYTES: usize = 256 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -44,9 +42,9 @@ pub fn refuse_request(message: impl Into<String>) -> Failure {
     Failure::new(ErrorCode::InvalidRequest, message)
 }
 
-/// Returns the request with its share of `budget`, which the caller holds until it has answered.
-pub async fn read_request(mut body: Body, budget: &Semaphore) -> Result<(ApiRequest, SemaphorePermit<'_>), Failure> {
-    let (bytes, permit) = match timeout(BODY_TIMEOUT, read_bytes(&mut body, budget)).await {
+/// Returns the request with its share of the body budget, which the caller holds until it has answered.
+pub async fn read_request(mut body: Body, gateway: &Gateway) -> Result<(ApiRequest, SemaphorePermit<'_>), Failure> {
+    let (bytes, permit) = match timeout(BODY_TIMEOUT, read_bytes(&mut body, gateway)).await {
         Ok(Ok(read)) => read,
         Ok(Err(failure)) => {
             let _ = timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
@@ -62,9 +60,9 @@ pub async fn read_request(mut body: Body, budget: &Semaphore) -> Result<(ApiRequ
     Ok((request?, permit))
 }
 
-async fn read_bytes<'a>(body: &mut Body, budget: &'a Semaphore) -> Result<(Vec<u8>, SemaphorePermit<'a>), Failure> {
+async fn read_bytes<'a>(body: &mut Body, gateway: &'a Gateway) -> Result<(Vec<u8>, SemaphorePermit<'a>), Failure> {
     let acquire_bytes = |byte_count: usize| {
-        budget.try_acquire_many(byte_count as u32).map_err(|_| {
+        gateway.body_budget.try_acquire_many(byte_count as u32).map_err(|_| {
             let message =
                 format!("the node's running HTTP requests exceed max_total_body_bytes={MAX_TOTAL_BODY_BYTES}");
             Failure::new(ErrorCode::Overloaded, message)
@@ -77,6 +75,13 @@ async fn read_bytes<'a>(body: &mut Body, budget: &'a Semaphore) -> Result<(Vec<u
         if bytes.len() + chunk.len() > MAX_BODY_BYTES {
             let message = format!("the body exceeds max_body_bytes={MAX_BODY_BYTES}");
             return Err(Failure::new(ErrorCode::LimitExceeded, message));
+        }
+        // The copies of this body, and of those that are already waiting, are allocated later.
+        let expected_bytes = BODY_COPY_COUNT * (MAX_TOTAL_BODY_BYTES - gateway.body_budget.available_permits());
+        if bytes.len() > MAX_INLINE_PARSE_BYTES
+            && gateway.memory.predict_pressure(expected_bytes) == MemoryPressure::Exhausted
+        {
+            return Err(gateway.memory.describe_shortage());
         }
         permit.merge(acquire_bytes(chunk.len())?);
         bytes.extend_from_slice(chunk);

@@ -21,7 +21,7 @@ use axum::{
 pub use listener::serve_http;
 use tokio::sync::Semaphore;
 use vatline_client::Client;
-use vatline_model::{ErrorCode, Failure};
+use vatline_model::{ErrorCode, Failure, MemoryBudget};
 
 use self::monitoring::ResponseCounts;
 use crate::{inbox::Inbox, sealed_id::IdKey};
@@ -34,13 +34,14 @@ pub struct Gateway {
     inbox: Inbox,
     /// One permit per byte of the bodies of running requests.
     body_budget: Semaphore,
+    memory: MemoryBudget,
     response_counts: ResponseCounts,
 }
 
 impl Gateway {
-    pub fn new(client: Client, id_key: IdKey, inbox: Inbox) -> Self {
+    pub fn new(client: Client, id_key: IdKey, inbox: Inbox, memory: MemoryBudget) -> Self {
         let body_budget = Semaphore::new(body::MAX_TOTAL_BODY_BYTES);
-        Self { client, id_key, inbox, body_budget, response_counts: ResponseCounts::default() }
+        Self { client, id_key, inbox, body_budget, memory, response_counts: ResponseCounts::default() }
     }
 }
 
