@@ -3,9 +3,9 @@
 //! A sale checks a limit and increments the release's count and revenue, and writes the resulting serial number to a
 //! buyer in another vat. Every run creates new objects.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rand::{Rng, rngs::SmallRng};
 use serde::Serialize;
 use serde_json::json;
@@ -14,9 +14,9 @@ use vatline_client::{ClientConfig, Token, Value};
 use crate::{
     LoadOptions, Report,
     cluster::{Cluster, create_runtime, parse_integer, parse_integers, parse_token},
-    driver::{Burst, LoadGenerator, Plan, Request, Span, Workload},
+    driver::{LoadGenerator, Request, Span, Workload},
     metrics::observe_run,
-    options::{parse_fraction, parse_positive},
+    options::parse_fraction,
     probes::{SOURCES, Shards},
     report::Measurement,
     search::measure_rates,
@@ -61,9 +61,6 @@ pub struct Options {
     /// another object of its timeline, and in a quiet timeline.
     #[arg(long, default_value_t = 0.05, value_parser = parse_fraction)]
     pub side_fraction: f64,
-    /// Sales per second in the middle third of the run. Refused requests are then not sent again.
-    #[arg(long, value_parser = parse_positive, conflicts_with = "find_max")]
-    pub burst_rate: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -146,7 +143,6 @@ impl Workload for HotObject {
 }
 
 pub fn run(config: &ClientConfig, options: &Options) -> Result<Report> {
-    ensure!(options.burst_rate.is_none_or(|rate| rate > options.load.rate), "--burst-rate must exceed --rate");
     let runtime = create_runtime()?;
     let cluster = runtime.block_on(Cluster::deploy(config, &SOURCES))?;
     let vat_count = RESERVED_VAT_COUNT + options.vats as usize;
@@ -155,13 +151,11 @@ pub fn run(config: &ClientConfig, options: &Options) -> Result<Report> {
     let hot_timeline = release.reference.timeline;
     eprintln!("Hot timeline: {hot_timeline}");
     let workload = Arc::new(HotObject { options: options.clone(), release, shards });
-    let thread_count = options.load.choose_thread_count(options.burst_rate.unwrap_or(options.load.rate));
+    let thread_count = options.load.choose_thread_count(options.load.get_peak_rate());
     let mut generator = LoadGenerator::connect(config, workload.clone(), thread_count)?;
 
-    let third = Duration::from_secs_f64(options.load.duration / 3.0);
-    let burst = options.burst_rate.map(|rate| Burst { start: third, duration: third, rate });
     let (measurement, trials) = measure_rates(&options.load, |rate| {
-        let plan = Plan { burst, ..options.load.create_plan(rate, options.load.seed ^ rate.to_bits()) };
+        let plan = options.load.create_plan(rate, options.load.seed ^ rate.to_bits());
         let (statistics, samples) = generator
             .run(&plan, |observation| runtime.block_on(observe_run(&cluster.client, "Hot object", observation)));
         let mut measurement = Measurement::new(&plan, HotObject::KINDS, &statistics, &samples);

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
 
-use crate::driver::Plan;
+use crate::driver::{Burst, Plan};
 
 /// The rate that one thread sustains with ample headroom.
 const RATE_PER_THREAD: f64 = 15_000.0;
@@ -13,6 +13,9 @@ pub struct LoadOptions {
     /// Transactions per second over all generators. With --find-max, the first rate that is tried.
     #[arg(long, default_value_t = 5000.0, value_parser = parse_positive)]
     pub rate: f64,
+    /// The rate in the middle third of the run. Refused requests are then not sent again.
+    #[arg(long, value_parser = parse_positive, conflicts_with = "find_max")]
+    pub burst_rate: Option<f64>,
     /// Seconds of measurement. With --find-max, per rate.
     #[arg(long, default_value_t = 10.0, value_parser = parse_positive)]
     pub duration: f64,
@@ -44,9 +47,10 @@ pub struct LoadOptions {
 
 impl LoadOptions {
     pub(crate) fn create_plan(&self, rate: f64, seed: u64) -> Plan {
+        let third = Duration::from_secs_f64(self.duration / 3.0);
         Plan {
             rate,
-            burst: None,
+            burst: self.burst_rate.map(|rate| Burst { start: third, duration: third, rate }),
             seed,
             warmup: Duration::from_secs_f64(self.warmup),
             duration: Duration::from_secs_f64(self.duration),
@@ -54,6 +58,10 @@ impl LoadOptions {
             tick: Duration::from_micros(self.tick_us),
             interval: Duration::from_millis(self.interval_ms),
         }
+    }
+
+    pub(crate) fn get_peak_rate(&self) -> f64 {
+        self.rate.max(self.burst_rate.unwrap_or_default())
     }
 
     pub(crate) fn choose_thread_count(&self, max_rate: f64) -> usize {

@@ -28,7 +28,7 @@ use crate::{
     LoadOptions, Report,
     audit::Auditor,
     cluster::{Cluster, create_runtime},
-    driver::{LoadGenerator, Plan, Workload},
+    driver::{Burst, LoadGenerator, Plan, Workload},
     metrics::observe_run,
     options::{parse_fraction, parse_positive},
     report::Measurement,
@@ -116,7 +116,7 @@ fn coordinate_run(
     let layout = Layout::new(options.load.seed, options.scale);
     let uses_counters = options.catalog == CatalogKind::Counter;
     let mix = Mix { is_peer_mix: options.peer_mix, uses_counters, hot_fraction: options.hot_fraction };
-    let rate_per_generator = options.load.rate / f64::from(generator_count);
+    let rate_per_generator = options.load.get_peak_rate() / f64::from(generator_count);
 
     let (data_set, load_seconds) = runtime.block_on(prepare_data_set(cluster, layout, mix))?;
     runtime.block_on(shared_run.publish_settings(&Settings { layout, mix, generator_count, rate_per_generator }))?;
@@ -138,7 +138,8 @@ fn coordinate_run(
     let mut step = 0;
     let (measurement, trials) = measure_rates(&options.load, |rate| {
         let plan = options.load.create_plan(rate, first_seed.wrapping_add((step as u64) << 48));
-        let share = Plan { rate: rate / f64::from(generator_count), ..plan };
+        let burst = plan.burst.map(|burst| Burst { rate: burst.rate / f64::from(generator_count), ..burst });
+        let share = Plan { rate: rate / f64::from(generator_count), burst, ..plan };
         runtime.block_on(shared_run.publish_plan(step, Some(share)))?;
         let (mut statistics, samples) = generator.run(&share, |observation| {
             let audit = async {
