@@ -14,9 +14,11 @@ use vatline_model::{Failure, TimelineId, client::ResponseBody};
 
 use crate::Error;
 
-const INITIAL_TOKEN_COUNT: u32 = 32;
+const INITIAL_TOKEN_COUNT: u32 = 8;
 const MAX_TOKEN_COUNT: u32 = 1024;
 const TOKENS_PER_ANSWER: u32 = 2;
+/// Each request without a token doubles the delay before the next, up to this, until one is answered.
+const MAX_BACKOFF: Duration = Duration::from_millis(800);
 /// The limit ends this long after the hinted delay of the last refusal.
 const RECOVERY_TIME: Duration = Duration::from_millis(500);
 
@@ -44,7 +46,10 @@ impl RetryBudget {
             None => {}
             Some(throttle) if now >= throttle.expiry_time => drop(throttles.remove(&key)),
             Some(throttle) if throttle.token_count > 0 => throttle.token_count -= 1,
-            Some(throttle) if now >= throttle.retry_time => throttle.retry_time = now + throttle.retry_delay,
+            Some(throttle) if now >= throttle.retry_time => {
+                throttle.retry_delay = (throttle.retry_delay * 2).min(MAX_BACKOFF);
+                throttle.retry_time = now + throttle.retry_delay;
+            }
             Some(throttle) => return Err(Error::Refused(throttle.refusal.clone())),
         }
         Ok(())
@@ -69,12 +74,16 @@ impl RetryBudget {
                 throttles.retain(|_, throttle| now < throttle.expiry_time);
             }
             let throttle = throttles.get(&key).filter(|throttle| now < throttle.expiry_time);
-            let token_count = throttle.map_or(INITIAL_TOKEN_COUNT, |throttle| throttle.token_count);
+            let (token_count, retry_delay) = match throttle {
+                Some(throttle) => (throttle.token_count, retry_delay.max(throttle.retry_delay)),
+                None => (INITIAL_TOKEN_COUNT, retry_delay),
+            };
             let (retry_time, expiry_time) = (now + retry_delay, now + retry_delay + RECOVERY_TIME);
             throttles
                 .insert(key, Throttle { refusal: refusal.clone(), retry_delay, retry_time, expiry_time, token_count });
         } else if let Some(throttle) = throttles.get_mut(&key).filter(|_| answer.is_ok()) {
             throttle.token_count = MAX_TOKEN_COUNT.min(throttle.token_count + TOKENS_PER_ANSWER);
+            throttle.retry_delay = throttle.refusal.get_retry_delay().unwrap_or_default();
         }
     }
 }

@@ -6,9 +6,11 @@
 import { RefusedError } from "./errors.js";
 import type { Invocation } from "./protocol.js";
 
-const INITIAL_TOKEN_COUNT = 32;
+const INITIAL_TOKEN_COUNT = 8;
 const MAX_TOKEN_COUNT = 1024;
 const TOKENS_PER_ANSWER = 2;
+/** Each request without a token doubles the delay before the next, up to this, until one is answered. */
+const MAX_BACKOFF_MS = 800;
 /** The limit ends this long after the hinted delay of the last refusal. */
 const RECOVERY_TIME_MS = 500;
 
@@ -35,19 +37,26 @@ export class RetryBudget {
     const now = performance.now();
     if (now >= throttle.expiryTime) this.#throttles.delete(createKey(invocation));
     else if (throttle.tokenCount > 0) throttle.tokenCount--;
-    else if (now >= throttle.retryTime) throttle.retryTime = now + throttle.retryDelayMs;
-    else throw throttle.refusal;
+    else if (now < throttle.retryTime) throw throttle.refusal;
+    else {
+      throttle.retryDelayMs = Math.min(throttle.retryDelayMs * 2, MAX_BACKOFF_MS);
+      throttle.retryTime = now + throttle.retryDelayMs;
+    }
   }
 
   recordAnswer(invocation: Invocation): void {
     const throttle = this.#findThrottle(invocation);
-    if (throttle) throttle.tokenCount = Math.min(MAX_TOKEN_COUNT, throttle.tokenCount + TOKENS_PER_ANSWER);
+    if (throttle === undefined) return;
+    throttle.tokenCount = Math.min(MAX_TOKEN_COUNT, throttle.tokenCount + TOKENS_PER_ANSWER);
+    throttle.retryDelayMs = throttle.refusal.retryDelayMs ?? 0;
   }
 
   recordError(invocation: Invocation, refusal: unknown): void {
     if (!(refusal instanceof RefusedError) || refusal.retryDelayMs === undefined) return;
-    const [key, now, retryDelayMs] = [createKey(invocation), performance.now(), refusal.retryDelayMs];
-    const tokenCount = this.#throttles.get(key)?.tokenCount ?? INITIAL_TOKEN_COUNT;
+    const [key, now] = [createKey(invocation), performance.now()];
+    const previous = this.#throttles.get(key);
+    const tokenCount = previous?.tokenCount ?? INITIAL_TOKEN_COUNT;
+    const retryDelayMs = Math.max(refusal.retryDelayMs, previous?.retryDelayMs ?? 0);
     this.#throttles.delete(key);
     for (const [otherKey, { expiryTime }] of this.#throttles) {
       if (now < expiryTime) break;

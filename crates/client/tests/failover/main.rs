@@ -210,7 +210,7 @@ async fn retry_budget_limits_the_calls_of_an_overloaded_method() {
     for _ in 0..200 {
         assert_eq!(send_call(&client).await.unwrap_err().get_retry_delay(), Some(Duration::from_secs(60)));
     }
-    assert_eq!(cluster.list_receivers().len(), 33);
+    assert_eq!(cluster.list_receivers().len(), 9);
 
     cluster.set_roles(LED_BY_1);
     assert!(client.call(create_token(6), "echo", &[]).await.is_ok());

@@ -45,3 +45,22 @@ fn cross_timeline_handlers_run_once_and_in_order_after_a_crash_at_any_step() {
         Ok(())
     });
 }
+
+#[test]
+fn sender_is_refused_while_its_handlers_are_behind() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let submit_sends = |simulation: &mut Simulation, message_count| {
+        let steps = (0..message_count).map(|_| create_cross_timeline_send(simulation, C)).collect();
+        simulation.submit_call(A, steps).1
+    };
+    let task = submit_sends(&mut simulation, 2000);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_millis(300))?;
+    let tasks: Vec<_> = (0..20).map(|_| submit_sends(&mut simulation, 50)).collect();
+    let (_, unrelated) = submit_transfer(&mut simulation);
+    expect_commit_within(&mut simulation, unrelated, Duration::from_millis(50))?;
+    assert!(sum_reports(&simulation, None, |report| report.overloaded_total) >= 15);
+    assert!(count_undelivered(&simulation) <= 2050);
+    assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; 20]);
+    simulation.verify()
+}

@@ -17,6 +17,8 @@ const MIN_BACKLOG_LENGTH: usize = 8;
 /// Above the limit, each delivered message admits this many new ones. A backlog from an outage thus shrinks without
 /// stopping the senders.
 const CREDIT_PER_DELIVERY: f64 = 0.875;
+/// A call can send more messages than there is credit for, which stops other senders for up to about this time.
+const MAX_DEBT_TIME: Duration = Duration::from_secs(5);
 /// Bounds of the time without an acknowledgement after which a destination counts as stalled.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -28,6 +30,16 @@ struct Destination {
     acknowledged_at: Duration,
     stalled_at: Duration,
     throttled_until: Duration,
+}
+
+impl Destination {
+    fn check_backlog(&self, now: Duration) -> Result<(), Overload> {
+        if now >= self.throttled_until {
+            return Ok(());
+        }
+        let delay = self.rule.estimate_delay(self.message_count as f64);
+        self.rule.check_delay(delay, self.message_count as usize, Duration::ZERO)
+    }
 }
 
 /// The undelivered messages of all timelines that this node leads, by destination.
@@ -46,7 +58,9 @@ impl Backpressure {
             throttled_until: Duration::ZERO,
         });
         state.message_count += delta;
-        if delta > 0 && state.credit > 0.0 {
+        let can_borrow =
+            || state.check_backlog(now).is_err() && state.rule.estimate_delay(-state.credit) < MAX_DEBT_TIME;
+        if delta > 0 && (state.credit > 0.0 || can_borrow()) {
             state.credit -= delta as f64;
         }
         if state.message_count == 0 {
@@ -72,12 +86,6 @@ impl Backpressure {
 
     /// Decides on a call that sends to `destination`.
     pub fn check_sender(&self, now: Duration, destination: TimelineId) -> Result<(), Overload> {
-        match self.0.get(&destination) {
-            Some(state) if now < state.throttled_until && state.credit <= 0.0 => {
-                let delay = state.rule.estimate_delay(state.message_count as f64);
-                state.rule.check_delay(delay, state.message_count as usize, Duration::ZERO)
-            }
-            _ => Ok(()),
-        }
+        self.0.get(&destination).filter(|state| state.credit <= 0.0).map_or(Ok(()), |state| state.check_backlog(now))
     }
 }

@@ -40,7 +40,7 @@ struct Entry<T> {
     item: T,
     /// The age of the backlog at its arrival.
     queued_at: Duration,
-    /// It has waited for too long to be refused quickly, so only a queue that stops refuses it.
+    /// It has waited for too long to be refused quickly, so only a long pause of its flow refuses it.
     is_accepted: bool,
 }
 
@@ -297,7 +297,7 @@ impl<T> FairQueue<T> {
                 let Entry { queued_at, is_accepted, .. } = flow.refusable[index];
                 let waiting_time = self.backlog_age - queued_at;
                 let delay = if is_accepted {
-                    waiting_time.saturating_sub(longest_limit)
+                    waiting_time.min(flow.paused_time).saturating_sub(longest_limit)
                 } else {
                     waiting_time + self.estimate_delay(flow, flow.required.len() + index)
                 };

@@ -8,6 +8,7 @@ use super::*;
 
 const MAX_DELAY: Duration = Duration::from_millis(75);
 const SECOND: Duration = Duration::from_secs(1);
+const MESSAGES_PER_CALL: usize = 10;
 const PASS_TIME: Duration = Duration::from_millis(1);
 
 /// Requests at a constant rate, spread evenly over `timelines`.
@@ -134,12 +135,12 @@ fn run_channel(state: &mut (Backpressure, Duration, usize), offered: usize, capa
     let (backpressure, now, backlog) = state;
     let (destination, mut refused_count) = (TimelineId(1), 0);
     for _ in 0..seconds * 10 {
-        for _ in 0..offered {
+        for _ in 0..offered / MESSAGES_PER_CALL {
             if backpressure.check_sender(*now, destination).is_ok() {
-                backpressure.resize_backlog(*now, destination, 1);
-                *backlog += 1;
+                (0..MESSAGES_PER_CALL).for_each(|_| backpressure.resize_backlog(*now, destination, 1));
+                *backlog += MESSAGES_PER_CALL;
             } else {
-                refused_count += 1;
+                refused_count += MESSAGES_PER_CALL;
             }
         }
         *now += PROGRESS_INTERVAL;
