@@ -91,6 +91,11 @@ pub trait Engine {
     /// Replaces the code with `bundle`, the output of the compiler.
     fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure>;
 
+    /// Does the slow part of [`Self::install_deploy`] on another thread. Call it again until it returns true.
+    fn prepare_deploy(&mut self, _deploy: DeployNumber, _bundle: &Bytes) -> bool {
+        true
+    }
+
     /// Returns the number of the installed deploy, or 0.
     fn get_deploy(&self) -> DeployNumber;
 

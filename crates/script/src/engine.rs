@@ -3,9 +3,8 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use vatline_bundle::Bundle;
 use vatline_model::{
-    DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, Lane, MemoryBudget, Turn, admin::directory::Class,
+    DeployNumber, Engine, Execution, Failure, Invocation, Lane, MemoryBudget, Turn, admin::directory::Class,
 };
 
 use crate::{
@@ -13,6 +12,7 @@ use crate::{
     application::Application,
     execution::{Runner, Settings, Tables},
     quickjs::heap_account::HeapAccount,
+    quickjs::loader::{Loader, load_application, unload_application},
 };
 
 /// The application is loaded again once its heap is this much larger than at first. QuickJS never shrinks its tables
@@ -26,6 +26,12 @@ pub struct ScriptEngine {
     /// `None` in the inline lane, whose executions are small.
     memory: Option<MemoryBudget>,
     application: Option<Application>,
+    /// The encoded bundle of `application`.
+    bundle: Bytes,
+    /// Loads the successor of `application`.
+    loader: Option<Loader>,
+    /// The driver has called [`Engine::prepare_deploy`], so its thread must not wait for a load.
+    is_loading_detached: bool,
     /// Empty between executions. It is kept for its capacity.
     tables: Tables,
     console_sink: Option<ConsoleSink>,
@@ -44,6 +50,9 @@ impl ScriptEngine {
             limits,
             memory: None,
             application: None,
+            bundle: Bytes::new(),
+            loader: None,
+            is_loading_detached: false,
             tables: Tables::default(),
             console_sink: None,
             busy_time: Duration::ZERO,
@@ -67,6 +76,15 @@ impl ScriptEngine {
         classes.map(|class| Class { name: class.name.clone(), id: class.id, version: class.static_version }).collect()
     }
 
+    fn reload_application(&mut self) {
+        let (deploy, bundle) = (self.get_deploy(), self.bundle.clone());
+        let is_superseded = self.loader.as_ref().is_some_and(|loader| loader.deploy != deploy);
+        if !is_superseded && (!self.is_loading_detached || self.prepare_deploy(deploy, &bundle)) {
+            // The bundle has loaded before. If it exceeds a limit this time, the next execution tries again.
+            self.install_deploy(deploy, &bundle).ok();
+        }
+    }
+
     /// Returns the size of the JavaScript heap, in bytes.
     pub fn get_heap_bytes(&self) -> usize {
         self.application.as_ref().map_or(0, |application| application.context.budget().get_allocated_bytes())
@@ -75,10 +93,24 @@ impl ScriptEngine {
 
 impl Engine for ScriptEngine {
     fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
-        let bundle =
-            Bundle::decode(bundle).map_err(|error| Failure::new(ErrorCode::InvalidRequest, error.to_string()))?;
-        self.application = Some(Application::load(deploy, bundle.into())?);
+        let application = match self.loader.take().filter(|loader| loader.deploy == deploy) {
+            Some(loader) => loader.wait_for_application()?,
+            None => load_application(deploy, bundle)?,
+        };
+        self.bundle = bundle.clone();
+        if let Some(previous) = self.application.replace(application).filter(|_| self.is_loading_detached) {
+            unload_application(previous);
+        }
         Ok(())
+    }
+
+    fn prepare_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> bool {
+        self.is_loading_detached = true;
+        // Without an application there is no execution to delay.
+        if self.application.is_some() && self.loader.as_ref().is_none_or(|loader| loader.deploy != deploy) {
+            self.loader = Loader::start(deploy, bundle.clone()).ok();
+        }
+        self.loader.as_ref().is_none_or(Loader::is_finished)
     }
 
     fn get_deploy(&self) -> DeployNumber {
@@ -101,10 +133,7 @@ impl Engine for ScriptEngine {
         }
         self.tables.clear();
         if application.context.collect_garbage() > application.initial_heap_bytes + MAX_RETAINED_HEAP_BYTES {
-            // The bundle has loaded before. If it exceeds a limit this time, the next execution tries again.
-            if let Ok(reloaded) = Application::load(application.deploy, application.bundle.clone()) {
-                *application = reloaded;
-            }
+            self.reload_application();
         }
         self.busy_time += start.elapsed();
         execution

@@ -15,6 +15,7 @@ mod budget;
 mod callbacks;
 mod context;
 pub mod heap_account;
+pub mod loader;
 mod value;
 
 pub use budget::{Budget, Resource};

@@ -336,3 +336,27 @@ fn an_object_that_escaped_the_search_is_refused_until_the_code_can_read_it() {
     cluster.deploy(&format_item("sold = false;"));
     cluster.expect_fields(item, r#"{"sold": true}"#);
 }
+
+#[test]
+fn previous_code_runs_until_a_prepared_deploy_is_installed() {
+    let format_source =
+        |value| format!("export default class Root extends Persistent {{ get() {{ return {value}; }} }}");
+    let mut harness = Harness::new(&format_source(1));
+    let get_value = |harness: &mut Harness| {
+        decode_execution(harness.execute(vatline_model::InvocationKind::Call, harness.root, "get", &[]))
+            .unwrap()
+            .as_i64()
+    };
+    let valid = vatline_compiler::compile_sources(&[(
+        "app.ts",
+        &format!("import {{ Persistent }} from 'vatline';{}", format_source(2)),
+    )]);
+    for (number, bundle, expected) in [(2, "invalid".into(), 1), (3, valid.unwrap().to_application().bundle, 2)] {
+        while !harness.engine.prepare_deploy(DeployNumber(number), &bundle) {
+            assert_eq!(get_value(&mut harness), Some(1));
+        }
+        assert_eq!(get_value(&mut harness), Some(1));
+        assert_eq!(harness.engine.install_deploy(DeployNumber(number), &bundle).is_ok(), expected == 2);
+        assert_eq!(get_value(&mut harness), Some(expected));
+    }
+}

@@ -1,0 +1,54 @@
+//! Loads and frees applications on other threads, because both take time in proportion to the size of the code.
+
+use std::{
+    io,
+    thread::{self, JoinHandle},
+};
+
+use bytes::Bytes;
+use vatline_bundle::Bundle;
+use vatline_model::{DeployNumber, ErrorCode, Failure};
+
+use crate::{REQUIRED_THREAD_STACK_BYTES, application::Application};
+
+/// An application between executions, on its way to another thread.
+struct Detached(Application);
+
+// SAFETY: Between executions, the application owns every `Rc` and every value of its context, so none stays behind.
+// QuickJS has no thread-local state, and `Context::enter` sets the stack bounds and the CPU clock for each entry.
+unsafe impl Send for Detached {}
+
+pub fn load_application(deploy: DeployNumber, bundle: &[u8]) -> Result<Application, Failure> {
+    let bundle = Bundle::decode(bundle).map_err(|error| Failure::new(ErrorCode::InvalidRequest, error.to_string()))?;
+    Application::load(deploy, bundle.into())
+}
+
+/// Frees `application`, which must not be executing. Without a thread for it, it is freed on this one.
+pub fn unload_application(application: Application) {
+    let detached = Detached(application);
+    spawn_thread(move || drop(detached)).ok();
+}
+
+/// [`load_application`] on a thread of its own.
+pub struct Loader {
+    pub deploy: DeployNumber,
+    thread: JoinHandle<Result<Detached, Failure>>,
+}
+
+impl Loader {
+    pub fn start(deploy: DeployNumber, bundle: Bytes) -> io::Result<Self> {
+        Ok(Self { deploy, thread: spawn_thread(move || load_application(deploy, &bundle).map(Detached))? })
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.thread.is_finished()
+    }
+
+    pub fn wait_for_application(self) -> Result<Application, Failure> {
+        self.thread.join().expect("the loader thread panicked").map(|Detached(application)| application)
+    }
+}
+
+fn spawn_thread<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> io::Result<JoinHandle<T>> {
+    thread::Builder::new().name("loader".into()).stack_size(REQUIRED_THREAD_STACK_BYTES).spawn(task)
+}
