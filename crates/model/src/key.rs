@@ -36,6 +36,8 @@ pub enum KeySpace {
     VatClaim = 0x0b,
     /// One row, with a column for each class that a recent deploy drops.
     RetiredClasses = 0x0c,
+    /// In a vat, the batches that it has sequenced. In the directory, the closures of streams.
+    Stream = 0x0f,
     /// One row per object, with one column per field. This space and those above it belong to the [`crate::Engine`].
     Object = 0x10,
     /// Entries of collections.
@@ -69,6 +71,13 @@ impl Key {
 
     pub fn is_in(&self, space: KeySpace) -> bool {
         self.first() == Some(&(space as u8))
+    }
+
+    /// Returns the range of the collection, if this is the key of an entry: the key space, an object id, an 8-byte
+    /// collection id, and the entry's own key.
+    pub fn get_collection_range(&self) -> Option<KeyRange> {
+        let prefix = self.get(..1 + size_of::<ObjectId>() + 8).filter(|_| self.is_in(KeySpace::Entry))?;
+        Some(KeyRange::from_prefix(&prefix.into()))
     }
 
     /// Returns the smallest key that is greater than this one.

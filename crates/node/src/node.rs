@@ -287,9 +287,7 @@ impl Node {
                 tracing::debug!(?event, "leadership changed");
             }
             self.directory.handle_timeline_event(now, &mut self.replicator, event);
-            if event.get_timeline() != TimelineId::DIRECTORY {
-                self.call_transactions(now, |transactions, host| transactions.handle_timeline_event(host, event));
-            }
+            self.call_transactions(now, |transactions, host| transactions.handle_timeline_event(host, event));
         }
     }
 

@@ -166,10 +166,10 @@ fn query_has_bounded_cost() {
 
 #[test]
 fn hot_purchase_on_9_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 18.0, frame_count: 13.5, entry_count: 2.4 });
+    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 28.0, entry_count: 3.4 });
 }
 
 #[test]
 fn hot_purchase_on_30_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 25.0, frame_count: 27.0, entry_count: 3.5 });
+    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 27.0, frame_count: 33.0, entry_count: 3.5 });
 }

@@ -107,17 +107,12 @@ pub struct Settings {
     pub background_thread_count: usize,
     /// Schedules turns as if each took the same time, so that their order does not depend on the machine.
     pub is_time_virtual: bool,
-    /// The number of conflicts on a row, each within 100 ms of the last, that turns group commit on for it.
+    /// The number of conflicts on a row, each within 100 ms of the last, that makes it hot.
     pub hot_conflict_count: u32,
-    pub max_batch_members: usize,
-    /// The length of a hot row's queue at which roots begin to refuse transactions for it.
-    pub max_queued_members: usize,
-    /// The number of nodes from which a batch's messages go through relays.
-    pub min_relay_destinations: usize,
-    /// In a cluster of at least this many nodes, the requests for a timeline go through aggregators while
-    /// `min_aggregation_arrivals` reach it in 50 ms.
-    pub min_aggregation_nodes: usize,
-    pub min_aggregation_arrivals: u32,
+    /// The number of transactions in one batch of a stream.
+    pub max_batch_length: usize,
+    /// The number of peers in every 10 ms from which a node asks for relays. With fewer, relays would save no packets.
+    pub min_hub_peer_count: u32,
     /// The number of fetch rounds after which a transaction moves to the background lane.
     pub max_inline_rounds: u32,
     /// The number of undelivered messages to one timeline at which senders are refused.
@@ -146,11 +141,8 @@ impl Default for Settings {
             background_thread_count: 4,
             is_time_virtual: false,
             hot_conflict_count: 4,
-            max_batch_members: 1024,
-            max_queued_members: 2048,
-            min_relay_destinations: 12,
-            min_aggregation_nodes: 24,
-            min_aggregation_arrivals: 20,
+            max_batch_length: 256,
+            min_hub_peer_count: 9,
             max_inline_rounds: 8,
             max_outbox_messages: 10_000_000,
             max_delivery_messages: 2048,

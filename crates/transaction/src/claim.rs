@@ -7,7 +7,7 @@ use vatline_model::{
 };
 
 use crate::{
-    cells::{Digest, RowSource, Workspace, WorkspaceTurn, Write},
+    cells::{Digest, RowSource, Work, Workspace, WorkspaceTurn, Write},
     codec::{decode_cell, encode_cell},
     leader::StoredDeadLetter,
     outcomes::{Outcome, OutcomeId, OutcomeWrite, StoredResult, Verdict},
@@ -51,6 +51,20 @@ impl Claim {
     pub fn needs_acknowledgement(&self, verdict: &Verdict) -> bool {
         matches!(self, Self::Outcome { retention: Retention::UntilAcknowledged, .. })
             && verdict.as_deref() != Ok(ENCODED_UNDEFINED)
+    }
+
+    /// Returns the verdict that [`Self::record_verdict`] has written to the root's `work`.
+    pub fn read_verdict(&self, work: &Work) -> Verdict {
+        let read_value = |key: Key| match &work.get_row(&key)?.get_cell(&[])?.write {
+            Write::Put(value) => value.as_deref(),
+            _ => None,
+        };
+        let stored = match *self {
+            Self::Outcome { .. } => read_value(self.get_key()).map(|value| decode_cell::<StoredResult>(value).verdict),
+            Self::Inbox { source, position, .. } => read_value(StoredDeadLetter::get_key(source, position))
+                .map(|value| Err(decode_cell::<StoredDeadLetter>(value).failure)),
+        };
+        stored.unwrap_or(Ok(bytes::Bytes::from_static(ENCODED_UNDEFINED)))
     }
 
     /// Adds the writes that record `verdict`. If it is a failure, they replace the execution's own.

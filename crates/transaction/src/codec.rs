@@ -1,7 +1,8 @@
 //! The disk format of this layer's own rows: one column that holds a format version and a postcard value.
 
 use serde::{Serialize, de::DeserializeOwned};
-use vatline_model::{Row, append_encoded};
+use vatline_commit::AttemptId;
+use vatline_model::{Key, KeySpace, Row, append_encoded};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -31,4 +32,14 @@ pub(crate) fn encode_row(value: &impl Serialize) -> Row {
 /// Returns `None` for an absent row.
 pub(crate) fn decode_row<T: DeserializeOwned>(row: &Row) -> Option<T> {
     row.get_value().map(decode_cell)
+}
+
+pub(crate) fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {
+    let key = Key::new(space).with_suffix(&attempt.start.0.to_be_bytes());
+    key.with_suffix(&attempt.executor.0.to_be_bytes()).with_suffix(&attempt.incarnation.to_be_bytes())
+}
+
+/// Returns the byte that follows the result of [`get_attempt_key`] in `key`.
+pub(crate) fn get_attempt_tag(key: &Key) -> Option<u8> {
+    key.get(1 + size_of::<AttemptId>()).copied()
 }

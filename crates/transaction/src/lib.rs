@@ -1,18 +1,18 @@
 //! Transactions over replicated timelines, without I/O.
 //!
-//! [`Transactions`] is one node's part of the layer. It has two sides, which talk only by messages even on one node:
+//! [`Transactions`] is one node's part of the layer. Its parts talk only by messages even on one node:
 //!
 //! - `leader`: one for each timeline that the node serves. It holds the locks, serves fetches, takes part in Paxos
 //!   Commit and ships messages.
-//! - `executor`: runs the transactions whose root is served here, and the batches of hot rows that are served here.
+//! - `executor`: runs the transactions whose root is served here.
+//! - `stream`: the sequencers, the mirror and the witness, through which transactions on hot rows commit.
+//! - `router` and `relay`: find the leader of a timeline, and the way to its node.
 //!
 //! The one exception is the common case. A transaction that stays within its root is executed on the leader's rows and
 //! applied to them in one step.
 
 mod admin;
 mod admission;
-mod aggregation;
-mod amendment;
 mod api;
 mod cells;
 mod claim;
@@ -20,31 +20,32 @@ mod clock;
 mod codec;
 mod executor;
 mod expiry;
-mod gathering;
 mod leader;
 mod outcomes;
 mod prefetch;
 mod relay;
 mod router;
 mod shared;
+mod stream;
 mod timers;
 mod wire;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use executor::{BackgroundJob, JobId, JobResult};
-use rustc_hash::FxHashMap;
+
 use vatline_model::{NodeId, Now, TimelineEvent, TimelineId, Timestamp, prefetch::PREFETCH_GROUP_SIZE};
 pub use wire::PeerMessage;
 
 use crate::{
-    executor::{EARLY_SLICE_TIME, Executor},
+    executor::Executor,
     expiry::Expiry,
-    leader::Leader,
+    leader::{Leader, Leaders},
     prefetch::Inputs,
     shared::Shared,
+    stream::{Sequencers, StreamMirror, StreamWitness},
     timers::Timer,
     wire::{Body, Reply, Request, Routed},
 };
@@ -61,7 +62,11 @@ const MAX_RUN_SCALE: u32 = 16;
 
 pub struct Transactions {
     shared: Shared,
-    leaders: FxHashMap<TimelineId, Box<Leader>>,
+    leaders: Leaders,
+    sequencers: Sequencers,
+    mirror: StreamMirror,
+    /// `None` unless this node leads the directory.
+    witness: Option<StreamWitness>,
     executor: Executor,
     inputs: Inputs,
     /// `None` until the first call of `run`.
@@ -82,8 +87,11 @@ impl Transactions {
         let (shared, first_task) = (Shared::new(node, settings, draw_integer()), draw_integer());
         Self {
             executor: Executor::new(&shared.settings, first_task, random_bytes),
+            mirror: StreamMirror::new(shared.process),
             shared,
-            leaders: FxHashMap::default(),
+            leaders: Leaders::default(),
+            sequencers: Sequencers::default(),
+            witness: None,
             inputs: Inputs::default(),
             expiry: None,
             interrupted_at: None,
@@ -94,7 +102,12 @@ impl Transactions {
     pub fn handle_message(&mut self, host: &mut Host, sender: NodeId, message: PeerMessage) {
         self.shared.router.set_silent(sender, false);
         self.shared.clock.observe(host.now, message.clock);
-        self.inputs.messages.push(message.body);
+        let Shared { relays, router, counters, .. } = &mut self.shared;
+        counters.relayed_messages_total +=
+            relays.handle_packet(host.now.monotonic, sender, message.packet, |source, body| {
+                router.set_silent(source, false);
+                self.inputs.messages.push(body);
+            });
     }
 
     /// Queues `request` for the next [`Self::run`].
@@ -104,16 +117,19 @@ impl Transactions {
 
     /// Never touches a timeline other than the event's, so several pending events can be delivered in order.
     pub fn handle_timeline_event(&mut self, host: &mut Host, event: TimelineEvent) {
+        if event.get_timeline() == TimelineId::DIRECTORY {
+            return self.handle_directory_event(host, event);
+        }
         match event {
             TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
-                let leader = Box::new(Leader::start(&mut self.shared, host, timeline, epoch, clock));
+                let mut leader = Box::new(Leader::start(&mut self.shared, host, timeline, epoch, clock));
+                self.sequencers.handle_leadership_gain(&mut leader, &mut self.shared, host);
                 assert!(self.leaders.insert(timeline, leader).is_none(), "timeline={timeline} was gained twice");
-                let progress = self.compute_progress(host, timeline);
-                self.shared.announce_takeover(host, timeline, epoch, progress);
                 self.shared.announce_leadership(host, timeline);
             }
             TimelineEvent::LeadershipLost { timeline } => {
                 let successor = self.find_other_leader(host, timeline);
+                self.sequencers.handle_leadership_loss(&mut self.shared, timeline);
                 if let Some(leader) = self.leaders.remove(&timeline) {
                     leader.stop(&mut self.shared, successor);
                 }
@@ -122,6 +138,19 @@ impl Transactions {
                 if let Some(leader) = self.leaders.get_mut(&timeline) {
                     leader.handle_commit(&mut self.shared, host, batch);
                 }
+            }
+        }
+    }
+
+    fn handle_directory_event(&mut self, host: &mut Host, event: TimelineEvent) {
+        match event {
+            TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
+                self.witness = Some(StreamWitness::start(&mut self.shared, host, epoch, clock));
+                self.shared.announce_leadership(host, timeline);
+            }
+            TimelineEvent::LeadershipLost { .. } => self.witness = None,
+            TimelineEvent::Committed { batch, .. } => {
+                self.witness.iter_mut().for_each(|witness| witness.handle_commit(&mut self.shared, host, batch));
             }
         }
     }
@@ -139,6 +168,7 @@ impl Transactions {
 
     pub fn handle_peer_disconnect(&mut self, _host: &mut Host, node: NodeId) {
         self.shared.router.set_silent(node, true);
+        self.shared.relays.handle_disconnect(node);
     }
 
     /// Fires timeouts and executes queued turns, for a bounded time. Call it before each flush of replication, and
@@ -148,6 +178,7 @@ impl Transactions {
         if self.expiry.is_none() {
             self.expire_results(host);
         }
+        self.shared.relays.advance_time(host, &mut self.shared.router);
         self.review_queues(host);
         self.handle_inputs(host);
         while let Some(mut timers) = self.shared.timers.pop_due(host.now.monotonic) {
@@ -155,11 +186,11 @@ impl Transactions {
         }
         let waiting_time = self.interrupted_at.map_or(Duration::ZERO, |time| host.now.monotonic - time);
         let scale = (waiting_time.div_duration_f32(MAX_RUN_INTERVAL) as u32).clamp(1, MAX_RUN_SCALE);
-        self.run_steps(host, EARLY_SLICE_TIME, scale, Self::run_queue);
-        // A hot row is locked while the messages of its batch wait here.
-        let time_budget = if self.shared.is_relaying { MAX_RUN_TIME / 16 } else { MAX_RUN_TIME };
+        self.run_steps(host, MAX_RUN_TIME, scale, |this, host| {
+            this.sequencers.run_batch(&mut this.leaders, &mut this.shared, host)
+        });
         let mut started_count = 0;
-        self.run_steps(host, time_budget, scale, |this, host| {
+        self.run_steps(host, MAX_RUN_TIME, scale, |this, host| {
             if !this.executor.has_resumed_turn() {
                 if started_count % PREFETCH_GROUP_SIZE == 0 {
                     this.prefetch_transactions(host);
@@ -170,22 +201,23 @@ impl Transactions {
         });
         self.interrupted_at = self.executor.has_ready_work().then_some(host.now.monotonic);
         self.shared.detour_outputs(host);
-        if std::mem::take(&mut self.shared.is_relaying) || self.shared.aggregation.is_announcing() {
-            self.shared.relay_outputs(host);
-            return false;
-        }
         self.executor.has_ready_work()
     }
 
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.
     pub fn get_deadline(&self) -> Duration {
-        let has_work = self.executor.has_ready_work() || !self.shared.loopback.is_empty() || !self.inputs.is_empty();
+        let has_work = self.executor.has_ready_work()
+            || self.sequencers.has_ready_work()
+            || !self.shared.loopback.is_empty()
+            || !self.inputs.is_empty();
         let timer_deadline = self.shared.timers.get_deadline().filter(|_| !has_work).unwrap_or_default();
-        timer_deadline.min(self.executor.get_review_deadline())
+        timer_deadline
+            .min(self.executor.get_review_deadline())
+            .min(self.shared.relays.get_deadline().unwrap_or(Duration::MAX))
     }
 
     pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, Output> {
-        self.shared.outputs.append(&mut self.shared.relayed_outputs);
+        self.shared.flush_relays();
         self.shared.outputs.drain(..)
     }
 
@@ -229,43 +261,56 @@ impl Transactions {
             Body::Reply(Reply::Refusal { attempt, timeline, refusal }) => {
                 self.handle_refusal(attempt, timeline, refusal)
             }
-            Body::Reply(Reply::Dequeued { task, round, result, hot_row }) => {
-                self.handle_dequeued(host, task, round, result, hot_row.map(Arc::unwrap_or_clone))
+            Body::Reply(Reply::BranchPrepared { attempt, timeline, reply }) => {
+                self.handle_branch_vote(host, attempt, timeline, reply)
             }
-            Body::Reply(Reply::QueueFull { task, duration_ms }) => self.handle_queue_full(host, task, duration_ms),
-            Body::Reply(Reply::Announcement(announcement)) => self.shared.handle_announcement(host, announcement),
-            Body::Aggregate { leader, routed } => self.shared.aggregate_request(host, leader, routed),
-            Body::Aggregated { aggregator, requests } => {
-                self.shared.aggregation.record_aggregate(aggregator);
-                requests.into_iter().for_each(|routed| self.serve_request(host, routed));
+            Body::Reply(Reply::StreamRefusal { attempt, timeline, refusal }) => {
+                self.handle_stream_refusal(host, attempt, timeline, refusal)
             }
-            Body::AggregatorCheck { leader } => self.shared.answer_aggregator_check(leader),
-            Body::AnnouncementRequest { timeline, origin, version } => {
-                self.shared.share_announcement(host, timeline, origin, version)
+            Body::Reply(Reply::Executed { attempt, verdict }) => self.handle_sequenced_verdict(attempt, verdict),
+            Body::Reply(Reply::Learner { attempt, message }) => self.handle_learner_message(host, attempt, message),
+            Body::Reply(Reply::CurrentStream(stream)) => self.executor.hot_hints.update_stream(stream),
+            Body::Mirror(message) => self.mirror.handle_message(&mut self.shared, host, message),
+            Body::MirrorInvitation { sequencer, leader } => {
+                self.mirror.handle_invitation(&mut self.shared, sequencer, leader)
             }
-            Body::Gather(votes) => self.shared.gather_votes(host, *votes),
+            Body::MirrorOffer { sequencer, process } => {
+                if let Some(leader) = self.leaders.get_mut(&sequencer) {
+                    self.sequencers.handle_mirror_offer(leader, &mut self.shared, host, process);
+                }
+            }
             Body::Bounce(routed) => self.shared.park_request(host, routed),
             Body::Probe { timeline, origin } => {
-                self.shared.handle_probe(host, timeline, origin, self.leaders.contains_key(&timeline))
+                let is_witness = timeline == TimelineId::DIRECTORY && self.witness.is_some();
+                self.shared.handle_probe(host, timeline, origin, is_witness || self.leaders.contains_key(&timeline))
             }
             Body::Reply(Reply::LeaderReport { timeline, reporter, status, is_serving }) => {
                 self.shared.handle_leader_report(host, timeline, reporter, status, is_serving);
             }
-            Body::Relay(messages) => self.shared.pass_on_messages(host, messages),
         }
     }
 
     fn serve_request(&mut self, host: &mut Host, routed: Routed) {
         let shared = &mut self.shared;
+        if let Some(witness) = self.witness.as_mut().filter(|_| routed.timeline == TimelineId::DIRECTORY) {
+            shared.router.learn_sender(&routed);
+            if let Request::Witness(message) = routed.request {
+                witness.handle_message(shared, host, message);
+            }
+            return;
+        }
         let Some(leader) = self.leaders.get_mut(&routed.timeline) else { return shared.redirect_request(host, routed) };
         shared.router.learn_sender(&routed);
-        shared.record_arrival(host, leader.epoch, &routed);
+
         match routed.request {
             Request::Fetch(fetch) => leader.handle_fetch(shared, host, routed.origin, fetch),
             Request::Prepare(prepare) => leader.handle_prepare(shared, host, prepare),
             Request::Commit(message) => leader.handle_commit_message(shared, host, message),
             Request::Release { priority, round } => leader.handle_release(shared, host, priority, round),
-            Request::Enqueue(member) => self.enqueue_member(host, routed.timeline, member),
+            Request::PrepareBranch(request) => leader.handle_branch_request(shared, host, request),
+            Request::Branch(message) => leader.handle_branch_message(shared, host, message),
+            Request::Sequencer(request) => self.sequencers.handle_request(leader, shared, host, request),
+            Request::Witness(_) => {}
             Request::Deliver { source, messages } => {
                 if let Some(delivery) = leader.handle_deliver(shared, host, source, messages) {
                     let epoch = leader.epoch;
@@ -288,11 +333,16 @@ impl Transactions {
                     leader.handle_timer(&mut self.shared, host, timer);
                 }
             }
-            Timer::ForwardAggregates => self.shared.forward_aggregates(host),
-            Timer::CheckAggregators(timeline) => {
-                let progress = self.compute_progress(host, timeline);
-                let epoch = self.leaders.get(&timeline).map(|leader| leader.epoch);
-                self.shared.check_aggregators(host, timeline, epoch, progress)
+            Timer::Sequencer { timeline, epoch } => {
+                if let Some(leader) = self.leaders.get_mut(&timeline).filter(|leader| leader.epoch == epoch) {
+                    self.sequencers.handle_timer(leader, &mut self.shared, host);
+                }
+            }
+            Timer::Mirror => self.mirror.handle_timer(&mut self.shared, host),
+            Timer::Witness(epoch) => {
+                if let Some(witness) = self.witness.as_mut().filter(|witness| witness.epoch == epoch) {
+                    witness.handle_timer(&mut self.shared, host);
+                }
             }
             Timer::ExpireResults => self.expire_results(host),
         }

@@ -11,17 +11,18 @@ use std::{
     time::Duration,
 };
 
-use rand::{Rng, seq::IteratorRandom};
 use rustc_hash::{FxHashMap, FxHashSet};
-use vatline_commit::CommitMessage;
-use vatline_model::{Epoch, LeaderStatus, NodeId, TimelineId};
+use vatline_commit::{
+    CommitMessage,
+    stream::{Inquiry, ParticipantMessage, SequencerMessage, WitnessMessage},
+};
+use vatline_model::{LeaderStatus, NodeId, TimelineId};
 
 use crate::{
     Host,
-    aggregation::Announcement,
     shared::Shared,
     timers::Timer,
-    wire::{Body, Reply, Request, Routed},
+    wire::{Body, Reply, Request, Routed, SequencerRequest},
 };
 
 const MAX_PARKED_REQUESTS: usize = 4096;
@@ -40,9 +41,9 @@ pub(crate) enum Health {
 
 /// The way that a request took.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Route {
-    Direct(NodeId),
-    Aggregated { aggregator: NodeId, epoch: Epoch },
+pub(crate) struct Route {
+    node: NodeId,
+    relay: Option<NodeId>,
 }
 
 #[derive(Debug)]
@@ -56,8 +57,6 @@ struct Hint {
 struct Probe {
     started_at: Duration,
     requested_at: Duration,
-    /// When the first replica is asked. It is later than `started_at` while an announcement may still arrive.
-    asked_at: Duration,
     /// When the replicas are next asked.
     next_round_at: Duration,
     /// The node that was thought to lead, until it answers.
@@ -101,6 +100,14 @@ impl Router {
             }
             Request::Commit(CommitMessage::Inquire { acceptor, .. }) => acceptor,
             Request::Deliver { source, .. } => source,
+            Request::Branch(ParticipantMessage::Confirm { ref stream, .. }) => stream.sequencer,
+            Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Closed { .. })) => TimelineId::DIRECTORY,
+            Request::Witness(WitnessMessage::Complete(ref closure)) => closure.stream.sequencer,
+            Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Inquire(Inquiry {
+                participant: Some(timeline),
+                ..
+            })))
+            | Request::Witness(WitnessMessage::Inquire(Inquiry { participant: Some(timeline), .. })) => timeline,
             _ => return,
         };
         self.set_silent(routed.origin, false);
@@ -117,12 +124,9 @@ impl Router {
         self.probes.get(&timeline).map_or(Health::Healthy, |probe| probe.health)
     }
 
-    fn choose_aggregator(&self, host: &Host, aggregators: &[NodeId], random: &mut impl Rng) -> Option<NodeId> {
-        aggregators
-            .iter()
-            .copied()
-            .filter(|&node| !self.is_silent(node) && !host.timelines.is_suspected(node))
-            .choose(random)
+    /// Returns false if `node` seems to have failed.
+    pub fn is_usable(&self, host: &Host, node: NodeId) -> bool {
+        !self.is_silent(node) && !host.timelines.is_suspected(node)
     }
 
     /// Returns the node to which a request for `timeline` goes now.
@@ -133,9 +137,7 @@ impl Router {
         let replicas = host.placement.get_replicas(timeline);
         let mut candidates =
             self.hints.get(&timeline).map(|hint| hint.leader).into_iter().chain(replicas.iter().copied());
-        candidates
-            .find(|&node| !self.is_silent(node) && !host.timelines.is_suspected(node))
-            .or(replicas.first().copied())
+        candidates.find(|&node| self.is_usable(host, node)).or(replicas.first().copied())
     }
 }
 
@@ -148,50 +150,26 @@ impl Shared {
         request: Request,
         is_deferrable: bool,
     ) -> Option<Route> {
-        self.send_routed(host, Routed { timeline, origin: self.node, forward_count: 0, request }, is_deferrable)
-    }
-
-    fn send_routed(&mut self, host: &mut Host, routed: Routed, is_deferrable: bool) -> Option<Route> {
-        let timeline = routed.timeline;
+        let routed = Routed { timeline, origin: self.node, forward_count: 0, request };
         let is_leaderless = |probe: &Probe| !probe.parked.is_empty() || probe.health == Health::Unavailable;
         let is_parked = self.router.probes.get(&timeline).is_some_and(is_leaderless);
         let Some(node) = self.router.choose_node(host, timeline).filter(|_| !is_parked) else {
             self.park_request(host, routed);
             return None;
         };
-        if let Some(&Announcement { leader, epoch, ref aggregators, .. }) =
-            self.aggregation.get_announcement(host, timeline)
-            && !is_deferrable
-            && !matches!(routed.request, Request::Commit(CommitMessage::Vote { .. }))
-            && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
-            && let Some(aggregator) = self.router.choose_aggregator(host, aggregators, &mut self.random)
-        {
-            self.send(aggregator, Body::Aggregate { leader, routed }, false);
-            return Some(Route::Aggregated { aggregator, epoch });
-        }
         self.send(node, Body::Request(routed), is_deferrable);
-        Some(Route::Direct(node))
+        Some(Route { node, relay: self.relays.get_relay(node) })
     }
 
     /// Returns true if a request that took `route` should be repeated, because it would now go elsewhere.
     pub fn has_better_route(&self, host: &Host, timeline: TimelineId, route: Route) -> bool {
-        match route {
-            Route::Direct(node) => Some(node) != self.router.choose_node(host, timeline),
-            Route::Aggregated { .. } => self.is_route_broken(host, timeline, route),
-        }
+        Some(route.node) != self.router.choose_node(host, timeline)
+            || route.relay.is_some_and(|relay| self.router.is_silent(relay))
     }
 
     /// Returns true if a request that took `route` has probably been lost.
-    pub fn is_route_broken(&self, host: &Host, timeline: TimelineId, route: Route) -> bool {
-        match route {
-            Route::Direct(node) => self.router.is_silent(node),
-            Route::Aggregated { aggregator, epoch } => {
-                let announcement = self.aggregation.get_announcement(host, timeline);
-                self.router.is_silent(aggregator)
-                    || announcement
-                        .is_none_or(|latest| latest.epoch != epoch || !latest.aggregators.contains(&aggregator))
-            }
-        }
+    pub fn is_route_broken(&self, route: Route) -> bool {
+        self.router.is_silent(route.node) || route.relay.is_some_and(|relay| self.router.is_silent(relay))
     }
 
     /// Handles a request for a timeline that this node does not serve.
@@ -216,9 +194,7 @@ impl Shared {
     /// Checks `timeline` unless its leader answered recently, and returns what is known so far.
     pub fn probe_timeline(&mut self, host: &mut Host, timeline: TimelineId) -> Health {
         let confirmed_at = self.router.hints.get(&timeline).and_then(|hint| hint.confirmed_at);
-        let is_announced = self.aggregation.get_announcement(host, timeline).is_some();
-        let validity =
-            if is_announced { self.settings.probe_delay } else { self.scale_interval(self.settings.probe_delay) };
+        let validity = self.scale_interval(self.settings.probe_delay);
         if confirmed_at.is_some_and(|time| host.now.monotonic < time + validity) {
             return self.router.get_health(timeline);
         }
@@ -232,7 +208,7 @@ impl Shared {
             nodes.clear();
         }
         nodes.extend(self.router.probes.contains_key(&timeline).then_some(self.node));
-        self.is_relaying |= !nodes.is_empty();
+
         nodes.into_iter().for_each(|node| self.report_leader(host, timeline, node, true));
     }
 
@@ -246,15 +222,7 @@ impl Shared {
             }
             nodes.insert(origin);
         }
-        // A report would make the node send its requests directly.
-        match self
-            .aggregation
-            .get_current_announcement(host, timeline)
-            .filter(|latest| is_serving && latest.leader == self.node)
-        {
-            Some(announcement) => self.reply(origin, Reply::Announcement(announcement.clone())),
-            None => self.report_leader(host, timeline, origin, is_serving),
-        }
+        self.report_leader(host, timeline, origin, is_serving);
     }
 
     fn report_leader(&mut self, host: &Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {
@@ -289,10 +257,6 @@ impl Shared {
             }
         }
         if is_serving {
-            if reporter != self.node && self.router.probes.contains_key(&timeline) {
-                // The leader serves and its announcements have stopped, so its aggregators may have failed.
-                self.aggregation.remove_announcement(timeline);
-            }
             return self.confirm_leader(host, timeline, reporter);
         }
         match status {
@@ -313,11 +277,7 @@ impl Shared {
         self.router.silent_nodes.extend(probe.as_ref().and_then(|probe| probe.silent_leader));
         self.router.set_silent(leader, false);
         for routed in probe.into_iter().flat_map(|probe| probe.parked) {
-            if self.aggregation.get_announcement(host, timeline).is_some() {
-                self.send_routed(host, routed, false);
-            } else {
-                self.send(leader, Body::Request(routed), false);
-            }
+            self.send(leader, Body::Request(routed), false);
         }
     }
 
@@ -331,20 +291,11 @@ impl Shared {
             self.router.probes.remove(&timeline);
             return;
         }
-        if now < probe.asked_at {
-            // A replica has returned a request, and no successor has announced itself. A batch must not wait for one.
-            if !probe.parked.is_empty() && now >= started_at + settings.suspicion_timeout {
-                probe.health = Health::Suspected;
-            }
-            let delay = settings.probe_delay.min(probe.asked_at - now);
-            self.schedule(host.now, delay, Timer::Probe { timeline, started_at });
-            return self.request_announcement(host, timeline);
-        }
         let has_no_quorum = probe.no_quorum_since.is_some_and(|time| now >= time + settings.unavailability_timeout / 6);
         if has_no_quorum || now >= probe.started_at + settings.unavailability_timeout {
             probe.health = Health::Unavailable;
             probe.parked = Vec::new();
-        } else if now >= probe.asked_at + settings.suspicion_timeout {
+        } else if now >= probe.started_at + settings.suspicion_timeout {
             probe.health = probe.health.max(Health::Suspected);
         }
         let is_round_due = now >= probe.next_round_at;
@@ -374,20 +325,15 @@ impl Shared {
 
     fn start_probe(&mut self, host: &mut Host, timeline: TimelineId) -> &mut Probe {
         let now = host.now.monotonic;
-        let (mut silent_leader, mut asked_at) = (None, now);
-        let is_new = !self.router.probes.contains_key(&timeline);
-        if is_new
-            && self.aggregation.get_announcement(host, timeline).is_some()
-            && host.timelines.get_leader_status(timeline) == LeaderStatus::NotHosted
-        {
-            // Every node waits for this timeline, and their probes would delay its election.
-            asked_at += self.settings.unavailability_timeout * 3 / 4;
-            self.schedule(host.now, self.settings.probe_delay / 2, Timer::Probe { timeline, started_at: now });
-        } else if is_new {
+        let mut silent_leader = None;
+        if !self.router.probes.contains_key(&timeline) {
             // Usually the leader is only slow, so the other replicas are not asked until the first timer.
             silent_leader = self.router.choose_node(host, timeline);
             match silent_leader {
-                Some(node) => self.send(node, Body::Probe { timeline, origin: self.node }, false),
+                Some(node) => {
+                    self.relays.check_path(node);
+                    self.send(node, Body::Probe { timeline, origin: self.node }, false);
+                }
                 None => host.placement.request_refresh(),
             }
             self.schedule(host.now, self.settings.probe_delay / 2, Timer::Probe { timeline, started_at: now });
@@ -395,8 +341,7 @@ impl Shared {
         let probe = self.router.probes.entry(timeline).or_insert_with(|| Probe {
             started_at: now,
             requested_at: now,
-            asked_at,
-            next_round_at: asked_at,
+            next_round_at: now,
             silent_leader,
             no_quorum_since: None,
             health: Health::Healthy,

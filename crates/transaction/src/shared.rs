@@ -1,20 +1,20 @@
 //! The state that the leaders and the executor of one node have in common.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_commit::AttemptId;
-use vatline_model::{NodeId, Now, admin::transaction::TransactionReport, client::ResponseBody};
+use vatline_commit::{
+    AttemptId,
+    stream::{Envelope, Process},
+};
+use vatline_model::{NodeId, Now, Timestamp, admin::transaction::TransactionReport, client::ResponseBody};
 
 use crate::{
-    Output, Requester, Settings,
+    Host, Output, Requester, Settings,
     admission::Backpressure,
-    aggregation::Aggregation,
     clock::Clock,
-    gathering::GatheredVotes,
+    leader::Gated,
+    relay::Relays,
     router::Router,
     timers::{Timer, Timers},
     wire::{Body, PeerMessage, Reply},
@@ -25,7 +25,8 @@ const NODES_PER_PROBE_DELAY: u32 = 50;
 
 pub(crate) struct Shared {
     pub node: NodeId,
-    incarnation: u32,
+    pub process: Process,
+    pub relays: Relays,
     pub settings: Settings,
     pub clock: Clock,
     pub router: Router,
@@ -33,22 +34,14 @@ pub(crate) struct Shared {
     /// For jitter and load spreading only.
     pub random: SmallRng,
     pub outputs: Vec<Output>,
-    /// Messages that must not be relayed again, such as those that this node passes on.
-    pub relayed_outputs: Vec<Output>,
     /// Messages from this node to itself. Queueing them keeps every handler from being re-entered.
     pub loopback: VecDeque<Body>,
-    /// The pending outputs include the messages of a batch.
-    pub is_relaying: bool,
     pub counters: TransactionReport,
     /// Until when row history is kept for long queries.
     pub long_query_deadline: Duration,
     pub history_bytes: usize,
     pub node_count: usize,
     pub backpressure: Backpressure,
-    pub aggregation: Aggregation,
-    pub gathered_votes: GatheredVotes,
-    /// The batches that an acceptor here has recently named to a member, with the time.
-    named_batches: BTreeMap<AttemptId, Duration>,
 }
 
 impl Shared {
@@ -56,36 +49,32 @@ impl Shared {
         let mut random = SmallRng::seed_from_u64(seed);
         Self {
             node,
-            incarnation: random.random(),
+            process: Process { node, incarnation: random.random() },
+            relays: Relays::new(node, settings.min_hub_peer_count, random.random()),
             settings,
             clock: Clock::default(),
             router: Router::default(),
             timers: Timers::default(),
             random,
             outputs: Vec::new(),
-            relayed_outputs: Vec::new(),
             loopback: VecDeque::new(),
-            is_relaying: false,
             counters: TransactionReport::default(),
             long_query_deadline: Duration::ZERO,
             history_bytes: 0,
             node_count: 0,
             backpressure: Backpressure::default(),
-            aggregation: Aggregation::default(),
-            gathered_votes: GatheredVotes::default(),
-            named_batches: BTreeMap::new(),
         }
     }
 
     pub fn create_attempt_id(&mut self, now: Now) -> AttemptId {
-        AttemptId { start: self.clock.tick(now), executor: self.node, incarnation: self.incarnation }
+        AttemptId { start: self.clock.tick(now), executor: self.node, incarnation: self.process.incarnation as u32 }
     }
 
     pub fn send(&mut self, node: NodeId, body: Body, is_deferrable: bool) {
         if node == self.node {
             self.loopback.push_back(body);
-        } else {
-            let message = PeerMessage { clock: self.clock.get_latest(), body };
+        } else if let Some((node, packet)) = self.relays.route_message(node, body, is_deferrable) {
+            let message = PeerMessage { clock: self.clock.get_latest(), packet };
             self.outputs.push(Output::Send { node, message, is_deferrable });
         }
     }
@@ -102,12 +91,30 @@ impl Shared {
         self.timers.schedule(now.monotonic, delay, timer);
     }
 
-    /// Returns true at most once in the time that a recovery of `batch` should take.
-    pub fn admit_batch_recovery(&mut self, now: Now, batch: AttemptId) -> bool {
-        self.named_batches.retain(|_, time| now.monotonic < *time + self.settings.probe_delay);
-        let is_new = !self.named_batches.contains_key(&batch);
-        self.named_batches.entry(batch).or_insert(now.monotonic);
-        is_new
+    /// Returns the start of the oldest attempts that may still be prepared or sequenced.
+    pub fn compute_horizon(&mut self, now: Now) -> Timestamp {
+        Timestamp(self.clock.tick(now).0.saturating_sub(self.settings.horizon_lag.as_nanos() as u64))
+    }
+
+    pub fn send_envelope(&mut self, host: &mut Host, envelope: Envelope) {
+        Gated::from(envelope).release(self, host);
+    }
+
+    /// Adds the packets of the relays that are due to the outputs.
+    pub fn flush_relays(&mut self) {
+        let clock = self.clock.get_latest();
+        let create_output =
+            |(node, packet)| Output::Send { node, message: PeerMessage { clock, packet }, is_deferrable: false };
+        self.outputs.extend(self.relays.drain_packets().map(create_output));
+    }
+
+    /// Sends the pending messages for suspected nodes through a third node.
+    pub fn detour_outputs(&mut self, host: &Host) {
+        for output in &mut self.outputs {
+            if let Output::Send { node, message, is_deferrable: false } = output {
+                self.relays.detour_packet(host, &self.router, node, &mut message.packet);
+            }
+        }
     }
 
     /// Returns `interval`, or on a large cluster a longer one, so that a node survives hearing from all others that often.

@@ -22,14 +22,22 @@ pub(crate) enum Timer {
         timer: LeaderTimer,
     },
     ExpireResults,
-    ForwardAggregates,
-    CheckAggregators(TimelineId),
+    Sequencer {
+        timeline: TimelineId,
+        epoch: Epoch,
+    },
+    Mirror,
+    Witness(Epoch),
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum LeaderTimer {
     Recover(AttemptId),
     Inquire(AttemptId),
+    InquireBranch {
+        attempt: AttemptId,
+        is_repeated: bool,
+    },
     ExpireReservation(Priority),
     Reship(TimelineId),
     /// Carries the due time of the application timer that it was set for.

@@ -3,22 +3,26 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vatline_commit::{AttemptId, CommitMessage, Descriptor, QUORUM_SIZE, Report};
-use vatline_model::{Invocation, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
+use vatline_commit::{
+    AttemptId, CommitMessage, Descriptor, QUORUM_SIZE, Report,
+    stream::{LearnerMessage, MirrorMessage, ParticipantMessage, Process, SequencerMessage, Stream, WitnessMessage},
+};
+use vatline_model::{Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 use crate::{
-    aggregation::{Announcement, AnnouncementVersion},
-    cells::{Fetched, RowWork, Work},
-    claim::Claim,
-    executor::{Amendments, MemberLink},
-    gathering::{VoteGroup, Votes},
+    cells::Work,
     outcomes::Verdict,
+    relay::Packet,
+    stream::{BranchReply, BranchRequest, Submission},
 };
+
+/// A larger reply would delay the other messages of a relay.
+const MAX_RELAYED_ROW_BYTES: usize = 64 << 10;
 
 /// The age of a transaction, which its retries keep. The lower value wins a conflict.
 pub(crate) type Priority = AttemptId;
 
-/// A transaction or a batch queue on its node. The first is random, so that a reply cannot reach a later process.
+/// A transaction on its node. The first is random, so that a reply cannot reach a later process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TaskId(pub u64);
 
@@ -33,7 +37,7 @@ pub(crate) struct Position {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
     pub(crate) clock: Timestamp,
-    pub(crate) body: Body,
+    pub(crate) packet: Packet,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,36 +50,41 @@ pub(crate) enum Body {
         timeline: TimelineId,
         origin: NodeId,
     },
-    /// Messages to pass on, so that one node need not write a frame to each of many.
-    Relay(Vec<(NodeId, Relayed)>),
-    /// A request to pass on to `leader` together with others.
-    Aggregate {
-        leader: NodeId,
-        routed: Routed,
-    },
-    Aggregated {
-        aggregator: NodeId,
-        requests: Vec<Routed>,
-    },
-    /// Asks an aggregator for an [`Self::Aggregated`], even an empty one.
-    AggregatorCheck {
+    Mirror(MirrorMessage),
+    MirrorInvitation {
+        sequencer: TimelineId,
         leader: NodeId,
     },
-    Gather(Box<Votes>),
-    /// Asks for an announcement of `timeline` that is newer than `version`.
-    AnnouncementRequest {
-        timeline: TimelineId,
-        origin: NodeId,
-        version: AnnouncementVersion,
+    MirrorOffer {
+        sequencer: TimelineId,
+        process: Process,
     },
 }
 
-/// The kinds of [`Body`] that can be relayed. It is a separate type so that messages cannot nest.
+impl Body {
+    /// Returns false if it should never wait for a relay. A sequencer has only three mirrors, so relays would save nothing.
+    pub fn is_relayable(&self) -> bool {
+        match self {
+            Self::Mirror(_) | Self::MirrorInvitation { .. } | Self::MirrorOffer { .. } => false,
+            Self::Request(routed) => !matches!(
+                routed.request,
+                Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Mirrored { .. }))
+            ),
+            Self::Reply(Reply::Fetched { result: FetchResult::Rows { rows, scans, .. }, .. }) => {
+                let scanned = scans.iter().flatten().map(|(_, row)| row);
+                rows.iter().chain(scanned).map(Row::get_byte_count).sum::<usize>() <= MAX_RELAYED_ROW_BYTES
+            }
+            _ => true,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Relayed {
-    Request(Routed),
-    Reply(Reply),
-    Probe { timeline: TimelineId, origin: NodeId },
+pub(crate) enum SequencerRequest {
+    /// A row of the timeline has become hot.
+    Open,
+    Submit(Arc<Submission>),
+    Protocol(SequencerMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,7 +106,11 @@ pub(crate) enum Request {
         priority: Priority,
         round: u32,
     },
-    Enqueue(Box<Member>),
+    PrepareBranch(BranchRequest),
+    Branch(ParticipantMessage),
+    Sequencer(SequencerRequest),
+    /// Only for the directory timeline.
+    Witness(WitnessMessage),
     /// The oldest unacknowledged messages of a channel.
     Deliver {
         source: TimelineId,
@@ -128,24 +141,33 @@ pub(crate) enum Reply {
         timeline: TimelineId,
         refusal: Refusal,
     },
-    Dequeued {
-        task: TaskId,
-        round: u32,
-        result: MemberResult,
-        hot_row: Option<Arc<HotRow>>,
+    BranchPrepared {
+        attempt: AttemptId,
+        timeline: TimelineId,
+        reply: BranchReply,
     },
+    /// From a participant that has not prepared its branch, or from the sequencer, which will never commit the attempt.
+    StreamRefusal {
+        attempt: AttemptId,
+        timeline: TimelineId,
+        refusal: Refusal,
+    },
+    /// The verdict of an attempt whose root is its sequencer. It holds if the attempt commits.
+    Executed {
+        attempt: AttemptId,
+        verdict: Verdict,
+    },
+    Learner {
+        attempt: AttemptId,
+        message: LearnerMessage,
+    },
+    /// Answers a submission that names an earlier stream.
+    CurrentStream(Arc<Stream>),
     LeaderReport {
         timeline: TimelineId,
         reporter: NodeId,
         status: LeaderStatus,
         is_serving: bool,
-    },
-    /// Sent to every node.
-    Announcement(Announcement),
-    /// The member is queued, and its root should refuse similar transactions for a time.
-    QueueFull {
-        task: TaskId,
-        duration_ms: u32,
     },
 }
 
@@ -164,15 +186,8 @@ pub(crate) enum FetchMode {
     /// The leader's latest state, without locks.
     Latest,
     /// Like `Latest`, once the locks of `footprint` are free, and keeping them from younger transactions for a time.
-    /// Hot rows are left out unless `is_unbatched`, because the transaction will join their queue. With
-    /// `attracting_queue`, the users of the hot rows are directed to that queue.
-    Reserve {
-        priority: Priority,
-        footprint: Arc<Work>,
-        duration_ms: u32,
-        is_unbatched: bool,
-        attracting_queue: Option<RowAddress>,
-    },
+    /// Hot rows are left out unless `is_alone`, because the transaction will join their stream.
+    Reserve { priority: Priority, footprint: Arc<Work>, duration_ms: u32, is_alone: bool },
     /// The committed state at `timestamp`. `first_contact` is the clock of a node when the query first reached it.
     Snapshot { timestamp: Timestamp, first_contact: Option<(NodeId, Timestamp)>, is_long: bool },
 }
@@ -199,30 +214,18 @@ pub(crate) enum FetchResult {
     },
 }
 
-/// A row whose transactions are batched at its leader.
+/// A row whose transactions go through a stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HotRow {
     pub key: Key,
     pub columns: Vec<Key>,
     /// A recent copy, if the row is small. It is enough to discover which other rows a transaction needs.
     pub row: Option<Row>,
-    pub advice: Advice,
-}
-
-/// How the users of a hot row should join a batch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Advice {
-    /// Batches are aborting, so members should reserve their other cells before they join.
-    pub is_reserving: bool,
-
-    /// The queue of a lower row, whose batches keep using this one. `None` is the row's own queue.
-    pub queue: Option<RowAddress>,
+    pub stream: Arc<Stream>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Prepare {
-    /// `None` sends the votes straight to the acceptors.
-    pub vote_group: Option<VoteGroup>,
     pub descriptor: Descriptor,
     pub participant_index: u32,
     pub priority: Priority,
@@ -241,47 +244,10 @@ pub(crate) enum Refusal {
     },
     /// The work creates an object of a class that a deploy is dropping.
     ClassRetired,
-    /// A member of the batch can no longer be linked.
-    MemberClosed,
-}
-
-/// A transaction that its root has forwarded to the leader of a hot row.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Member {
-    pub key: Key,
-    pub task: TaskId,
-    pub round: u32,
-    /// Its `executor` is the node of the root's leader.
-    pub priority: Priority,
-    pub invocation: Invocation,
-    pub claim: Claim,
-    pub inputs: Fetched,
-    /// The columns of the queue's row on which it conflicts with its like.
-    pub columns: Vec<Key>,
-    /// False if it joins only because the queue has attracted one of its `hot_rows`.
-    pub uses_queue_row: bool,
-    /// It may execute as if a collection entry that `inputs` lacks were absent.
-    pub may_assume_absence: bool,
-    /// The leaders of its participants, as its root has just found them.
-    pub leaders: Vec<(TimelineId, NodeId)>,
-    /// Its other hot rows, with its locks on them.
-    pub hot_rows: Vec<(RowAddress, RowWork)>,
-    /// `None` if its other timelines prepare with the batch.
-    pub link: Option<MemberLink>,
-    /// Its root links it whenever it knows acceptors for that.
-    pub is_linkable: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum MemberResult {
-    /// The verdict is durable.
-    Settled(Verdict),
-    /// The batch of a linked member has committed, and its root tells its participants.
-    Linked { verdict: Verdict, timestamp: Timestamp, amendments: Amendments },
-    /// The member had no effect. `refused_rows` are those of its rows that were locked or stale.
-    Ejected { refused_rows: Vec<RowAddress> },
-    /// The member had no effect, because it needs a row that it did not bring, or cannot run in a batch.
-    Incomplete,
-    /// The member's batch may have committed, or the queue had no time for it. It says nothing against the member.
-    Unknown,
+    /// The stream or the branch is recovering, or the sequencer lacks the code. A later try is likely to succeed.
+    Unready,
+    /// On these rows, the transaction needs cells that its branches have not locked.
+    Uncovered(Vec<(RowAddress, Row)>),
+    /// The transaction needs more bytes or time than a batch has.
+    TooLarge,
 }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use vatline_model::{NodeId, TimelineId, Timestamp};
 
 use super::{
-    Batch, Branch, Closure, Commit, Envelope, Inquiry, MirrorMessage, ParticipantMessage, SequencerMessage, Slot,
-    Stream, StreamId, WitnessMessage, messages::find_commit,
+    Batch, Branch, Closure, Commit, Envelope, Inquiry, LearnerMessage, MirrorMessage, ParticipantMessage,
+    SequencerMessage, Slot, Stream, StreamId, WitnessMessage, messages::find_commit,
 };
 use crate::{AttemptId, Gate, closed::ClosedIds};
 
@@ -114,6 +114,14 @@ impl StreamLog {
     fn choose_batches(&mut self, batch_count: u64, effects: &mut Vec<SequencerEffect>) {
         for number in self.chosen_count..batch_count.min(self.batch_count) {
             effects.push(SequencerEffect::ApplyBatch(self.get_stored_batch(number)));
+            // The mirrors send no receipts to the node that opened the stream.
+            let commits = self.batches[&number].batch.commits.iter();
+            effects.extend(commits.filter(|commit| commit.attempt.executor == self.stream.id.executor).map(|commit| {
+                SequencerEffect::Send(
+                    Envelope::Learner(commit.attempt, LearnerMessage::Chosen(commit.clone())),
+                    Gate::Open,
+                )
+            }));
             self.chosen_count += 1;
             self.forget_if_applied(number, effects);
         }
@@ -216,7 +224,7 @@ impl Sequencer {
         }
     }
 
-    /// Returns true if `attempt` may now be appended. It does so once for each attempt, and otherwise answers its executor.
+    /// Returns true if `attempt` may now be appended, and otherwise answers its executor.
     pub fn admit_attempt(
         &mut self,
         stream: &Arc<Stream>,
@@ -224,17 +232,25 @@ impl Sequencer {
         effects: &mut Vec<SequencerEffect>,
     ) -> bool {
         let is_admitted = self.open_stream == Some(stream.id) && !self.closed.contains(attempt);
-        if is_admitted {
-            self.closed.insert(attempt);
-        } else {
+        if !is_admitted {
             self.answer_inquiry(&Inquiry { stream: stream.clone(), attempt, participant: None }, effects);
         }
         is_admitted
     }
 
+    /// Records that the caller refuses an admitted attempt, or puts it into the next batch.
+    pub fn close_attempt(&mut self, attempt: AttemptId) {
+        self.closed.insert(attempt);
+    }
+
+    /// Returns true if a stream has ended with pending batches.
+    pub fn has_undecided_stream(&self) -> bool {
+        self.logs.iter().any(|(&id, log)| self.open_stream != Some(id) && log.chosen_count < log.batch_count)
+    }
+
     /// Returns the next batch of the open stream, which the caller stores as pending. `timestamp` is above that of the
-    /// previous batch and above every vote. Nothing but [`Self::admit_attempt`] for other attempts may have been called
-    /// since `executed` were admitted.
+    /// previous batch and above every vote. No inquiry may have been answered, and no stream
+    /// ended, since `executed` were admitted.
     pub fn append_batch(
         &mut self,
         timestamp: Timestamp,

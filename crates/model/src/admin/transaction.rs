@@ -93,13 +93,12 @@ pub struct TransactionReport {
     pub attempts_total: u64,
     pub batches_total: u64,
     pub batch_members_total: u64,
-    /// Those of `batch_members_total` that had prepared their other timelines before they joined the batch.
-    pub linked_members_total: u64,
-    /// Requests that this node passed on as an aggregator.
-    pub aggregated_requests_total: u64,
-    /// Batches of linked members for which the led timelines stored an acceptor record.
-    pub accepted_batches_total: u64,
-    pub refused_batches_total: u64,
+    pub opened_streams_total: u64,
+    /// Closures that this node has stored as the leader of the directory.
+    pub closed_streams_total: u64,
+    pub mirrored_batches_total: u64,
+    /// Messages that this node has passed on between two others.
+    pub relayed_messages_total: u64,
     pub recoveries_total: u64,
     pub messages_delivered_total: u64,
     pub dead_letters_total: u64,

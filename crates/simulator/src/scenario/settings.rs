@@ -65,15 +65,9 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(transaction.max_queue_delay, to_durations([5, 1000]));
     vary!(transaction.max_running_transactions, [4, 16]);
     vary!(transaction.hot_conflict_count, [1, 2, u32::MAX]);
-    vary!(transaction.max_batch_members, [1, 2, 4]);
-    vary!(transaction.max_queued_members, [2, 8]);
+    vary!(transaction.max_batch_length, [1, 2, 4]);
     vary!(transaction.max_contention_delay, to_durations([5, 50]));
-    vary!(transaction.min_relay_destinations, [1, 3]);
-    // Relays, aggregators and linked members all serve large clusters, so a small one gets them together.
-    if transaction.min_relay_destinations <= 3 || transaction.hot_conflict_count <= 2 {
-        transaction.min_aggregation_nodes = 1;
-        transaction.min_aggregation_arrivals = transaction.min_relay_destinations.min(2) as u32;
-    }
+    vary!(transaction.min_hub_peer_count, [0, 1]);
     vary!(transaction.result_retention, to_durations([1000, 3_600_000]));
     vary!(transaction.max_inline_rounds, [1, 2]);
     vary!(transaction.max_outbox_messages, [4, 16]);

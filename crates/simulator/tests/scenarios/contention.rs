@@ -210,7 +210,7 @@ fn leadership_transfers_of_participants_cost_no_batch_its_timeout() -> TestResul
 }
 
 #[test]
-fn purchases_are_linked_again_after_a_lower_row_was_hot_for_a_time() -> TestResult {
+fn purchases_are_streamed_again_after_a_lower_row_was_hot_for_a_time() -> TestResult {
     let mut simulation = start_large_cluster()?;
     // A lower row becomes hot by itself. Then purchases use both rows, so its queue attracts the other.
     let list_steps = |index: u32| match index {
@@ -220,12 +220,12 @@ fn purchases_are_linked_again_after_a_lower_row_was_hot_for_a_time() -> TestResu
     };
     let calls = submit_traffic(&mut simulation, Duration::from_secs(3), list_steps);
     simulation.run_for(Duration::from_millis(2500))?;
-    let count_linked_members =
-        |simulation: &Simulation| sum_reports(simulation, None, |report| report.linked_members_total);
-    let initial_count = count_linked_members(&simulation);
+    let count_streamed_commits =
+        |simulation: &Simulation| sum_reports(simulation, None, |report| report.batch_members_total);
+    let initial_count = count_streamed_commits(&simulation);
     expect_latencies(&mut simulation, &calls, Duration::from_secs(1))?;
-    let linked_count = count_linked_members(&simulation) - initial_count;
-    assert!(linked_count >= 450, "linked_count={linked_count} of the last 500 purchases");
+    let streamed_count = count_streamed_commits(&simulation) - initial_count;
+    assert!(streamed_count >= 450, "streamed_count={streamed_count} of the last 500 purchases");
     simulation.verify()
 }
 

@@ -63,7 +63,7 @@ fn member_whose_keys_depend_on_the_hot_value_does_not_starve() -> TestResult {
 }
 
 #[test]
-fn call_on_the_hot_object_executes_twice_unless_its_keys_depend_on_the_hot_value() -> TestResult {
+fn call_on_the_hot_object_executes_three_times_unless_its_keys_depend_on_the_hot_value() -> TestResult {
     let candidates: Vec<_> = (0..100).map(|object_index| get_field(A, object_index)).collect();
     for has_dependent_keys in [false, true] {
         let mut simulation = start_cluster()?;
@@ -84,7 +84,7 @@ fn call_on_the_hot_object_executes_twice_unless_its_keys_depend_on_the_hot_value
         // The calls that find the row hot execute more often.
         let execution_count = sum_reports(&simulation, None, |report| report.executions_total);
         assert!(
-            has_dependent_keys || execution_count < u64::from(CALL_COUNT) * 5 / 2,
+            has_dependent_keys || execution_count < u64::from(CALL_COUNT) * 7 / 2,
             "execution_count={execution_count}"
         );
         assert_eq!(get_length(&mut simulation, C, 0)?, u32::from(CALL_COUNT));
@@ -123,7 +123,7 @@ fn lost_timeline_fails_only_the_members_that_use_it() -> TestResult {
 #[test]
 fn queue_that_outgrows_the_timeout_of_its_members_drains() -> TestResult {
     let mut simulation = start_cluster_with(|settings| {
-        settings.transaction.max_batch_members = 1;
+        settings.transaction.max_batch_length = 1;
         settings.transaction.recovery_timeout = Duration::from_millis(20);
     })?;
     let tasks = submit_burst(&mut simulation, |index| vec![append(C, 0), append(B, index)]);

@@ -1,6 +1,6 @@
 //! The failure of a saturated hot leader, on machines that pay for each frame.
 //!
-//! Each test has the smallest of 60, 100 and 125 nodes at which its backlog never drains without aggregators.
+//! Each test has the smallest of 60, 100 and 125 nodes at which its backlog never drains without relays.
 
 use std::{ops::Range, time::Duration};
 

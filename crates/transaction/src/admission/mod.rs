@@ -8,6 +8,7 @@
 //! | Turns for the protocol thread | Execution time, shared fairly between vats | [`FairQueue`] |
 //! | Turns for the background threads | The same | [`FairQueue`] |
 //! | Messages for one vat | Undelivered messages | [`Backpressure`] |
+//! | Transactions for a stream | Those that wait for its window | `stream::window` |
 //! | Calls that wait for locks | Older calls of the vat | `executor::backlog` |
 //!
 //! A shortage of anything else, such as replication bandwidth or memory, pauses a queue and so becomes delay. Work that

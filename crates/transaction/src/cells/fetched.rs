@@ -43,11 +43,6 @@ impl Fetched {
         self.scans.clear();
         self.account = FetchAccount::default();
     }
-
-    pub(crate) fn get_byte_count(&self) -> usize {
-        let scanned = self.scans.values().flatten().map(|(_, row)| row);
-        self.rows.values().chain(scanned).map(|row| size_of::<RowAddress>() + row.get_byte_count()).sum()
-    }
 }
 
 impl RowSource for Fetched {

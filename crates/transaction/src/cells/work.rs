@@ -91,6 +91,12 @@ pub(crate) enum Write {
     Add(Addition),
 }
 
+impl Write {
+    pub fn is_bounded(&self) -> bool {
+        matches!(self, Self::Add(addition) if addition.bounds.is_some())
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CellWork {
     pub column: Key,
@@ -103,11 +109,11 @@ impl CellWork {
         !matches!(self.write, Write::None)
     }
 
-    fn is_changed(&self) -> bool {
+    pub fn is_changed(&self) -> bool {
         matches!(self.write, Write::Put(_) | Write::Add(_))
     }
 
-    fn is_exclusive(&self) -> bool {
+    pub fn is_exclusive(&self) -> bool {
         matches!(self.write, Write::Lock | Write::Put(_))
     }
 
@@ -257,18 +263,59 @@ impl RowWork {
         (!columns.is_empty() || blocks(self, other) || blocks(other, self)).then_some(columns)
     }
 
-    /// Adds the locks of `other`. Both are footprints.
-    pub fn merge_footprint(&mut self, other: &Self) {
-        self.is_read_whole |= other.is_read_whole;
-        if other.base != RowBase::Existing {
+    /// Returns the counters that one side may overwrite while the other relies on their escrow.
+    pub fn find_escrow_conflict(&self, other: &Self) -> Option<Vec<Key>> {
+        let find = |adding: &Self, writing: &Self| {
+            let mut bounded = adding.cells.iter().filter(|cell| cell.write.is_bounded());
+            let cell = bounded.find(|cell| writing.get_cell(&cell.column).is_some_and(CellWork::is_exclusive))?;
+            Some(vec![cell.column.clone()])
+        };
+        find(self, other).or_else(|| find(other, self))
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.is_read_whole || self.cells.iter().any(|cell| cell.is_read)
+    }
+
+    /// When a bounded addition is overwritten, its success still depends on the cell, which therefore counts as read.
+    pub fn write_cell(&mut self, column: &[u8], write: Write) {
+        let is_detached = self.base != RowBase::Existing;
+        let cell = self.get_or_insert_cell(column);
+        cell.write = match (std::mem::take(&mut cell.write), write) {
+            (earlier, Write::None) | (earlier @ Write::Put(_), Write::Lock) => earlier,
+            (Write::Add(earlier), Write::Add(later)) => Write::Add(earlier.followed_by(later)),
+            (Write::Put(value), Write::Add(addition)) => Write::Put(Some(addition.apply(value.as_deref()))),
+            (_, Write::Add(addition)) if is_detached => Write::Put(Some(addition.apply(None))),
+            (earlier, later) => {
+                cell.is_read |= earlier.is_bounded();
+                later
+            }
+        };
+    }
+
+    pub fn clear_cells(&mut self) {
+        for cell in &mut self.cells {
+            cell.is_read |= std::mem::take(&mut cell.write).is_bounded();
+        }
+        self.cells.retain(|cell| cell.is_read);
+        if self.base == RowBase::Existing {
             self.base = RowBase::Cleared;
         }
-        for CellWork { column, is_read, write } in &other.cells {
-            let cell = self.get_or_insert_cell(column);
-            cell.is_read |= is_read;
-            if !cell.is_exclusive() && *write != Write::None {
-                cell.write = write.clone();
-            }
+    }
+
+    /// Adds the locks and the writes of a transaction that has executed on the result of these.
+    pub fn append(&mut self, later: Self) {
+        if self.is_empty() {
+            *self = later;
+            return;
+        }
+        self.is_read_whole |= later.is_read_whole;
+        if later.base != RowBase::Existing {
+            self.clear_cells();
+        }
+        for CellWork { column, is_read, write } in later.cells {
+            self.get_or_insert_cell(&column).is_read |= is_read;
+            self.write_cell(&column, write);
         }
     }
 
@@ -295,7 +342,7 @@ pub(crate) struct ScanRead {
     pub version: Digest,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sending {
     pub message: Message,
     /// The wall time at which a timer is due, in milliseconds.

@@ -1,7 +1,4 @@
 //! The private view of one execution: it records reads, buffers writes, and notes what is missing.
-//!
-//! A batch is a workspace too. Each member executes in a workspace of its own whose source is the batch's, and is then
-//! absorbed or dropped, so a member that fails or leaves has nothing to undo.
 
 mod savepoints;
 
@@ -14,7 +11,7 @@ use vatline_model::{
 };
 
 use super::{
-    Addition, Digest, Fetched, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write,
+    Addition, Digest, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write,
     cost::MAX_COMMIT_COST,
     limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
     overlay_scan,
@@ -43,31 +40,6 @@ struct RowState {
 }
 
 impl RowState {
-    fn write(&mut self, column: &[u8], write: Write) {
-        let is_detached = self.work.base != RowBase::Existing;
-        let cell = self.work.get_or_insert_cell(column);
-        cell.write = match (mem::take(&mut cell.write), write) {
-            (earlier, Write::None) | (earlier @ Write::Put(_), Write::Lock) => earlier,
-            (Write::Add(earlier), Write::Add(later)) => Write::Add(earlier.followed_by(later)),
-            (Write::Put(value), Write::Add(addition)) => Write::Put(Some(addition.apply(value.as_deref()))),
-            (_, Write::Add(addition)) if is_detached => Write::Put(Some(addition.apply(None))),
-            (earlier, later) => {
-                cell.is_read |= is_bounded(&earlier);
-                later
-            }
-        };
-    }
-
-    fn clear(&mut self) {
-        for cell in &mut self.work.cells {
-            cell.is_read |= is_bounded(&mem::take(&mut cell.write));
-        }
-        self.work.cells.retain(|cell| cell.is_read);
-        if self.work.base == RowBase::Existing {
-            self.work.base = RowBase::Cleared;
-        }
-    }
-
     /// Returns true if the value of the cell depends on the source.
     fn is_inherited(&self, column: &[u8]) -> bool {
         let is_put = || self.work.get_cell(column).is_some_and(|cell| matches!(cell.write, Write::Put(_)));
@@ -115,17 +87,11 @@ impl RowState {
     }
 }
 
-/// When a bounded addition is overwritten, its success still depends on the cell, which therefore counts as read.
-fn is_bounded(write: &Write) -> bool {
-    matches!(write, Write::Add(addition) if addition.bounds.is_some())
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Workspace {
     rows: Table<RowAddress, RowState>,
     /// Everything but the rows.
     works: Table<TimelineId, Work>,
-    source_scans: BTreeMap<(TimelineId, Scan), Vec<(Key, Row)>>,
     /// For each replica count, the index of the next spare vat to consider.
     vat_cursors: BTreeMap<Option<u8>, usize>,
     savepoints: Vec<savepoints::Savepoint>,
@@ -142,18 +108,11 @@ impl Workspace {
     }
 
     pub fn write_cell(&mut self, address: &RowAddress, column: &[u8], write: Write) {
-        self.get_state(address).write(column, write);
+        self.get_state(address).work.write_cell(column, write);
     }
 
     pub fn create_row(&mut self, address: &RowAddress) {
         self.get_state(address).work.base = RowBase::New;
-    }
-
-    /// Iterates over the rows that are read or written, in ascending order.
-    pub fn iter_addresses(&self) -> impl Iterator<Item = &RowAddress> {
-        let mut addresses: SmallVec<[_; 16]> = self.iter_used_rows().collect();
-        addresses.sort_unstable();
-        addresses.into_iter()
     }
 
     fn iter_used_rows(&self) -> impl Iterator<Item = &RowAddress> {
@@ -179,25 +138,9 @@ impl Workspace {
         timelines
     }
 
-    /// Returns what the source supplied, so that another node can repeat the execution.
-    pub fn copy_inputs(&self) -> Fetched {
-        let rows = self.rows.iter().filter_map(|(address, state)| Some((address.clone(), state.original.clone()?)));
-        Fetched { rows: rows.collect(), scans: self.source_scans.clone(), ..Fetched::default() }
-    }
-
-    /// Returns the changed rows whose result is known. Outside the timelines that are `is_local`, it leaves out new rows
-    /// and those with only commuting additions, which the next batch is unlikely to read.
-    pub fn predict_rows(&self, is_local: impl Fn(TimelineId) -> bool) -> BTreeMap<RowAddress, Row> {
-        let is_predicted = |(address, state): &&(RowAddress, RowState)| {
-            let is_rewritten = || {
-                state.work.base == RowBase::Cleared || state.work.cells.iter().any(|cell| cell.is_self_conflicting())
-            };
-            let is_known = state.original.is_some() || state.work.base != RowBase::Existing;
-            is_known
-                && state.work.is_changed()
-                && ((state.original.is_some() && is_rewritten()) || is_local(address.timeline))
-        };
-        self.rows.iter().filter(is_predicted).map(|(address, state)| (address.clone(), state.get_row())).collect()
+    /// Returns the rows that the source has supplied.
+    pub fn list_inputs(&self) -> Vec<(RowAddress, Row)> {
+        self.rows.iter().filter_map(|(address, state)| Some((address.clone(), state.original.clone()?))).collect()
     }
 
     pub fn get_written_byte_count(&self) -> usize {
@@ -236,11 +179,6 @@ impl Workspace {
         self.iter_timelines().all(|other| other == timeline)
     }
 
-    /// Returns true if the execution used the row or asked for it.
-    pub fn has_seen(&self, address: &RowAddress) -> bool {
-        self.rows.get(address).is_some() || self.needs.rows.contains_key(address)
-    }
-
     /// Keeps only what a failure depends on: the reads, and that earlier additions stayed within their bounds.
     pub fn discard_writes(&mut self) {
         for state in self.rows.values_mut() {
@@ -257,58 +195,22 @@ impl Workspace {
         }
     }
 
-    /// Adds `member`, which executed with this workspace as its source. Its scans are already recorded here.
-    pub fn merge_member(&mut self, member: Self) {
-        for (address, RowState { original, work }) in member.rows {
-            let state = self.get_state(&address);
-            if state.original.is_none() && state.work.base == RowBase::Existing {
-                // The member assumed the row without asking, as it does for a spare vat.
-                state.original = original;
-            }
-            if state.work.is_empty() && work.base == RowBase::Existing {
-                // Most rows are used by one member only.
-                state.work = work;
-                continue;
-            }
-            state.work.is_read_whole |= work.is_read_whole && state.work.base == RowBase::Existing;
-            for cell in work.cells.iter().filter(|cell| cell.is_read) {
-                state.mark_read(&cell.column);
-            }
-            match work.base {
-                RowBase::Existing => {}
-                RowBase::Cleared => state.clear(),
-                RowBase::New => state.work.base = RowBase::New,
-            }
-            for cell in work.cells.into_iter().filter(|cell| cell.write != Write::None) {
-                state.write(&cell.column, cell.write);
-            }
-        }
-        for (timeline, work) in member.works {
-            let merged = self.get_work(timeline);
-            merged.sends.extend(work.sends);
-            merged.outcomes.extend(work.outcomes);
-            merged.turns.extend(work.turns);
-        }
-    }
-
-    /// Removes and returns the work of every timeline but `kept`.
-    pub fn extract_other_works(&mut self, kept: TimelineId) -> BTreeMap<TimelineId, Work> {
-        let rows = self.rows.extract_entries(|address| address.timeline != kept);
-        let works = self.works.extract_entries(|&timeline| timeline != kept);
-        Self { rows, works, ..Self::default() }.split_by_timeline().into_iter().collect()
+    /// Like [`Self::into_works`], for an execution whose reads need no validation.
+    pub fn into_unversioned_works(self) -> impl Iterator<Item = (TimelineId, Work)> {
+        self.split_by_timeline(false).into_iter()
     }
 
     pub fn into_works(self) -> Works {
-        self.split_by_timeline().into_iter().map(|(timeline, work)| (timeline, Arc::new(work))).collect()
+        self.split_by_timeline(true).into_iter().map(|(timeline, work)| (timeline, Arc::new(work))).collect()
     }
 
-    fn split_by_timeline(mut self) -> Table<TimelineId, Work> {
+    fn split_by_timeline(mut self, is_versioned: bool) -> Table<TimelineId, Work> {
         let mut rows = self.rows.into_sorted();
         rows.retain(|(_, state)| !state.work.is_empty());
         for rows in rows.chunk_by_mut(|(first, _), (second, _)| first.timeline == second.timeline) {
             let work = self.works.get_or_insert(&rows[0].0.timeline);
             let take_row = |(address, state): &mut (RowAddress, RowState)| {
-                (mem::take(&mut address.key), mem::take(state).into_work(true))
+                (mem::take(&mut address.key), mem::take(state).into_work(is_versioned))
             };
             work.rows = rows.iter_mut().map(take_row).collect();
         }
@@ -409,7 +311,7 @@ impl Turn for WorkspaceTurn<'_> {
         }
         let read = ScanRead { range, row_count: covered.len() as u32, version: Digest::from_rows(covered) };
         workspace.get_work(timeline).scans.push(read);
-        workspace.source_scans.insert((timeline, base_scan), base);
+
         Ok(rows)
     }
 
@@ -422,7 +324,7 @@ impl Turn for WorkspaceTurn<'_> {
     }
 
     fn delete_row(&mut self, row: &RowAddress) {
-        self.workspace.get_state(row).clear();
+        self.workspace.get_state(row).work.clear_cells();
     }
 
     fn add_to_cell(
@@ -444,7 +346,7 @@ impl Turn for WorkspaceTurn<'_> {
         } else {
             self.workspace.get_state(row)
         };
-        state.write(column, Write::Add(addition));
+        state.work.write_cell(column, Write::Add(addition));
         Ok(())
     }
 
@@ -481,7 +383,7 @@ impl Turn for WorkspaceTurn<'_> {
             if original.is_empty() && state.work.is_empty() {
                 state.original = Some(original);
                 state.mark_read(&[]);
-                state.write(&[], Write::Put(Some(CellValue::new())));
+                state.work.write_cell(&[], Write::Put(Some(CellValue::new())));
                 self.workspace.new_vat_count += 1;
                 return Ok(timeline);
             }
@@ -509,20 +411,5 @@ impl Turn for WorkspaceTurn<'_> {
             self.workspace.needs = Needs::default();
         }
         is_fetched
-    }
-}
-
-/// The view of a batch that its next member executes on.
-impl RowSource for WorkspaceTurn<'_> {
-    fn get_row(&mut self, address: &RowAddress) -> Option<Row> {
-        self.load_state(address, None).ok().map(|state| state.get_row())
-    }
-
-    fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
-        self.scan_rows(timeline, scan).ok()
-    }
-
-    fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {
-        self.source.get_vats()
     }
 }

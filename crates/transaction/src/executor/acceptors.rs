@@ -5,36 +5,25 @@
 
 use rand::Rng;
 use smallvec::SmallVec;
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::TimelineId;
 
 use crate::{Host, router::Health, shared::Shared};
 
 /// How many participants, and then how many other timelines, are considered for each acceptor.
 const MAX_CANDIDATES: usize = 8;
 
-/// The preference of the executor's own timeline, which is a participant.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Preference {
-    /// Its votes and reports need no frame.
-    Prefer(TimelineId),
-    /// It is hot, and every vote would be a frame to its leader.
-    Avoid(TimelineId),
-}
-
 /// Returns `None` if fewer than three timelines are known.
 pub(super) fn choose_acceptors(
     shared: &mut Shared,
     host: &Host,
     participants: &[TimelineId],
-    preference: Preference,
+    own: TimelineId,
 ) -> Option<[TimelineId; 3]> {
-    let (Preference::Prefer(own) | Preference::Avoid(own)) = preference;
     let (before, after) = participants.split_at(shared.random.random_range(0..participants.len()));
     let others = after.iter().chain(before).copied().filter(|&timeline| timeline != own);
     let mut candidates: SmallVec<[TimelineId; MAX_CANDIDATES + 1]> = others.take(MAX_CANDIDATES).collect();
-    if participants.binary_search(&own).is_ok() {
-        candidates.insert(if matches!(preference, Preference::Prefer(_)) { 0 } else { candidates.len() }, own);
-    }
+    // The votes and reports of the executor's own timeline need no frame.
+    candidates.insert(0, own);
     let mut chosen = SmallVec::<[TimelineId; 3]>::new();
     while chosen.len() < 3 {
         let mut best = choose_independent(shared, host, &chosen, candidates.iter().copied());
@@ -48,28 +37,6 @@ pub(super) fn choose_acceptors(
         chosen.push(best?.1);
     }
     chosen.into_inner().ok()
-}
-
-/// Chooses the acceptors of the batches of linked members in `hot`. If possible they are independent of it and of the
-/// failed ones among `previous`, and have no failed replica: a leader serves for a second after it has lost its majority.
-pub(crate) fn choose_link_acceptors(
-    shared: &mut Shared,
-    host: &Host,
-    hot: TimelineId,
-    previous: Option<[TimelineId; 3]>,
-) -> Option<[TimelineId; 3]> {
-    let mut chosen = vec![hot];
-    chosen.extend(
-        previous.into_iter().flatten().filter(|&acceptor| shared.router.get_health(acceptor) != Health::Healthy),
-    );
-    for _ in 0..3 {
-        let mut witnesses: Vec<_> = draw_witnesses(shared, host)?.collect();
-        let has_failed = |&node: &NodeId| shared.router.is_silent(node) || host.timelines.is_suspected(node);
-        witnesses.sort_by_key(|&witness| host.placement.get_replicas(witness).iter().any(has_failed));
-        let best = choose_independent(shared, host, &chosen, witnesses.into_iter());
-        chosen.push(best.filter(|(risk, _)| *risk < usize::MAX)?.1);
-    }
-    chosen.last_chunk().copied()
 }
 
 fn draw_witnesses(shared: &mut Shared, host: &Host) -> Option<impl Iterator<Item = TimelineId> + use<>> {
@@ -94,8 +61,8 @@ fn choose_independent(
         };
         let is_usable = !replicas.is_empty() && shared.router.get_health(candidate) == Health::Healthy;
         let risk = if is_usable {
-            // The votes for a busy timeline would wait at its aggregators.
-            let is_busy = shared.aggregation.get_announcement(host, candidate).is_some();
+            // The votes for a hub would wait at its relays.
+            let is_busy = replicas.iter().any(|&node| shared.relays.is_hub(node));
             2 * chosen.iter().map(count_shared_nodes).max().unwrap_or(0).saturating_sub(1) + usize::from(is_busy)
         } else {
             usize::MAX

@@ -189,7 +189,10 @@ impl Transactions {
             job: None,
             round: 0,
             incomplete_count: 0,
-            ejection_score: 0,
+            refusal_score: 0,
+            window: None,
+            sequenced_rows: Default::default(),
+            uncovered_works: Default::default(),
             reserved: Vec::new(),
             exact_rows: Vec::new(),
             started_at: host.now.monotonic,
@@ -203,7 +206,6 @@ impl Transactions {
             has_timer: false,
             is_original: false,
             repeats: Vec::new(),
-            window: None,
         })
     }
 }

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, client::ResponseBody};
 
-use super::{Phase, Transaction, acceptors::Preference, answers::Durability, attempts::Plan, source::LocalSource};
+use super::{Phase, Transaction, answers::Durability, source::LocalSource};
 use crate::{
     Host, Output, Transactions,
-    cells::{Fetched, RowBase, RowWork, Work, Works, Workspace},
+    cells::{RowBase, RowWork, Work, Workspace},
     claim::{Claim, Retention, execute_turn, is_same_request},
     leader::Freshness,
     outcomes::{OutcomeId, Outcomes, Verdict},
     router::Health,
+    wire::Refusal,
 };
 
 impl Transactions {
@@ -58,29 +59,23 @@ impl Transactions {
         if transaction.lane == Lane::Background {
             return self.start_job(host, transaction);
         }
-        if let Some(destination) = self.predict_queue(host, &transaction) {
-            let inputs = transaction.cache.clone();
-            return self.forward(host, transaction, destination, Works::new(), inputs);
-        }
         self.shared.counters.executions_total += 1;
-        let Transaction { invocation, cache, .. } = &mut *transaction;
+        let Transaction { invocation, cache, sequenced_rows, .. } = &mut *transaction;
+        let freshness = if sequenced_rows.is_empty() { Freshness::Current } else { Freshness::Unknown };
         let (execution, workspace) = if claim.is_some() {
-            let choose_copy = &|address: &_, fetched: Option<_>| {
-                fetched.or_else(|| self.executor.hot_hints.get_copy(host.now, address))
-            };
             let mut source = LocalSource {
                 leaders: &self.leaders,
                 timelines: host.timelines,
-                predicted_rows: None,
+                sequenced_rows,
                 fetched: cache,
-                choose_copy,
-                may_assume_absence: false,
+                hot_hints: &self.executor.hot_hints,
+                now: host.now,
             };
             execute_turn(host.engine, invocation, claim.as_ref(), &mut source)
         } else {
             execute_turn(host.engine, invocation, None, cache)
         };
-        self.handle_execution(host, transaction, execution, workspace, Freshness::Current);
+        self.handle_execution(host, transaction, execution, workspace, freshness);
     }
 
     pub(super) fn handle_execution(
@@ -102,9 +97,6 @@ impl Transactions {
                 self.submit(host, transaction, workspace, Err(failure), freshness);
             }
             Execution::Incomplete => {
-                if let Err(failure) = self.enter_window(host, &mut transaction, |hot| workspace.has_seen(hot)) {
-                    return self.refuse(host, transaction, failure);
-                }
                 transaction.incomplete_count += 1;
                 // Repeating the execution after each round costs the square of the number of rounds.
                 if transaction.incomplete_count > self.shared.settings.max_inline_rounds {
@@ -148,10 +140,8 @@ impl Transactions {
             return self.interrupt(host, transaction);
         };
         if workspace.is_confined_to(root) {
-            let inputs =
-                if leader.contention.has_hot_rows(host.now) { workspace.copy_inputs() } else { Fetched::default() };
             let work = workspace.into_work(freshness == Freshness::Unknown);
-            return match leader.check_work(&self.shared, host, &work, transaction.priority, freshness) {
+            return match leader.check_work(&mut self.shared, host, &work, transaction.priority, freshness) {
                 Ok(()) => {
                     leader.commit_directly(&mut self.shared, host, &work);
                     self.shared.counters.single_timeline_commits_total += u64::from(verdict.is_ok());
@@ -159,42 +149,31 @@ impl Transactions {
                 }
                 Err(refusal) => {
                     let works = [(root, Arc::new(work))].into();
-                    match self.find_queue(host, &transaction, &works) {
-                        Some(destination) => self.forward(host, transaction, destination, works, inputs),
+                    match self
+                        .find_stream(host, &transaction, &works)
+                        .filter(|_| matches!(refusal, Refusal::Conflict(_)))
+                    {
+                        Some(destination) => self.join_stream(host, transaction, destination, works, Vec::new()),
                         None => self.retry(host, transaction, &works, vec![(root, refusal)]),
                     }
                 }
             };
         }
-        let inputs = workspace.copy_inputs();
+        let inputs = workspace.list_inputs();
         let works = workspace.into_works();
         let mut participant_health = works.keys().map(|&timeline| (timeline, self.shared.router.get_health(timeline)));
         if let Some((timeline, _)) = participant_health.find(|(_, health)| *health != Health::Healthy) {
             return self.wait_for_timeline(host, transaction, timeline);
         }
-        match self.find_queue(host, &transaction, &works) {
-            Some(destination)
-                if destination.is_reserving
-                    && works.keys().any(|timeline| !transaction.reserved.contains(timeline)) =>
-            {
-                self.reserve(host, transaction, &works)
-            }
-            Some(destination) => self.forward(host, transaction, destination, works, inputs),
-            None => {
-                match self.start_attempt(
-                    host,
-                    transaction.id,
-                    Plan::Independent(Preference::Prefer(root)),
-                    transaction.priority,
-                    &works,
-                ) {
-                    Ok(_) => {
-                        self.shared.counters.attempts_total += 1;
-                        self.suspend(host, transaction, Phase::Committing { verdict, works });
-                    }
-                    Err(refusals) => self.retry(host, transaction, &works, refusals),
+        match self.find_stream(host, &transaction, &works) {
+            Some(destination) => self.join_stream(host, transaction, destination, works, inputs),
+            None => match self.start_attempt(host, transaction.id, root, transaction.priority, &works) {
+                Ok(_) => {
+                    self.shared.counters.attempts_total += 1;
+                    self.suspend(host, transaction, Phase::Committing { verdict, works });
                 }
-            }
+                Err(refusals) => self.retry(host, transaction, &works, refusals),
+            },
         }
     }
 }

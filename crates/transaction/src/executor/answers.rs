@@ -94,11 +94,9 @@ impl Transactions {
             return self.resume(host, transaction);
         }
         self.abandon_job(&mut transaction);
+        self.leave_window(host, &mut transaction, false);
         self.executor.resume_repeats(&transaction);
         self.executor.backlog.remove_call(&transaction);
-        if let Some(hot) = &transaction.window {
-            self.executor.windows.record_finish(host, hot);
-        }
         if !transaction.is_in_doubt {
             transaction.cache.vats.iter().for_each(|&(_, timeline)| host.placement.return_spare_vat(timeline));
         }

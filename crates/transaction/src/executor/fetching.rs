@@ -101,8 +101,7 @@ impl Transactions {
                 priority: transaction.priority,
                 footprint: footprint.clone(),
                 duration_ms: extension.as_millis() as u32,
-                is_unbatched: !transaction.can_join_batch(),
-                attracting_queue: None,
+                is_alone: !transaction.can_join_stream(),
             };
             round.send(
                 &mut self.shared,
@@ -127,7 +126,7 @@ impl Transactions {
         result: FetchResult,
     ) {
         let Some(transaction) = self.executor.waiting.get_mut(&task) else {
-            return self.handle_queue_fetched(host, task, round_number, timeline, result);
+            return;
         };
         let Phase::Fetching(round) = &mut transaction.phase else { return };
         let Some(pending) = round.take_pending(timeline, round_number) else { return };
@@ -159,7 +158,7 @@ impl Transactions {
                 }
                 pending.store_reply(timeline, rows, scans, &mut transaction.cache);
                 if transaction.get_claim().is_some() {
-                    self.executor.hot_hints.update(host.now, timeline, &pending.fetch.keys, hot_rows);
+                    self.executor.hot_hints.update_rows(host.now, timeline, &pending.fetch.keys, hot_rows);
                 }
             }
             FetchResult::Restart { .. } => transaction.is_restarting = true,

@@ -2,7 +2,7 @@
 //!
 //! A transaction is never suspended inside application code. Whenever something that it waits for arrives, it goes
 //! through [`Transactions::advance`](crate::Transactions) again: look for an existing outcome, execute, and then fetch
-//! what was missing, commit, or join a batch. Retries, duplicates and recovery after a lost message are all that one path.
+//! what was missing, commit, or join a stream. Retries, duplicates and recovery after a lost message are all that one path.
 
 mod acceptors;
 mod admission;
@@ -11,20 +11,14 @@ mod answers;
 mod attempts;
 mod background;
 mod backlog;
-mod batch;
 mod fetching;
-mod forwarding;
 mod job_queue;
-mod linking;
-mod members;
-mod progress;
-mod queue;
 mod repeats;
 mod retries;
 mod round;
 mod scheduling;
-mod shedding;
 mod source;
+mod streaming;
 mod upgrades;
 mod waiting;
 
@@ -34,29 +28,21 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use acceptors::choose_link_acceptors;
 pub(crate) use admission::Target;
 pub use background::{BackgroundJob, JobId, JobResult};
-pub(crate) use batch::EARLY_SLICE_TIME;
-pub(crate) use linking::{Amendments, MemberLink};
-pub(crate) use progress::get_link_timeout;
 use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
 use vatline_model::{
-    Epoch, Failure, Invocation, Lane, NodeId, Reference, RowAddress, TimelineId, Timestamp,
+    Epoch, Failure, Invocation, Lane, NodeId, Reference, Row, RowAddress, TimelineId, Timestamp,
     prefetch::PREFETCH_GROUP_SIZE,
 };
 
 use self::{
     attempts::Attempt,
     backlog::Backlog,
-    forwarding::HotHints,
     job_queue::JobQueue,
-    linking::Linking,
-    queue::Queue,
     round::Round,
     scheduling::{QueuedTurn, create_turn_queue},
-    shedding::Windows,
 };
 use crate::{
     Requester, Settings,
@@ -64,7 +50,7 @@ use crate::{
     cells::{Fetched, Works},
     claim::Claim,
     outcomes::{OutcomeId, Verdict},
-    router::Route,
+    stream::{HotHints, StreamWindow},
     wire::{Priority, TaskId},
 };
 
@@ -113,32 +99,15 @@ enum Phase {
         verdict: Verdict,
         works: Works,
     },
-    /// In the queue of a hot row.
-    Forwarded {
-        hot: RowAddress,
-        works: Works,
-        route: Option<Route>,
-        sent_at: Duration,
-    },
-    /// Its attempt is a member, which prepares and then joins the queue of a hot row.
-    Linking(Box<Linking>),
+    Streaming(Box<streaming::StreamedAttempt>),
+    /// Until the window of its stream has room.
+    AwaitingWindow,
     CheckingDeploy,
     /// A query waits for the upgrades of outdated objects.
     Upgrading(Box<upgrades::Upgrades>),
     InBackground,
     /// Until an earlier request with the same id has finished.
     Repeating,
-}
-
-impl Phase {
-    /// Returns the hot row in whose queue the transaction is.
-    fn get_queue(&self) -> Option<&RowAddress> {
-        match self {
-            Self::Forwarded { hot, .. } => Some(hot),
-            Self::Linking(linking) => Some(&linking.hot),
-            _ => None,
-        }
-    }
 }
 
 /// The state of a transaction's background job.
@@ -167,8 +136,14 @@ struct Transaction {
     round: u32,
     /// The number of incomplete executions since the last conflict.
     incomplete_count: u32,
-    /// At [`forwarding::MAX_EJECTION_SCORE`] it no longer joins batches.
-    ejection_score: u32,
+    /// At [`streaming::MAX_REFUSAL_SCORE`] it no longer joins streams.
+    refusal_score: u32,
+    /// The rows on which a sequencer has found its locks insufficient. Its next execution prefers them.
+    sequenced_rows: BTreeMap<RowAddress, Row>,
+    /// What it had locked then.
+    uncovered_works: Works,
+    /// The sequencer against whose window it counts.
+    window: Option<TimelineId>,
     /// The timelines where it may hold a reservation.
     reserved: Vec<TimelineId>,
     /// Rows whose counters it reserves exclusively, because an addition was refused.
@@ -190,8 +165,6 @@ struct Transaction {
     is_original: bool,
     /// Later requests with the same id.
     repeats: Vec<TaskId>,
-    /// The hot row against whose window it counts.
-    window: Option<RowAddress>,
 }
 
 impl Transaction {
@@ -211,6 +184,7 @@ impl Transaction {
 
     fn invalidate_cache(&mut self) {
         self.cache.invalidate();
+        self.sequenced_rows.clear();
         self.incomplete_count = 0;
         if let Some(job) = &mut self.job {
             job.is_stale = true;
@@ -233,13 +207,12 @@ pub(crate) struct Executor {
     /// The first waiting call with each id.
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     attempts: BTreeMap<AttemptId, Attempt>,
-    hot_hints: HotHints,
+    streamed_attempts: FxHashMap<AttemptId, TaskId>,
+    pub hot_hints: HotHints,
+    /// By sequencer.
+    windows: BTreeMap<TimelineId, StreamWindow>,
 
-    windows: Windows,
     backlog: Backlog,
-    queues: BTreeMap<TaskId, Box<Queue>>,
-    queue_ids: BTreeMap<RowAddress, TaskId>,
-    ready_queues: VecDeque<TaskId>,
 }
 
 impl Executor {
@@ -254,18 +227,16 @@ impl Executor {
             resumed: VecDeque::new(),
             originals: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            streamed_attempts: FxHashMap::default(),
             hot_hints: HotHints::default(),
+            windows: BTreeMap::new(),
 
-            windows: Windows::default(),
             backlog: Backlog::default(),
-            queues: BTreeMap::new(),
-            queue_ids: BTreeMap::new(),
-            ready_queues: VecDeque::new(),
         }
     }
 
     pub fn has_ready_work(&self) -> bool {
-        self.turns.has_ready_entry() || !self.resumed.is_empty() || !self.ready_queues.is_empty()
+        self.turns.has_ready_entry() || !self.resumed.is_empty()
     }
 
     /// Returns when the turns and jobs that cannot start must be looked at again.

@@ -16,7 +16,7 @@ impl Transactions {
     ) {
         let (verdict, works) = match std::mem::replace(&mut transaction.phase, Phase::Ready) {
             Phase::Committing { verdict, works } => (verdict, works),
-            Phase::Linking(linking) => return self.conclude_linking(host, transaction, *linking, conclusion, refusals),
+
             phase => unreachable!("the owner of an attempt has phase={phase:?}"),
         };
         match conclusion {
@@ -51,16 +51,20 @@ impl Transactions {
             match refusal {
                 Refusal::Conflict(rows) => {
                     // Without an exact lock, an addition that escrow refuses would get its reservation at once, and spin.
-                    let is_batched = transaction.can_join_batch();
+                    let is_streamed = transaction.can_join_stream();
                     let addresses = rows
                         .into_iter()
-                        .filter(|(_, is_hot)| !(*is_hot && is_batched))
+                        .filter(|(_, is_hot)| !(*is_hot && is_streamed))
                         .map(|(key, _)| RowAddress { timeline, key });
                     transaction.exact_rows.extend(addresses);
                 }
-                Refusal::MemberClosed => {}
-                // It runs again on the new code, or on the old if the deploy is refused.
-                Refusal::ClassRetired => {
+                Refusal::TooLarge => transaction.refusal_score = super::streaming::MAX_REFUSAL_SCORE,
+                Refusal::Uncovered(rows) if transaction.can_join_stream() => {
+                    return self.predict_again(host, transaction, works, timeline, rows);
+                }
+                Refusal::Uncovered(_) => {}
+                // After `ClassRetired` it runs again on the new code, or on the old if the deploy is refused.
+                Refusal::ClassRetired | Refusal::Unready => {
                     host.placement.request_refresh();
                     transaction.invalidate_cache();
                     self.release_reservations(host, &mut transaction);

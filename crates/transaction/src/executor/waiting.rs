@@ -13,6 +13,9 @@ impl Transactions {
     }
 
     pub(super) fn suspend(&mut self, host: &Host, mut transaction: Box<Transaction>, phase: Phase) {
+        if !matches!(phase, Phase::Streaming(_) | Phase::Ready) {
+            self.leave_window(host, &mut transaction, false);
+        }
         if !matches!(phase, Phase::Fetching(_)) {
             self.abandon_job(&mut transaction);
         }
@@ -21,7 +24,7 @@ impl Transactions {
         transaction.phase = if is_blocked_by_job { Phase::InBackground } else { phase };
         match transaction.phase {
             Phase::Ready => self.executor.resumed.push_back(transaction.id),
-            Phase::Committing { .. } | Phase::Linking(_) | Phase::InBackground | Phase::Repeating => {}
+            Phase::Committing { .. } | Phase::InBackground | Phase::Repeating | Phase::AwaitingWindow => {}
             _ if transaction.has_timer => {}
             _ => {
                 transaction.has_timer = true;
@@ -47,12 +50,9 @@ impl Transactions {
     }
 
     pub(crate) fn handle_task_timer(&mut self, host: &mut Host, id: TaskId) {
-        let Some(mut transaction) = self.executor.waiting.remove(&id) else { return self.poll_queue(host, id) };
+        let Some(mut transaction) = self.executor.waiting.remove(&id) else { return };
         transaction.has_timer = false;
-        if matches!(
-            transaction.phase,
-            Phase::Ready | Phase::Committing { .. } | Phase::Linking(_) | Phase::InBackground
-        ) {
+        if matches!(transaction.phase, Phase::Ready | Phase::Committing { .. } | Phase::InBackground) {
             self.executor.waiting.insert(id, transaction);
             return;
         }
@@ -64,7 +64,7 @@ impl Transactions {
         match std::mem::replace(&mut transaction.phase, Phase::Ready) {
             Phase::Sleeping => self.resume(host, transaction),
             Phase::Fetching(round) => self.poll_fetches(host, transaction, round),
-            phase @ Phase::Forwarded { .. } => self.poll_forwarded(host, transaction, phase),
+            Phase::Streaming(streamed) => self.poll_streamed_attempt(host, transaction, streamed),
             phase => self.suspend(host, transaction, phase),
         }
     }

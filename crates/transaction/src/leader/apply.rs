@@ -1,15 +1,20 @@
 //! Turns committed work into row writes.
 
-use vatline_model::{KeySpace, Row, Timestamp, TurnRecord};
+use std::sync::Arc;
+
+use vatline_commit::AttemptId;
+use vatline_model::{KeySpace, Row, Timestamp, TurnRecord, Urgency};
 
 use super::{
     Leader,
     history::{Change, Difference},
+    locks::Owner,
 };
 use crate::{
     Host,
     cells::{RowBase, Work},
     shared::Shared,
+    wire::Position,
 };
 
 impl Leader {
@@ -17,9 +22,33 @@ impl Leader {
     pub fn commit_directly(&mut self, shared: &mut Shared, host: &mut Host, work: &Work) {
         host.timelines.close_full_batch(self.timeline);
         let timestamp = shared.clock.tick(host.now);
-        self.apply_work(shared, host, work, timestamp, timestamp);
+        self.apply_work(shared, host, work, timestamp, timestamp, None);
         self.request_paced_commit(shared, host);
         self.ship_released_messages(shared, host, work);
+    }
+
+    /// Releases the locks of a prepared attempt, branch or batch, and applies its work if it has `committed_at`. `amend`
+    /// may change that work first, and return the position of its first message.
+    ///
+    /// The locks are released before the decision is committed. Whatever depends on that is in the same or a later
+    /// entry, and if the entry is lost, the next leader learns the same decision.
+    pub fn release_prepared(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        id: AttemptId,
+        committed_at: Option<Timestamp>,
+        amend: impl FnOnce(&mut Arc<Work>) -> Option<Position>,
+    ) {
+        let holder = self.locks.remove(Owner::Prepared(id)).expect("a prepared attempt holds locks");
+        if let Some(committed_at) = committed_at {
+            let mut work = holder.work.clone();
+            let send_position = amend(&mut work);
+            self.apply_work(shared, host, &work, holder.timestamp, committed_at, send_position);
+        }
+        self.request_commit(shared, host, Urgency::Deferred);
+        self.ship_released_messages(shared, host, &holder.work);
+        self.wake_waiters(shared, host, holder.waiters);
     }
 
     /// `logged_at` is the timestamp at which this timeline first logged the work. The caller requests the commit.
@@ -30,6 +59,7 @@ impl Leader {
         work: &Work,
         logged_at: Timestamp,
         committed_at: Timestamp,
+        send_position: Option<Position>,
     ) {
         shared.clock.observe(host.now, committed_at);
         for (key, row) in work.rows.iter().filter(|(_, row)| row.is_changed()) {
@@ -54,7 +84,12 @@ impl Leader {
             self.open_outcomes(host).write_outcome(write, shared.settings.max_outcome_runs);
         }
         if !work.sends.is_empty() {
-            self.store_sends(shared, host, &work.sends, logged_at);
+            self.store_sends(
+                shared,
+                host,
+                &work.sends,
+                send_position.unwrap_or(Position { timestamp: logged_at, index: 0 }),
+            );
         }
         for turn in &work.turns {
             host.timelines.record_turn(self.timeline, TurnRecord { timestamp: committed_at, ..turn.clone() });

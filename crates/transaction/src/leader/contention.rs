@@ -1,22 +1,29 @@
-//! Notices which rows transactions conflict on. A row is hot while they keep doing so.
+//! Notices which rows transactions conflict on. A row is hot while they keep doing so, and then names a stream.
+//!
+//! That is the timeline's own stream, unless the row is used together with the hot rows of an older one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
-use vatline_model::{Key, KeySpace, Now, Row, RowAddress, TimelineId, admin::transaction::ContendedCell};
+use vatline_commit::stream::Stream;
+use vatline_model::{Key, KeySpace, Now, Row, TimelineId, admin::transaction::ContendedCell};
 
 use crate::{
     Settings,
-    cells::RowWork,
-    wire::{Advice, HotRow},
+    cells::{RowWork, Work},
+    stream::is_preferred,
+    wire::HotRow,
 };
 
 /// Conflicts count towards `hot_conflict_count` if each follows the last within this time.
 const CONFLICT_WINDOW: Duration = Duration::from_millis(100);
 /// A row stops being hot after this time without a conflict.
 const HOT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A row returns to its own timeline's stream after this time without a transaction that needs the other.
+const ATTRACTION_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORTED_TIME: Duration = Duration::from_secs(60);
 const MAX_TRACKED_ROWS: usize = 64;
 const MAX_COPIED_ROW_BYTES: usize = 2048;
@@ -29,25 +36,20 @@ struct RowState {
     is_hot: bool,
     total_count: u64,
     updated_at: Duration,
-    reserving_until: Duration,
-
-    /// See [`Advice::queue`], with its expiry.
-    queue: Option<(RowAddress, Duration)>,
+    /// The stream of another timeline that it has joined, with the time at which it leaves.
+    foreign_stream: Option<(Arc<Stream>, Duration)>,
 }
 
 impl RowState {
     fn is_hot_at(&self, now: Now) -> bool {
         self.is_hot && now.monotonic <= self.updated_at + HOT_TIMEOUT
     }
-    fn get_advice(&self, now: Now) -> Advice {
-        let queue = self.queue.as_ref().filter(|(_, expiry)| now.monotonic < *expiry).map(|(queue, _)| queue.clone());
-        Advice { is_reserving: now.monotonic < self.reserving_until, queue }
-    }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Contention {
     rows: BTreeMap<Key, RowState>,
+    own_stream: Option<Arc<Stream>>,
 }
 
 /// Returns true if `row` uses any of `columns`.
@@ -89,48 +91,65 @@ impl Contention {
         state.is_hot
     }
 
-    /// Records that transactions on `key` met in a queue, which would have been a conflict without it. `lower_queue` is
-    /// that queue if it belongs to a lower row.
-    pub fn record_queueing(&mut self, now: Now, key: &Key, lower_queue: Option<&RowAddress>) {
-        if let Some(state) = self.rows.get_mut(key) {
-            state.total_count += 1;
-            state.updated_at = now.monotonic;
-            if let Some(queue) =
-                lower_queue.filter(|&queue| state.get_advice(now).queue.is_none_or(|current| *queue <= current))
-            {
-                state.queue = Some((queue.clone(), now.monotonic + HOT_TIMEOUT));
-            }
+    /// Records that a branch of `stream` uses `key`, and shares the locks of `columns` with another.
+    pub fn record_branch(
+        &mut self,
+        settings: &Settings,
+        now: Now,
+        key: &Key,
+        columns: Option<Vec<Key>>,
+        stream: &Arc<Stream>,
+        is_joint: bool,
+    ) {
+        let was_hot = self.get_hot_state(now, key).is_some();
+        if !columns.map_or(was_hot, |columns| self.record_conflict(settings, now, key, columns)) {
+            return;
+        }
+        let is_kept = self.get_stream(now, &self.rows[key]).is_some_and(|current| is_preferred(current, stream));
+        if !is_kept && (is_joint || !was_hot) {
+            let state = self.rows.get_mut(key).expect("a hot row is tracked");
+            state.foreign_stream = Some((stream.clone(), now.monotonic + ATTRACTION_TIMEOUT));
         }
     }
 
-    /// Asks members to reserve their other cells for the next second.
-    pub fn require_reservations(&mut self, now: Now, key: &Key) {
-        if let Some(state) = self.rows.get_mut(key) {
-            state.reserving_until = now.monotonic + Duration::from_secs(1);
-        }
+    pub fn set_own_stream(&mut self, stream: Option<&Arc<Stream>>) {
+        self.own_stream = stream.cloned();
     }
 
-    pub fn has_hot_rows(&self, now: Now) -> bool {
-        self.rows.values().any(|state| state.is_hot_at(now))
+    /// Takes all rows out of the stream of a sequencer that has failed.
+    pub fn forget_sequencer(&mut self, sequencer: TimelineId) {
+        self.rows
+            .values_mut()
+            .for_each(|state| _ = state.foreign_stream.take_if(|(stream, _)| stream.sequencer == sequencer));
+    }
+
+    pub fn lacks_stream(&self, now: Now, key: &Key) -> bool {
+        self.get_hot_state(now, key).is_some_and(|state| self.get_stream(now, state).is_none())
+    }
+
+    /// Returns true if a row of `work` belongs to an older stream than `stream`, of another sequencer.
+    pub fn is_attracted_elsewhere(&self, now: Now, work: &Work, stream: &Stream) -> bool {
+        let mut streams = work.rows.iter().filter_map(|(key, row)| self.find_stream(now, key, row));
+        streams.any(|other| other.sequencer != stream.sequencer && is_preferred(other, stream))
     }
 
     /// Returns `None` unless `row` uses hot columns of `key`.
-    pub fn find_hot(&self, now: Now, key: &Key, row: &RowWork) -> Option<Advice> {
-        let state = self.get_hot_state(now, key).filter(|state| touches_columns(row, &state.columns))?;
-        Some(state.get_advice(now))
+    pub fn find_stream(&self, now: Now, key: &Key, row: &RowWork) -> Option<&Arc<Stream>> {
+        self.get_stream(now, self.get_hot_state(now, key).filter(|state| touches_columns(row, &state.columns))?)
     }
 
-    /// Returns `None` unless `key` is hot.
-    pub fn get_advice(&self, now: Now, key: &Key) -> Option<Advice> {
-        self.get_hot_state(now, key).map(|state| state.get_advice(now))
+    fn get_stream<'a>(&'a self, now: Now, state: &'a RowState) -> Option<&'a Arc<Stream>> {
+        let foreign = state.foreign_stream.as_ref().filter(|(_, expiry)| now.monotonic < *expiry);
+        foreign.map(|(stream, _)| stream).or(self.own_stream.as_ref())
     }
 
     pub fn describe_hot_row(&self, now: Now, key: &Key, row: &Row) -> Option<HotRow> {
-        self.get_hot_state(now, key).map(|state| HotRow {
+        let state = self.get_hot_state(now, key)?;
+        Some(HotRow {
             key: key.clone(),
             columns: state.columns.clone(),
             row: (row.get_byte_count() <= MAX_COPIED_ROW_BYTES).then(|| row.clone()),
-            advice: state.get_advice(now),
+            stream: self.get_stream(now, state)?.clone(),
         })
     }
 

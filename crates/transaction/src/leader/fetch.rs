@@ -8,10 +8,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use vatline_commit::AttemptId;
 use vatline_model::{Key, NodeId, Row, Scan, Timestamp};
 
 use super::{
-    Gated, Leader,
+    Gated, Leader, LockRequest,
     history::Change,
     locks::{Holder, Owner, Waiter},
 };
@@ -20,7 +21,7 @@ use crate::{
     cells::{Work, overlay_scan},
     shared::Shared,
     timers::LeaderTimer,
-    wire::{Fetch, FetchMode, FetchResult, Priority, Reply},
+    wire::{Body, Fetch, FetchMode, FetchResult, Priority, Reply, Request, Routed},
 };
 
 /// A reply takes no further row or scan beyond this size.
@@ -44,13 +45,9 @@ impl Leader {
     pub fn handle_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
         match fetch.mode {
             FetchMode::Latest => self.reply_latest(shared, host, origin, &fetch),
-            FetchMode::Reserve { priority, ref footprint, duration_ms, ref attracting_queue, .. } => {
+            FetchMode::Reserve { priority, ref footprint, duration_ms, .. } => {
                 if !self.admit_step(priority, ReservationStep { round: fetch.round, is_release: false }) {
                     return;
-                }
-                for (queue, (key, _)) in attracting_queue.iter().cycle().zip(&footprint.rows) {
-                    let is_lower = (queue.timeline, &queue.key) < (self.timeline, key);
-                    self.contention.record_queueing(host.now, key, is_lower.then_some(queue));
                 }
                 let waiters = self.insert_reservation(
                     shared,
@@ -59,12 +56,12 @@ impl Leader {
                     footprint.clone(),
                     Duration::from_millis(duration_ms.into()),
                 );
-                for conflict in self.locks.iter_conflicts(footprint, priority) {
+                for conflict in self.locks.list_conflicts(LockRequest::new(footprint, priority)) {
                     if let Some((key, columns)) = conflict.row {
-                        self.contention.record_conflict(&shared.settings, host.now, key, columns);
+                        self.record_conflict(shared, host, key, columns);
                     }
                 }
-                self.resume_fetch(shared, host, Waiter { origin, fetch });
+                self.resume_fetch(shared, host, origin, fetch);
                 self.wake_waiters(shared, host, waiters);
             }
             FetchMode::Snapshot { timestamp, first_contact, is_long } => {
@@ -75,28 +72,9 @@ impl Leader {
                     let first_contact = Some((shared.node, shared.clock.tick(host.now)));
                     Arc::make_mut(&mut fetch).mode = FetchMode::Snapshot { timestamp, first_contact, is_long };
                 }
-                self.resume_fetch(shared, host, Waiter { origin, fetch });
+                self.resume_fetch(shared, host, origin, fetch);
             }
         }
-    }
-
-    /// Reserves the rows of `work` that are not hot, for as long as a batch may take, unless that would have to wait.
-    pub fn try_reserve(
-        &mut self,
-        shared: &mut Shared,
-        host: &mut Host,
-        priority: Priority,
-        round: u32,
-        work: Arc<Work>,
-    ) -> bool {
-        let work = self.strip_hot_rows(host, &work).unwrap_or(work);
-        if self.locks.iter_conflicts(&work, priority).next().is_some() {
-            return false;
-        }
-        self.admit_step(priority, ReservationStep { round, is_release: false });
-        let waiters = self.insert_reservation(shared, host, priority, work, shared.settings.recovery_timeout);
-        self.wake_waiters(shared, host, waiters);
-        true
     }
 
     /// Returns the waiters of the reservation that it replaces.
@@ -110,8 +88,7 @@ impl Leader {
     ) -> Vec<Waiter> {
         let previous = self.locks.remove(Owner::Reserved(priority));
         let duration = shared.settings.reservation_timeout + extension;
-        let holder =
-            Holder { work, timestamp: priority.start, time: host.now.monotonic + duration, waiters: Vec::new() };
+        let holder = Holder::new(work, priority.start, host.now.monotonic + duration);
         self.locks.insert(Owner::Reserved(priority), holder);
         self.schedule(shared, host, duration, LeaderTimer::ExpireReservation(priority));
         previous.map(|holder| holder.waiters).unwrap_or_default()
@@ -119,7 +96,7 @@ impl Leader {
 
     /// Returns `work` without its hot rows, or `None` if it has none.
     fn strip_hot_rows(&self, host: &Host, work: &Work) -> Option<Arc<Work>> {
-        let is_hot = |(key, row): &_| self.contention.find_hot(host.now, key, row).is_some();
+        let is_hot = |(key, row): &_| self.contention.find_stream(host.now, key, row).is_some();
         work.rows.iter().any(is_hot).then(|| {
             let rows = work.rows.iter().filter(|row| !is_hot(row)).cloned().collect();
             Arc::new(Work { rows, scans: work.scans.clone(), ..Work::default() })
@@ -142,7 +119,7 @@ impl Leader {
         }
     }
 
-    fn release_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
+    pub(super) fn release_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
         if let Some(holder) = self.locks.remove(Owner::Reserved(priority)) {
             self.wake_waiters(shared, host, holder.waiters);
         }
@@ -155,20 +132,36 @@ impl Leader {
         }
     }
 
-    pub(super) fn wake_waiters(&mut self, shared: &mut Shared, host: &mut Host, mut waiters: Vec<Waiter>) {
-        while let Some(waiter) = waiters.pop() {
-            waiters.extend(self.exclude_hot_rows(host, &waiter.fetch));
-            self.serve_fetch(shared, host, waiter);
+    /// Repeats `request` when the prepared `holder` has released its locks.
+    pub fn wait_for_holder(&mut self, holder: AttemptId, origin: NodeId, request: Request) {
+        let holder = self.locks.get_holder(Owner::Prepared(holder)).expect("a blocker holds locks");
+        holder.waiters.push(Waiter { origin, request });
+    }
+
+    pub(super) fn wake_waiters(&mut self, shared: &mut Shared, host: &mut Host, waiters: Vec<Waiter>) {
+        let mut waiters = std::collections::VecDeque::from(waiters);
+        while let Some(Waiter { origin, request }) = waiters.pop_front() {
+            if let Request::Fetch(fetch) = request {
+                waiters.extend(self.exclude_hot_rows(host, &fetch));
+                self.serve_fetch(shared, host, origin, &fetch);
+            } else {
+                shared.loopback.push_back(Body::Request(Routed {
+                    timeline: self.timeline,
+                    origin,
+                    forward_count: 0,
+                    request,
+                }));
+            }
         }
     }
 
-    fn resume_fetch(&mut self, shared: &mut Shared, host: &mut Host, waiter: Waiter) {
-        self.wake_waiters(shared, host, vec![waiter]);
+    fn resume_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, fetch: Arc<Fetch>) {
+        self.wake_waiters(shared, host, vec![Waiter { origin, request: Request::Fetch(fetch) }]);
     }
 
     /// Removes the hot rows from the reservation of `fetch`, and returns the waiters that this may unblock.
     fn exclude_hot_rows(&mut self, host: &Host, fetch: &Fetch) -> Vec<Waiter> {
-        let FetchMode::Reserve { priority, is_unbatched: false, .. } = fetch.mode else { return Vec::new() };
+        let FetchMode::Reserve { priority, is_alone: false, .. } = fetch.mode else { return Vec::new() };
         let owner = Owner::Reserved(priority);
         let work = self.locks.get_holder(owner).map(|holder| holder.work.clone());
         let Some(work) = work.and_then(|work| self.strip_hot_rows(host, &work)) else { return Vec::new() };
@@ -177,39 +170,42 @@ impl Leader {
         holder.waiters
     }
 
-    fn serve_fetch(&mut self, shared: &mut Shared, host: &mut Host, waiter: Waiter) {
-        let Waiter { origin, ref fetch } = waiter;
+    fn serve_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, fetch: &Arc<Fetch>) {
         let blocker = match fetch.mode {
             FetchMode::Snapshot { timestamp, first_contact: Some(first_contact), .. } => {
                 let horizon = first_contact.1.max(self.election_clock);
-                let blocker = self.find_prepared_writer(fetch, timestamp.max(horizon));
+                let blocker = self.locks.find_prepared_writer(
+                    &fetch.keys,
+                    fetch.scans.iter().map(|scan| &scan.range),
+                    timestamp.max(horizon),
+                );
                 if blocker.is_none() {
                     return self.reply_snapshot(shared, host, origin, fetch, timestamp, first_contact);
                 }
                 blocker
             }
-            FetchMode::Reserve { priority, .. } => {
+            FetchMode::Reserve { priority, ref footprint, .. } => {
                 // If the reservation has expired or was released, its executor repeats the fetch or needs it no more.
                 let Some(holder) = self.locks.get_holder(Owner::Reserved(priority)) else { return };
-                let footprint = holder.work.clone();
-                self.locks.iter_conflicts(&footprint, priority).next().map(|conflict| conflict.owner)
+                let reserved = holder.work.clone();
+                let mut conflicts = self.locks.list_conflicts(LockRequest::new(&reserved, priority));
+                if conflicts.is_empty() && !Arc::ptr_eq(&reserved, footprint) {
+                    // It does not reserve its hot rows, and still waits for what would make their stream refuse it again.
+                    let is_obstacle = |holder: &Holder| {
+                        holder.stream.is_none() || host.now.monotonic > holder.time + shared.settings.recovery_timeout
+                    };
+                    conflicts = self.locks.list_conflicts_with(LockRequest::new(footprint, priority), is_obstacle);
+                }
+                conflicts.first().map(|conflict| conflict.owner)
             }
             _ => None,
         };
         let Some(blocker) = blocker else { return self.reply_latest(shared, host, origin, fetch) };
-        if let Some(acceptors) = self.find_lost_acceptors(shared, blocker) {
+        if let Some(acceptors) = self.find_lost_acceptors(shared, host.now, blocker) {
             return shared.reply(origin, self.create_reply(fetch, FetchResult::InDoubt { acceptors }));
         }
+        let waiter = Waiter { origin, request: Request::Fetch(fetch.clone()) };
         self.locks.get_holder(blocker).expect("a blocker holds locks").waiters.push(waiter);
-    }
-
-    fn find_prepared_writer(&self, fetch: &Fetch, timestamp: Timestamp) -> Option<Owner> {
-        if self.locks.is_empty() {
-            return None;
-        }
-        let row_locks = fetch.keys.iter().flat_map(|key| self.locks.iter_row(key));
-        let mut locks = row_locks.chain(fetch.scans.iter().flat_map(|scan| self.locks.iter_range(&scan.range)));
-        locks.find(|(owner, row)| row.is_changed() && self.locks.is_prepared_by(*owner, timestamp)).map(|lock| lock.0)
     }
 
     fn reply_latest(&self, shared: &mut Shared, host: &mut Host, origin: NodeId, fetch: &Fetch) {

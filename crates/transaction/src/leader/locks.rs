@@ -5,16 +5,22 @@
 //! reservations, and that older transactions ignore. All waiting is thus for something older or already running to its
 //! end, so there is no deadlock, and the oldest transaction always gets its locks. A reservation outlives
 //! the attempts that it protects, so that nothing slips in between an aborted attempt and the next.
+//!
+//! Branches and pending batches of one stream share their locks on application rows. A streamed request may wait for a
+//! prepared holder, if that one is older or waits for no lock itself.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
-use vatline_commit::{AttemptId, PreparedVote};
-use vatline_model::{Key, KeyRange, NodeId, Timestamp};
+use vatline_commit::{
+    AttemptId, PreparedVote,
+    stream::{Stream, StreamId},
+};
+use vatline_model::{Key, KeyRange, KeySpace, NodeId, Timestamp};
 
 use crate::{
     cells::{RowWork, Work},
-    wire::{Fetch, Priority},
+    wire::{Priority, Request},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,11 +38,11 @@ impl Owner {
     }
 }
 
-/// A fetch that is repeated when a holder is released.
+/// A request that is repeated when a holder is released.
 #[derive(Debug)]
 pub(super) struct Waiter {
     pub origin: NodeId,
-    pub fetch: Arc<Fetch>,
+    pub request: Request,
 }
 
 #[derive(Debug)]
@@ -47,6 +53,41 @@ pub(super) struct Holder {
     /// For a prepared attempt, when this leader took its locks. For a reservation, when it expires.
     pub time: Duration,
     pub waiters: Vec<Waiter>,
+    pub stream: Option<StreamLock>,
+}
+
+impl Holder {
+    pub fn new(work: Arc<Work>, timestamp: Timestamp, time: Duration) -> Self {
+        Self { work, timestamp, time, waiters: Vec::new(), stream: None }
+    }
+
+    pub fn get_written_ranges(&self) -> &[KeyRange] {
+        self.stream.as_ref().map_or(&[], |lock| &lock.ranges)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct StreamLock {
+    pub stream: Arc<Stream>,
+    /// That of a branch, which may wait for locks elsewhere. `None` for a batch.
+    pub priority: Option<Priority>,
+    /// Locked for writing, gaps included.
+    pub ranges: Vec<KeyRange>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct LockRequest<'a> {
+    pub work: &'a Work,
+    /// See [`StreamLock::ranges`].
+    pub ranges: &'a [KeyRange],
+    pub priority: Priority,
+    pub stream: Option<StreamId>,
+}
+
+impl<'a> LockRequest<'a> {
+    pub fn new(work: &'a Work, priority: Priority) -> Self {
+        Self { work, ranges: &[], priority, stream: None }
+    }
 }
 
 #[derive(Debug)]
@@ -54,6 +95,14 @@ struct RowLock {
     owner: Owner,
     work: Arc<Work>,
     row_index: usize,
+    stream: Option<StreamId>,
+    is_branch: bool,
+}
+
+impl RowLock {
+    fn get_row(&self) -> &RowWork {
+        &self.work.rows[self.row_index].1
+    }
 }
 
 #[derive(Debug)]
@@ -67,8 +116,8 @@ pub(super) struct Conflict<'a> {
 pub(super) struct Locks {
     holders: BTreeMap<Owner, Holder>,
     rows: BTreeMap<Key, SmallVec<[RowLock; 1]>>,
-    /// The holders that have scanned a range.
-    scanners: Vec<Owner>,
+    /// The holders that have locked a range, each with its stream.
+    range_holders: Vec<(Owner, Option<StreamId>)>,
 }
 
 impl Locks {
@@ -92,16 +141,24 @@ impl Locks {
     }
 
     pub fn insert_prepared(&mut self, vote: &PreparedVote, work: Arc<Work>, now: Duration) {
-        let holder = Holder { work, timestamp: vote.timestamp, time: now, waiters: Vec::new() };
+        let holder = Holder::new(work, vote.timestamp, now);
         self.insert(Owner::Prepared(vote.descriptor.id), holder);
     }
 
     pub fn insert(&mut self, owner: Owner, holder: Holder) {
+        let stream = holder.stream.as_ref().map(|lock| lock.stream.id);
+        let is_branch = holder.stream.as_ref().is_some_and(|lock| lock.priority.is_some());
         for (row_index, (key, _)) in holder.work.rows.iter().enumerate() {
-            self.rows.entry(key.clone()).or_default().push(RowLock { owner, work: holder.work.clone(), row_index });
+            self.rows.entry(key.clone()).or_default().push(RowLock {
+                owner,
+                work: holder.work.clone(),
+                row_index,
+                stream,
+                is_branch,
+            });
         }
-        if !holder.work.scans.is_empty() {
-            self.scanners.push(owner);
+        if !(holder.work.scans.is_empty() && holder.get_written_ranges().is_empty()) {
+            self.range_holders.push((owner, stream));
         }
         assert!(self.holders.insert(owner, holder).is_none(), "owner={owner:?} already holds locks");
     }
@@ -119,45 +176,120 @@ impl Locks {
                 self.rows.remove(key);
             }
         }
-        self.scanners.retain(|&scanner| scanner != owner);
+        self.range_holders.retain(|&(other, _)| other != owner);
         Some(holder)
     }
 
     /// Iterates over the locks on `key`.
     pub fn iter_row(&self, key: &Key) -> impl Iterator<Item = (Owner, &RowWork)> {
-        self.rows.get(key).into_iter().flatten().map(|lock| (lock.owner, &lock.work.rows[lock.row_index].1))
+        self.rows.get(key).into_iter().flatten().map(|lock| (lock.owner, lock.get_row()))
     }
 
-    /// Iterates over the locks on the keys in `range`.
-    pub fn iter_range(&self, range: &KeyRange) -> impl Iterator<Item = (Owner, &RowWork)> {
-        let locks = self.rows.range(range.start.clone()..).take_while(|(key, _)| **key < range.end);
-        locks.flat_map(|(_, locks)| locks).map(|lock| (lock.owner, &lock.work.rows[lock.row_index].1))
+    /// Iterates over the locks of `stream` on `key`, oldest first.
+    pub fn iter_stream_row<'a>(
+        &'a self,
+        stream: StreamId,
+        key: &Key,
+    ) -> impl DoubleEndedIterator<Item = &'a RowWork> + use<'a> {
+        self.rows.get(key).into_iter().flatten().filter(move |lock| lock.stream == Some(stream)).map(RowLock::get_row)
     }
 
-    /// Returns true if `owner` is a prepared attempt that could commit at or below `timestamp`.
-    pub fn is_prepared_by(&self, owner: Owner, timestamp: Timestamp) -> bool {
-        matches!(owner, Owner::Prepared(_)) && self.holders[&owner].timestamp <= timestamp
+    /// Iterates over the prepared locks on `key`, apart from the pending batches of `stream`.
+    pub fn iter_unordered_row(&self, key: &Key, stream: Option<StreamId>) -> impl Iterator<Item = &RowWork> {
+        let prepared = self.rows.get(key).into_iter().flatten().filter(|lock| matches!(lock.owner, Owner::Prepared(_)));
+        prepared.filter(move |lock| stream.is_none() || lock.stream != stream || lock.is_branch).map(RowLock::get_row)
     }
 
-    /// Iterates over one conflict for each row or range of `work` that a transaction of `priority` cannot lock.
-    pub fn iter_conflicts<'a>(&'a self, work: &'a Work, priority: Priority) -> impl Iterator<Item = Conflict<'a>> {
-        let row_conflicts = work.rows.iter().filter_map(move |(key, row)| {
-            let blockers = self.iter_row(key).filter(|(owner, _)| owner.blocks(priority));
+    pub fn iter_keys(&self, range: &KeyRange) -> impl Iterator<Item = &Key> {
+        self.rows.range(range.start.clone()..).map(|(key, _)| key).take_while(|key| **key < range.end)
+    }
+
+    fn iter_range(&self, range: &KeyRange) -> impl Iterator<Item = &RowLock> {
+        self.iter_keys(range).flat_map(|key| &self.rows[key])
+    }
+
+    /// Returns a prepared holder that could change any of `keys` or `ranges` at or below `timestamp`.
+    pub fn find_prepared_writer<'a>(
+        &self,
+        keys: &[Key],
+        ranges: impl Iterator<Item = &'a KeyRange> + Clone,
+        timestamp: Timestamp,
+    ) -> Option<Owner> {
+        let is_early =
+            |owner: &Owner| matches!(owner, Owner::Prepared(_)) && self.holders[owner].timestamp <= timestamp;
+        // The latest is usually decided last, so that a waiter is woken once.
+        let row_locks = keys.iter().filter_map(|key| self.rows.get(key)).flat_map(|locks| locks.iter().rev());
+        let locks = row_locks.chain(ranges.clone().flat_map(|range| self.iter_range(range)));
+        // An amendment can turn any exclusive lock of a branch into a write.
+        let writers =
+            locks.filter(|lock| lock.get_row().is_changed() || (lock.is_branch && lock.get_row().is_written()));
+        let is_read = |written: &KeyRange| {
+            keys.iter().any(|key| written.contains(key)) || ranges.clone().any(|range| overlaps(range, written))
+        };
+        let range_writers = self
+            .range_holders
+            .iter()
+            .map(|&(owner, _)| owner)
+            .filter(|owner| self.holders[owner].get_written_ranges().iter().any(is_read));
+        writers.map(|lock| lock.owner).chain(range_writers).find(is_early)
+    }
+
+    /// Returns one conflict for each row or range that `request` cannot lock.
+    pub fn list_conflicts<'a>(&self, request: LockRequest<'a>) -> Vec<Conflict<'a>> {
+        self.list_conflicts_with(request, |_| true)
+    }
+
+    /// Like [`Self::list_conflicts`], among the holders that `is_relevant` selects.
+    pub fn list_conflicts_with<'a>(
+        &self,
+        request: LockRequest<'a>,
+        is_relevant: impl Fn(&Holder) -> bool,
+    ) -> Vec<Conflict<'a>> {
+        let LockRequest { work, ranges, priority, stream } = request;
+        let is_shared = |other: Option<StreamId>| stream.is_some() && other == stream;
+        let is_blocker = |owner: Owner| owner.blocks(priority) && is_relevant(&self.holders[&owner]);
+        let range_holders: SmallVec<[Owner; 4]> = self
+            .range_holders
+            .iter()
+            .filter(|&&(owner, other)| !is_shared(other) && is_blocker(owner))
+            .map(|&(owner, _)| owner)
+            .collect();
+        let find_range_holder = |is_written: bool, is_affected: &dyn Fn(&KeyRange) -> bool| {
+            range_holders.iter().copied().find(|owner| {
+                let holder = &self.holders[owner];
+                holder.get_written_ranges().iter().any(is_affected)
+                    || (is_written && holder.work.scans.iter().any(|scan| is_affected(&scan.range)))
+            })
+        };
+        let row_conflicts = work.rows.iter().filter_map(|(key, row)| {
+            let conflicts = self.rows.get(key).into_iter().flatten().filter_map(|lock| {
+                let columns = if is_shared(lock.stream) && key[0] >= KeySpace::Object as u8 {
+                    lock.is_branch.then(|| row.find_escrow_conflict(lock.get_row()))?
+                } else {
+                    row.find_conflict(lock.get_row())
+                }?;
+                is_blocker(lock.owner).then_some((lock.owner, columns))
+            });
             // The youngest blocker is chosen, so that waiters form a chain and a release wakes few of them.
-            let conflicts = blockers.filter_map(|(owner, other)| Some((owner, row.find_conflict(other)?)));
-            let (owner, columns) = conflicts.max_by_key(|(owner, _)| *owner).or_else(|| {
-                let covers_key =
-                    |owner: &Owner| self.holders[owner].work.scans.iter().any(|scan| scan.range.contains(key));
-                let mut scanners = self.scanners.iter().copied().filter(|owner| owner.blocks(priority));
-                Some((scanners.find(|owner| row.is_written() && covers_key(owner))?, Vec::new()))
-            })?;
+            let (owner, columns) = conflicts
+                .max_by_key(|(owner, _)| *owner)
+                .or_else(|| Some((find_range_holder(row.is_written(), &|range| range.contains(key))?, Vec::new())))?;
             Some(Conflict { owner, row: Some((key, columns)) })
         });
-        let range_conflicts = work.scans.iter().filter_map(move |scan| {
-            let (owner, _) =
-                self.iter_range(&scan.range).find(|(owner, row)| owner.blocks(priority) && row.is_written())?;
+        let requested =
+            work.scans.iter().map(|scan| (&scan.range, false)).chain(ranges.iter().map(|range| (range, true)));
+        let range_conflicts = requested.filter_map(|(range, is_written)| {
+            let mut locks = self.iter_range(range).filter(|lock| !is_shared(lock.stream));
+            let lock = locks.find(|lock| (is_written || lock.get_row().is_written()) && is_blocker(lock.owner));
+            let owner = lock
+                .map(|lock| lock.owner)
+                .or_else(|| find_range_holder(is_written, &|other| overlaps(range, other)))?;
             Some(Conflict { owner, row: None })
         });
-        row_conflicts.chain(range_conflicts)
+        row_conflicts.chain(range_conflicts).collect()
     }
+}
+
+fn overlaps(first: &KeyRange, second: &KeyRange) -> bool {
+    first.start < second.end && second.start < first.end
 }

@@ -6,17 +6,20 @@
 //! - Work is checked against the locks and applied in one step.
 
 mod apply;
+mod branches;
 mod contention;
 mod dead_letters;
 mod fetch;
 mod history;
 mod inbox;
+mod linked_amendment;
 mod locks;
 mod outbox;
 mod pacing;
 mod participant;
 mod prefetch;
 mod purge;
+mod ranges;
 mod validate;
 
 use std::{
@@ -27,8 +30,13 @@ use std::{
 pub(crate) use contention::touches_columns;
 pub(crate) use dead_letters::StoredDeadLetter;
 pub(crate) use fetch::MAX_SCAN_BYTES;
-pub(crate) use validate::Freshness;
-use vatline_commit::{AttemptId, Role, Site};
+pub(crate) use locks::LockRequest;
+use rustc_hash::FxHashMap;
+pub(crate) use validate::{Freshness, Obstacle};
+use vatline_commit::{
+    AttemptId, Gate, Site,
+    stream::{Envelope, Participant, SequencerMessage},
+};
 use vatline_model::{
     BatchNumber, Epoch, Key, KeyRange, KeySpace, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
     client::ResponseBody,
@@ -37,20 +45,22 @@ use vatline_model::{
 use self::{contention::Contention, history::History, inbox::Inbox, locks::Locks, outbox::Channel};
 use crate::{
     Host, Requester,
-    codec::decode_row,
-    gathering::Votes,
+    codec::{decode_row, get_attempt_tag},
     outcomes::Outcomes,
     shared::Shared,
     timers::{LeaderTimer, Timer},
-    wire::{Body, Priority, Reply, Request},
+    wire::{Body, Priority, Reply, Request, SequencerRequest},
 };
+
+/// The timelines that this node serves.
+pub(crate) type Leaders = FxHashMap<TimelineId, Box<Leader>>;
 
 /// An answer that leaves when a batch is committed.
 #[derive(Debug)]
 pub(crate) enum Gated {
     Respond(Requester, ResponseBody),
     Reply(NodeId, Reply),
-    Gather(Box<Votes>),
+    Body(NodeId, Body),
     Send { timeline: TimelineId, request: Request, is_deferrable: bool },
 }
 
@@ -67,6 +77,7 @@ pub(crate) struct Leader {
     /// No entry of an earlier epoch has a higher timestamp.
     election_clock: Timestamp,
     site: Site,
+    branches: Participant,
     locks: Locks,
     /// For the prepared attempts that are being recovered, when the next ballot starts.
     recovery_deadlines: BTreeMap<AttemptId, Duration>,
@@ -94,7 +105,14 @@ impl Leader {
         let range = KeyRange { start: Key::new(KeySpace::Prepared), end: Key::new(KeySpace::Timer) };
         let rows = host.timelines.scan_rows(timeline, &Scan::forward(range, u32::MAX));
         let select = |space| rows.iter().filter(move |(key, _)| key.is_in(space)).map(|(_, row): &(Key, Row)| row);
-        let prepared: Vec<participant::PreparedRecord> = select(KeySpace::Prepared).filter_map(decode_row).collect();
+        let select_prepared = |tag| {
+            rows.iter()
+                .filter(move |(key, _)| key.is_in(KeySpace::Prepared) && get_attempt_tag(key) == tag)
+                .map(|(_, row)| row)
+        };
+        let prepared: Vec<participant::PreparedRecord> = select_prepared(None).filter_map(decode_row).collect();
+        let branches: Vec<branches::BranchRecord> =
+            select_prepared(Some(branches::BRANCH_TAG)).filter_map(decode_row).collect();
         let accepted: Vec<vatline_commit::AcceptorRecord> = select(KeySpace::Acceptor).filter_map(decode_row).collect();
         let votes = prepared.iter().map(|record| record.vote.clone());
         let mut leader = Self {
@@ -102,6 +120,7 @@ impl Leader {
             epoch,
             election_clock: clock,
             site: Site::new(timeline, epoch, clock, votes, accepted.iter().cloned()),
+            branches: Participant::new(timeline, clock, branches.iter().map(|record| record.vote.clone())),
             locks: Locks::default(),
             recovery_deadlines: BTreeMap::new(),
             reservation_steps: BTreeMap::new(),
@@ -119,10 +138,12 @@ impl Leader {
         for record in prepared {
             let attempt = record.vote.descriptor.id;
             leader.locks.insert_prepared(&record.vote, record.work, host.now.monotonic);
-            // Recovering a member before its batch is accepted would abort the whole batch.
-            let is_member = matches!(record.vote.descriptor.role, Role::Member { .. });
-            let delay = if is_member { shared.settings.probe_delay * 2 } else { Duration::ZERO };
-            leader.schedule(shared, host, delay, LeaderTimer::Recover(attempt));
+            leader.schedule(shared, host, Duration::ZERO, LeaderTimer::Recover(attempt));
+        }
+        for record in branches {
+            let attempt = record.vote.attempt;
+            leader.lock_branch(host, record, attempt);
+            leader.schedule(shared, host, Duration::ZERO, LeaderTimer::InquireBranch { attempt, is_repeated: true });
         }
         for record in accepted {
             leader.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(record.descriptor.id));
@@ -157,12 +178,9 @@ impl Leader {
 
     pub fn handle_commit(&mut self, shared: &mut Shared, host: &mut Host, batch: BatchNumber) {
         self.committed_batch = Some(batch);
-        if let Some(time) = self.pacing.take_commit_time(batch, host.now.monotonic) {
-            shared.aggregation.record_commit_time(self.timeline, time);
-        }
         self.release_held_batch(shared, host);
         while let Some((_, gated)) = self.gated.pop_front_if(|(required, _)| *required <= batch) {
-            release(shared, host, gated);
+            gated.release(shared, host);
         }
         if self.gated.is_empty() {
             // Thousands of timelines are idle at any time, and a queue's capacity would stay with each.
@@ -177,6 +195,9 @@ impl Leader {
             LeaderTimer::ExpireReservation(priority) => self.expire_reservation(shared, host, priority),
             LeaderTimer::Reship(destination) => self.reship_messages(shared, host, destination),
             LeaderTimer::FireTimers(due_ms) => self.fire_timers(shared, host, due_ms),
+            LeaderTimer::InquireBranch { attempt, is_repeated } => {
+                self.inquire_branch(shared, host, attempt, is_repeated)
+            }
             LeaderTimer::ReleaseBatch => self.release_held_batch(shared, host),
             LeaderTimer::Purge => self.purge_rows(shared, host),
             LeaderTimer::TrimHistory => self.trim_history(shared, host),
@@ -188,7 +209,7 @@ impl Leader {
         let batch = host.timelines.request_commit(self.timeline, clock, urgency);
         self.latest_request = Some(CommitRequest { batch, clock });
         if urgency == Urgency::Immediate {
-            self.pacing.record_immediate_request(batch, host.now.monotonic);
+            (self.pacing.immediate_batch, self.pacing.immediate_at) = (Some(batch), host.now.monotonic);
         }
         batch
     }
@@ -197,6 +218,13 @@ impl Leader {
     pub fn after_commit(&mut self, shared: &mut Shared, host: &mut Host, urgency: Urgency, gated: Gated) {
         let batch = self.request_commit(shared, host, urgency);
         self.gated.push_back((batch, gated));
+    }
+
+    pub fn send_envelope(&mut self, shared: &mut Shared, host: &mut Host, envelope: Envelope, gate: Gate) {
+        match gate {
+            Gate::Commit => self.after_paced_commit(shared, host, envelope.into()),
+            _ => self.pass_gate(shared, host, gate, envelope.into()),
+        }
     }
 
     fn after_paced_commit(&mut self, shared: &mut Shared, host: &mut Host, gated: Gated) {
@@ -217,7 +245,7 @@ impl Leader {
     /// Like [`Self::after_commit`], but any entry whose clock is above `clock` will do, also a committed one.
     fn after_clock_commit(&mut self, shared: &mut Shared, host: &mut Host, clock: Timestamp, gated: Gated) {
         match self.latest_request.filter(|request| request.clock > clock) {
-            Some(request) if Some(request.batch) <= self.committed_batch => release(shared, host, gated),
+            Some(request) if Some(request.batch) <= self.committed_batch => gated.release(shared, host),
             Some(request) if Some(request.batch) == self.pacing.immediate_batch => {
                 self.gated.push_back((request.batch, gated))
             }
@@ -234,13 +262,33 @@ impl Leader {
     }
 }
 
-fn release(shared: &mut Shared, host: &mut Host, gated: Gated) {
-    match gated {
-        Gated::Respond(requester, body) => shared.respond(requester, body),
-        Gated::Gather(votes) => shared.send(votes.group.gatherer, Body::Gather(votes), false),
-        Gated::Reply(node, reply) => shared.reply(node, reply),
-        Gated::Send { timeline, request, is_deferrable } => {
-            shared.send_request(host, timeline, request, is_deferrable);
+impl Gated {
+    pub fn release(self, shared: &mut Shared, host: &mut Host) {
+        match self {
+            Self::Respond(requester, body) => shared.respond(requester, body),
+            Self::Reply(node, reply) => shared.reply(node, reply),
+            Self::Body(node, body) => shared.send(node, body, false),
+            Self::Send { timeline, request, is_deferrable } => {
+                _ = shared.send_request(host, timeline, request, is_deferrable)
+            }
         }
+    }
+}
+
+impl From<Envelope> for Gated {
+    fn from(envelope: Envelope) -> Self {
+        let is_deferrable = matches!(envelope, Envelope::Sequencer(_, SequencerMessage::Applied { .. }));
+        let (timeline, request) = match envelope {
+            Envelope::Learner(attempt, message) => {
+                return Self::Reply(attempt.executor, Reply::Learner { attempt, message });
+            }
+            Envelope::Mirror(node, message) => return Self::Body(node, Body::Mirror(message)),
+            Envelope::Participant(timeline, message) => (timeline, Request::Branch(message)),
+            Envelope::Sequencer(timeline, message) => {
+                (timeline, Request::Sequencer(SequencerRequest::Protocol(message)))
+            }
+            Envelope::Witness(message) => (TimelineId::DIRECTORY, Request::Witness(message)),
+        };
+        Self::Send { timeline, request, is_deferrable }
     }
 }

@@ -79,15 +79,9 @@ impl Leader {
         }
     }
 
-    pub(super) fn store_sends(
-        &mut self,
-        shared: &mut Shared,
-        host: &mut Host,
-        sends: &[Sending],
-        timestamp: Timestamp,
-    ) {
+    pub(super) fn store_sends(&mut self, shared: &mut Shared, host: &mut Host, sends: &[Sending], first: Position) {
         for (index, Sending { message, due_ms, .. }) in sends.iter().enumerate() {
-            let position = Position { timestamp, index: index as u32 };
+            let position = Position { index: first.index + index as u32, ..first };
             if let Some(due_ms) = *due_ms {
                 let key = append_position(Key::new(KeySpace::Timer).with_suffix(&due_ms.to_be_bytes()), position);
                 host.timelines.insert_row(self.timeline, key, encode_row(&(due_ms, message)));

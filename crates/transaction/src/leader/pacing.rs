@@ -1,10 +1,9 @@
 //! Limits a busy timeline to one entry in flight for its own turns.
 //!
 //! Proposing at once gives the lowest latency, and costs four frames for each turn. When turns keep arriving before the
-//! last entry has committed, the next entry instead waits for that commit and takes all of them. Votes never wait.
+//! last entry has committed, the next entry instead waits for that commit and takes all of them. Ordinary votes never wait.
 //!
-//! A timeline with aggregators has no frames to spare, so its own turns also keep a minimum distance between entries.
-//! Most then share the entry of a vote.
+//! A [hub](crate::relay) has no frames to spare, so it also keeps a minimum distance between entries.
 
 use std::time::Duration;
 
@@ -15,41 +14,27 @@ use crate::{Host, shared::Shared, timers::LeaderTimer};
 
 const PACING_SCORE: u8 = 4;
 const MAX_SCORE: u8 = 8;
-/// The distance between the entries of a timeline with aggregators, as a fraction of its forwarding interval.
-const BUSY_ENTRY_FRACTION: f64 = 0.7;
+/// An entry with a batch costs five packets in each direction.
+const PACKET_INTERVALS_PER_ENTRY: u32 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Pacing {
     /// The last batch that was to be proposed at once.
     pub immediate_batch: Option<BatchNumber>,
     /// When it was requested.
-    immediate_at: Duration,
-    /// The entry whose commit is being timed, and when it was requested.
-    timed_batch: Option<(BatchNumber, Duration)>,
+    pub immediate_at: Duration,
     /// Rises with each entry that is requested while another is in flight, and falls with each that is not.
     overlap_score: u8,
     /// The batch that is proposed when `immediate_batch` has committed.
     held_batch: Option<BatchNumber>,
 }
 
-impl Pacing {
-    pub fn record_immediate_request(&mut self, batch: BatchNumber, now: Duration) {
-        (self.immediate_batch, self.immediate_at) = (Some(batch), now);
-        self.timed_batch.get_or_insert((batch, now));
-    }
-
-    /// Returns the time that the timed entry took, if `committed` includes it.
-    pub fn take_commit_time(&mut self, committed: BatchNumber, now: Duration) -> Option<Duration> {
-        self.timed_batch.take_if(|(batch, _)| *batch <= committed).map(|(_, requested_at)| now - requested_at)
-    }
-}
-
 impl Leader {
     /// Like a request with [`Urgency::Immediate`], which on a busy timeline waits for the entry in flight.
-    pub(super) fn request_paced_commit(&mut self, shared: &mut Shared, host: &mut Host) -> BatchNumber {
+    pub fn request_paced_commit(&mut self, shared: &mut Shared, host: &mut Host) -> BatchNumber {
         if let Some(delay) = self.get_remaining_interval(shared, host) {
             let batch = self.request_commit(shared, host, Urgency::Deferred);
-            if self.pacing.held_batch.replace(batch) != Some(batch) {
+            if self.pacing.immediate_batch != Some(batch) && self.pacing.held_batch.replace(batch) != Some(batch) {
                 self.schedule(shared, host, delay, LeaderTimer::ReleaseBatch);
             }
             return batch;
@@ -71,8 +56,8 @@ impl Leader {
     }
 
     fn get_remaining_interval(&self, shared: &Shared, host: &Host) -> Option<Duration> {
-        let interval = shared.aggregation.get_announcement(host, self.timeline)?.forwarding_interval;
-        (self.pacing.immediate_at + interval.mul_f64(BUSY_ENTRY_FRACTION)).checked_sub(host.now.monotonic)
+        let interval = shared.relays.get_packet_interval()? * PACKET_INTERVALS_PER_ENTRY;
+        (self.pacing.immediate_at + interval).checked_sub(host.now.monotonic)
     }
 
     pub(super) fn release_held_batch(&mut self, shared: &mut Shared, host: &mut Host) {

@@ -3,8 +3,8 @@
 use vatline_commit::CommitMessage;
 use vatline_model::{Key, KeySpace, RowAddress, prefetch::prefetch_queue_ends};
 
-use super::{Leader, locks::Owner, participant::get_attempt_key};
-use crate::{cells::Work, prefetch::RowList, wire::Request};
+use super::{Leader, locks::Owner};
+use crate::{cells::Work, codec::get_attempt_key, prefetch::RowList, wire::Request};
 
 /// A larger request is not dominated by its first misses.
 const MAX_ROWS_PER_REQUEST: usize = 8;

@@ -1,14 +1,29 @@
 //! Decides whether work can take effect now: its locks are free, its reads still hold, and its bounds are safe.
 
-use vatline_model::{Key, Scan, decode_counter};
+use vatline_commit::{AttemptId, stream::StreamId};
+use vatline_model::{Key, Row, Scan, Timelines, decode_counter};
 
-use super::{Leader, locks::Owner};
+use super::{Leader, LockRequest, locks::Owner};
 use crate::{
     Host,
     cells::{Addition, Digest, RowWork, Work, Write},
     shared::Shared,
-    wire::{Priority, Refusal},
+    wire::{Priority, Refusal, Request, SequencerRequest},
 };
+
+/// Why streamed work cannot go ahead.
+#[derive(Debug)]
+pub(crate) enum Obstacle {
+    /// It may wait for this prepared holder.
+    Holder(AttemptId),
+    Refusal(Refusal),
+}
+
+impl From<Refusal> for Obstacle {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refusal(refusal)
+    }
+}
 
 /// Whether the reads of some work can be out of date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,14 +34,7 @@ pub(crate) enum Freshness {
 }
 
 impl Leader {
-    pub fn check_work(
-        &mut self,
-        shared: &Shared,
-        host: &mut Host,
-        work: &Work,
-        priority: Priority,
-        freshness: Freshness,
-    ) -> Result<(), Refusal> {
+    fn check_outputs(&self, shared: &Shared, host: &Host, work: &Work) -> Result<(), Refusal> {
         let refusable = work.sends.iter().filter(|sending| sending.is_from_call);
         let mut destinations = refusable.map(|sending| sending.message.target.timeline);
         if let Some(destination) = destinations.find(|&destination| self.is_outbox_full(shared, host, destination)) {
@@ -40,12 +48,101 @@ impl Leader {
         {
             return Err(Refusal::ClassRetired);
         }
+        Ok(())
+    }
+
+    /// Like [`Self::check_work`], for an attempt outside a stream. It may lock a hot row only under a reservation.
+    pub fn check_attempt(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        work: &Work,
+        priority: Priority,
+        freshness: Freshness,
+    ) -> Result<(), Refusal> {
+        self.check_work(shared, host, work, priority, freshness)?;
+        let is_reserved =
+            |key| self.locks.get_work(Owner::Reserved(priority)).is_some_and(|work| work.get_row(key).is_some());
+        match work
+            .rows
+            .iter()
+            .find(|(key, row)| self.contention.find_stream(host.now, key, row).is_some() && !is_reserved(key))
+        {
+            Some((key, _)) => Err(Refusal::Conflict(vec![(key.clone(), true)])),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks a branch, or the sequencer's own part of a transaction. Their reads need no validation. `read_row` returns
+    /// the row to which the work will apply.
+    pub fn check_streamed_work(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        request: LockRequest,
+        mut read_row: impl FnMut(&Self, &mut dyn Timelines, &Key) -> Row,
+    ) -> Result<(), Obstacle> {
+        self.check_outputs(shared, host, request.work)?;
+        let mut blocker = None;
+        for conflict in self.locks.list_conflicts(request) {
+            conflict.row.into_iter().for_each(|(key, columns)| _ = self.record_conflict(shared, host, key, columns));
+            blocker = blocker.max(Some(conflict.owner));
+        }
+        if let Some(owner) = blocker {
+            let holder = self.locks.get_holder(owner).expect("a blocker holds locks");
+            let is_older = holder.stream.as_ref().and_then(|lock| lock.priority) < Some(request.priority);
+            let is_overdue = host.now.monotonic > holder.time + shared.settings.recovery_timeout;
+            return Err(match owner {
+                Owner::Prepared(holder) if is_older && !is_overdue => Obstacle::Holder(holder),
+                _ => Refusal::Conflict(Vec::new()).into(),
+            });
+        }
+        if request.work.outcomes.iter().any(|write| self.open_outcomes(host).find_outcome(&write.id).is_some()) {
+            return Err(Refusal::Conflict(Vec::new()).into());
+        }
+        for (key, row) in
+            request.work.rows.iter().filter(|(_, row)| row.cells.iter().any(|cell| cell.write.is_bounded()))
+        {
+            let current = read_row(self, host.timelines, key);
+            let has_escrow = |(column, addition)| self.has_escrow(key, column, addition, &current, request.stream);
+            if !row.iter_additions().all(has_escrow) {
+                return Err(Refusal::Conflict(vec![(key.clone(), false)]).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns true if the row is now hot, and has a stream.
+    pub(super) fn record_conflict(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        key: &Key,
+        columns: Vec<Key>,
+    ) -> bool {
+        let is_hot = self.contention.record_conflict(&shared.settings, host.now, key, columns);
+        if is_hot && self.contention.lacks_stream(host.now, key) {
+            shared.send_request(host, self.timeline, Request::Sequencer(SequencerRequest::Open), false);
+            return false;
+        }
+        is_hot
+    }
+
+    pub fn check_work(
+        &mut self,
+        shared: &mut Shared,
+        host: &mut Host,
+        work: &Work,
+        priority: Priority,
+        freshness: Freshness,
+    ) -> Result<(), Refusal> {
+        self.check_outputs(shared, host, work)?;
         if freshness == Freshness::Current && self.locks.is_empty() {
             return Ok(());
         }
         let mut is_range_refused = false;
         let mut refused_rows: Vec<(Key, Vec<Key>)> = Vec::new();
-        for conflict in self.locks.iter_conflicts(work, priority) {
+        for conflict in self.locks.list_conflicts(LockRequest::new(work, priority)) {
             match conflict.row {
                 Some((key, columns)) => refused_rows.push((key.clone(), columns)),
                 None => is_range_refused = true,
@@ -73,7 +170,7 @@ impl Leader {
         refused_rows.sort_by(|left, right| left.0.cmp(&right.0));
         refused_rows.dedup_by(|next, previous| next.0 == previous.0);
         let record = |(key, columns): (Key, Vec<Key>)| {
-            let is_hot = self.contention.record_conflict(&shared.settings, host.now, &key, columns);
+            let is_hot = self.record_conflict(shared, host, &key, columns);
             (key, is_hot)
         };
         Err(Refusal::Conflict(refused_rows.into_iter().map(record).collect()))
@@ -102,19 +199,26 @@ impl Leader {
             let cells = row.cells.iter().filter(|cell| cell.is_self_conflicting());
             return Some(cells.map(|cell| cell.column.clone()).collect());
         }
-        let is_unsafe = |(column, addition): &(&Key, &Addition)| {
-            !self.has_escrow(key, column, addition, decode_counter(current.get_column(column)))
-        };
+        let is_unsafe =
+            |(column, addition): &(&Key, &Addition)| !self.has_escrow(key, column, addition, &current, None);
         bounded.find(is_unsafe).map(|(column, _)| vec![column.clone()])
     }
 
     /// Returns true if `addition` stays within its bounds, whichever prepared additions commit and in whatever order.
-    /// Each of those is counted at its extreme, which also keeps it within its own bounds.
-    fn has_escrow(&self, key: &Key, column: &Key, addition: &Addition, value: i64) -> bool {
+    /// Each of those is counted at its extreme, which also keeps it within its own bounds. `current` already includes the
+    /// pending batches of `stream`.
+    fn has_escrow(
+        &self,
+        key: &Key,
+        column: &Key,
+        addition: &Addition,
+        current: &Row,
+        stream: Option<StreamId>,
+    ) -> bool {
+        let value = decode_counter(current.get_column(column));
         let (mut lowest, mut highest) = (value, value);
-        for (owner, row) in self.locks.iter_row(key) {
-            if let (Owner::Prepared(_), Some(Write::Add(other))) = (owner, row.get_cell(column).map(|cell| &cell.write))
-            {
+        for row in self.locks.iter_unordered_row(key, stream) {
+            if let Some(Write::Add(other)) = row.get_cell(column).map(|cell| &cell.write) {
                 lowest = lowest.saturating_add(other.lowest);
                 highest = highest.saturating_add(other.highest);
             }

@@ -71,7 +71,7 @@ pub(crate) struct Outcome {
     pub request: Option<Digest>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OutcomeWrite {
     pub id: OutcomeId,
     pub outcome: Outcome,

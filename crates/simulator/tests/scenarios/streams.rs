@@ -1,4 +1,4 @@
-//! Linked members: transactions that prepare their other timelines before they join the queue of a hot cell.
+//! Streams: transactions that prepare their other timelines before the hot timeline sequences them.
 //!
 //! A purchase appends to the hot register, and to one in its root and one in a payee's timeline. Both of those store its
 //! record, which has the hot register's length, so all but the first purchase of a burst commit with two amendments.
@@ -7,11 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{
     ErrorCode, NodeId, TimelineId,
-    admin::{
-        AdminRequest,
-        directory::DirectoryRequest,
-        transaction::{PreparedAttempt, TransactionRequest},
-    },
+    admin::{AdminRequest, directory::DirectoryRequest},
     client::ResponseBody,
 };
 use vatline_simulator::{
@@ -31,7 +27,7 @@ const NODE_COUNT: u32 = 18;
 pub const HOT: TimelineId = A;
 /// The timelines that follow `HOT`. Each is the root of some purchases and the payee of others.
 pub const BUYER_COUNT: u8 = 6;
-/// Enough for the hot leader to announce itself.
+/// Enough for the hot leader to open a stream.
 const WARM_UP_COUNT: u8 = 5 * BUYER_COUNT;
 pub const CALL_INTERVAL: Duration = Duration::from_millis(2);
 const BURST_SIZE: u8 = BUYER_COUNT;
@@ -44,15 +40,14 @@ const MAX_OUTAGE: Duration = Duration::from_secs(2);
 enum Victim {
     Root,
     Payee,
-    Linker,
-    Acceptor(usize),
+    Sequencer,
+    Witness,
 }
 
-const VICTIMS: [Victim; 5] = [Victim::Root, Victim::Payee, Victim::Linker, Victim::Acceptor(0), Victim::Acceptor(1)];
+const VICTIMS: [Victim; 4] = [Victim::Root, Victim::Payee, Victim::Sequencer, Victim::Witness];
 
 /// What a run without faults shows. Every other run of the seed is the same until its fault.
 pub struct ReferenceRun {
-    pub acceptors: Vec<TimelineId>,
     /// From the submission of a burst until no attempt is prepared.
     duration_ms: u32,
 }
@@ -84,18 +79,17 @@ fn submit_burst(simulation: &mut Simulation, get_extra_steps: impl Fn(u8) -> Vec
     (0..BURST_SIZE).map(|index| submit_purchase(simulation, index, Duration::ZERO, get_extra_steps(index))).collect()
 }
 
-pub fn count_linked_members(simulation: &Simulation) -> u64 {
-    sum_reports(simulation, None, |report| report.linked_members_total)
+pub fn count_streamed_commits(simulation: &Simulation) -> u64 {
+    sum_reports(simulation, None, |report| report.batch_members_total)
 }
 
 pub fn count_prepared(simulation: &Simulation) -> u64 {
     sum_reports(simulation, None, |report| report.prepared_count)
 }
 
-/// Returns a cluster without running transactions, in which every buyer's leader links its next purchase.
-pub fn start_linking_cluster(seed: u64) -> Result<Simulation, Violation> {
-    let mut options = ClusterOptions::new(NODE_COUNT);
-    options.settings.transaction.min_aggregation_nodes = 1;
+/// Returns a cluster without running transactions, in which every buyer's leader streams its next purchase.
+pub fn start_streaming_cluster(seed: u64) -> Result<Simulation, Violation> {
+    let options = ClusterOptions::new(NODE_COUNT);
     let mut simulation = Simulation::new(seed, options);
     simulation.deploy(1 + u32::from(BUYER_COUNT))?;
     simulation.generator.accounts = (0..BUYER_COUNT).map(get_buyer).chain([HOT]).map(|id| get_field(id, 250)).collect();
@@ -106,39 +100,34 @@ pub fn start_linking_cluster(seed: u64) -> Result<Simulation, Violation> {
     let tasks: Vec<_> = (0..WARM_UP_COUNT).map(submit).collect();
     tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
     simulation.run_for(10 * MILLISECOND)?;
-    assert!(count_linked_members(&simulation) > 0 && count_prepared(&simulation) == 0);
+    assert!(count_streamed_commits(&simulation) > 0 && count_prepared(&simulation) == 0);
     Ok(simulation)
 }
 
-/// Runs a burst without faults, and asserts that each of its purchases is linked.
+/// Runs a burst without faults, and asserts that each of its purchases is streamed.
 pub fn run_reference_burst(seed: u64) -> Result<ReferenceRun, Violation> {
     let start_burst = || {
-        let mut simulation = start_linking_cluster(seed)?;
+        let mut simulation = start_streaming_cluster(seed)?;
         let tasks = submit_burst(&mut simulation, |_| Vec::new());
         Ok::<_, Violation>((simulation, tasks))
     };
     let (mut simulation, tasks) = start_burst()?;
-    let (start_time, initial_count) = (simulation.time(), count_linked_members(&simulation));
+    let (start_time, initial_count) = (simulation.time(), count_streamed_commits(&simulation));
     tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
     assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) == 0)?);
-    assert_eq!(count_linked_members(&simulation) - initial_count, u64::from(BURST_SIZE));
+    assert_eq!(count_streamed_commits(&simulation) - initial_count, u64::from(BURST_SIZE));
     let duration_ms = (simulation.time() - start_time).as_millis() as u32 + 1;
 
-    let (mut simulation, _) = start_burst()?;
-    assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) >= u64::from(2 * BURST_SIZE))?);
-    let request = AdminRequest::Transaction(TransactionRequest::ListPrepared { limit: 1 });
-    let leader = simulation.clients.get_leader_hint(get_buyer(0)).expect("the buyer has answered");
-    let mut prepared: Vec<PreparedAttempt> = simulation.request_admin(Route::Node(leader), &request)?;
-    Ok(ReferenceRun { acceptors: prepared.pop().expect("a member is prepared").acceptors, duration_ms })
+    Ok(ReferenceRun { duration_ms })
 }
 
-impl ReferenceRun {
-    fn get_timeline(&self, victim: Victim) -> TimelineId {
-        match victim {
-            Victim::Root => get_parties(0)[0],
-            Victim::Payee => get_parties(0)[1],
-            Victim::Linker => HOT,
-            Victim::Acceptor(index) => self.acceptors[index],
+impl Victim {
+    fn get_timeline(self) -> TimelineId {
+        match self {
+            Self::Root => get_parties(0)[0],
+            Self::Payee => get_parties(0)[1],
+            Self::Sequencer => HOT,
+            Self::Witness => TimelineId::DIRECTORY,
         }
     }
 }
@@ -149,10 +138,10 @@ fn sweep_leader_faults(step_ms: usize, inject_fault: impl Fn(&mut Simulation, No
     for victim in VICTIMS {
         for delay_ms in (0..=reference.duration_ms).step_by(step_ms) {
             println!("victim={victim:?} delay_ms={delay_ms}");
-            let mut simulation = start_linking_cluster(1)?;
+            let mut simulation = start_streaming_cluster(1)?;
             let tasks = submit_burst(&mut simulation, |_| Vec::new());
             simulation.run_for(MILLISECOND * delay_ms)?;
-            let leader = get_first_leader(&simulation, reference.get_timeline(victim));
+            let leader = get_first_leader(&simulation, victim.get_timeline());
             inject_fault(&mut simulation, leader);
             assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; BURST_SIZE as usize]);
             simulation.verify()?;
@@ -195,11 +184,11 @@ pub fn expect_whole_purchases(simulation: &mut Simulation) -> Result<u32, Violat
 
 #[test]
 fn result_of_the_hot_leader_replaces_the_prepared_writes_in_every_timeline() -> TestResult {
-    let mut simulation = start_linking_cluster(1)?;
-    let initial_count = count_linked_members(&simulation);
+    let mut simulation = start_streaming_cluster(1)?;
+    let initial_count = count_streamed_commits(&simulation);
     let tasks = submit_burst(&mut simulation, |_| Vec::new());
     assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; BURST_SIZE as usize]);
-    assert_eq!(count_linked_members(&simulation) - initial_count, u64::from(BURST_SIZE));
+    assert_eq!(count_streamed_commits(&simulation) - initial_count, u64::from(BURST_SIZE));
     assert_eq!(expect_whole_purchases(&mut simulation)?, u32::from(WARM_UP_COUNT + BURST_SIZE));
     simulation.verify()
 }
@@ -222,14 +211,14 @@ fn purchases_commit_whole_while_a_deposed_leader_keeps_running() -> TestResult {
 /// Crashes two replicas of `timeline` after `fault_offset` of steady purchases. The later calls use the same cells, and
 /// are purchases unless the hot timeline is lost.
 fn check_majority_loss(seed: u64, timeline: TimelineId, fault_offset: Duration) -> TestResult {
-    let mut simulation = start_linking_cluster(seed)?;
+    let mut simulation = start_streaming_cluster(seed)?;
     let placement = simulation.clients.placement.clone();
     // An election of the hot timeline would be a second fault, whose delay adds to that of the first.
     let is_spared = |node: &NodeId| timeline != HOT && *node == get_first_leader(&simulation, HOT);
     let lost_nodes: Vec<_> =
         placement[timeline.0 as usize].iter().copied().filter(|node| !is_spared(node)).take(2).collect();
     let is_lost = |id: TimelineId| lost_nodes.iter().all(|node| placement[id.0 as usize].contains(node));
-    let (start_time, initial_count) = (simulation.time(), count_linked_members(&simulation));
+    let (start_time, initial_count) = (simulation.time(), count_streamed_commits(&simulation));
     let mut unaffected = Vec::new();
     let offsets = (0..).map(|number| CALL_INTERVAL * number).take_while(|&offset| offset < fault_offset + MAX_OUTAGE);
     for (offset, index) in offsets.zip((0..40 * BUYER_COUNT).cycle()) {
@@ -247,7 +236,7 @@ fn check_majority_loss(seed: u64, timeline: TimelineId, fault_offset: Duration) 
         }
     }
     simulation.run_for(fault_offset)?;
-    assert!(count_linked_members(&simulation) > initial_count && count_prepared(&simulation) > 0);
+    assert!(count_streamed_commits(&simulation) > initial_count && count_prepared(&simulation) > 0);
     lost_nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, Crash::PowerLoss));
     for task in unaffected {
         expect_commit(&mut simulation, task)?;
@@ -262,40 +251,26 @@ fn check_majority_loss(seed: u64, timeline: TimelineId, fault_offset: Duration) 
 #[test]
 fn others_resume_within_2_s_when_any_timeline_loses_its_majority() -> TestResult {
     for seed in 1..=3 {
-        let reference = run_reference_burst(seed)?;
         for victim in VICTIMS {
             println!("seed={seed} victim={victim:?}");
-            check_majority_loss(seed, reference.get_timeline(victim), MILLISECOND * (100 + 3 * seed as u32))?;
+            check_majority_loss(seed, victim.get_timeline(), MILLISECOND * (100 + 3 * seed as u32))?;
         }
     }
     Ok(())
 }
 
 #[test]
-fn root_that_missed_the_last_announcement_gets_it_from_another_node() -> TestResult {
-    let mut simulation = start_linking_cluster(1)?;
-    // The partition is too short for an election. The hot timeline is quiet, so it stops announcing meanwhile.
-    simulation.run_for(100 * MILLISECOND)?;
-    simulation.cluster.isolate_node(get_first_leader(&simulation, get_buyer(1)));
-    simulation.run_for(700 * MILLISECOND)?;
-    simulation.cluster.network.heal();
-    let task = submit_purchase(&mut simulation, 1, Duration::ZERO, Vec::new());
-    expect_commit_within(&mut simulation, task, 300 * MILLISECOND)?;
-    simulation.verify()
-}
-
-#[test]
-fn member_whose_keys_depend_on_the_hot_value_commits_without_its_link() -> TestResult {
-    let mut simulation = start_linking_cluster(1)?;
-    let initial_count = count_linked_members(&simulation);
+fn purchase_whose_keys_depend_on_the_hot_value_stays_in_the_stream() -> TestResult {
+    let mut simulation = start_streaming_cluster(1)?;
+    let initial_count = count_streamed_commits(&simulation);
     let source = Field { index: 1, ..get_field(HOT, 0) };
     let list_candidates = |index| (0..BURST_SIZE).map(move |serial| get_field(get_buyer(index), 200 + serial));
     let tasks = submit_burst(&mut simulation, |index| {
         vec![Step::TakeSerial { source, candidates: list_candidates(index).collect() }]
     });
     assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; BURST_SIZE as usize]);
-    // All have prepared their first candidate, which is right for one.
-    assert_eq!(count_linked_members(&simulation) - initial_count, 1);
+    // All have prepared their first candidate, which is right for one. None may commit alone.
+    assert_eq!(count_streamed_commits(&simulation) - initial_count, u64::from(BURST_SIZE));
     for serial in 0..BURST_SIZE {
         let lengths = (0..BURST_SIZE).map(|index| get_length(&mut simulation, get_buyer(index), 200 + serial));
         assert_eq!(lengths.sum::<Result<u32, _>>()?, 1, "serial={serial}");
@@ -305,10 +280,10 @@ fn member_whose_keys_depend_on_the_hot_value_commits_without_its_link() -> TestR
 }
 
 #[test]
-fn member_that_throws_only_at_the_hot_leader_writes_nothing() -> TestResult {
+fn purchase_that_throws_only_at_the_hot_leader_writes_nothing() -> TestResult {
     for is_counter in [false, true] {
-        let mut simulation = start_linking_cluster(1)?;
-        let initial_count = count_linked_members(&simulation);
+        let mut simulation = start_streaming_cluster(1)?;
+        let initial_count = count_streamed_commits(&simulation);
         // The hot account covers two of these, and every root sees it untouched.
         let tasks = submit_burst(&mut simulation, |index| {
             let (from, to, amount) = (get_field(HOT, 250), get_field(get_buyer(index), 250), 8);
@@ -318,13 +293,13 @@ fn member_that_throws_only_at_the_hot_leader_writes_nothing() -> TestResult {
                 Step::Transfer { from, to, amount }
             }]
         });
-        // The two members that commit, and their batch, account for 5 prepared attempts.
+        // The two purchases that commit, and their batch, account for 5 prepared attempts.
         assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) > 5)?);
         let errors = wait_for_errors(&mut simulation, &tasks)?;
         let expected = if is_counter { ErrorCode::CounterOutOfBounds } else { ErrorCode::ApplicationError };
         assert_eq!(errors.iter().filter(|&&error| error == Some(expected)).count(), usize::from(BURST_SIZE - 2));
-        // Three of those that throw are linked on their second try, with the failure as their verdict.
-        assert_eq!(count_linked_members(&simulation) - initial_count, 2 + 3);
+        // Those that throw are in the stream too, with the failure as their verdict.
+        assert_eq!(count_streamed_commits(&simulation) - initial_count, u64::from(BURST_SIZE));
         for (index, error) in (0..).zip(errors) {
             for party in get_parties(index) {
                 assert_eq!(get_length(&mut simulation, party, index)?, u32::from(error.is_none()));
@@ -341,14 +316,14 @@ fn restored_backup_has_whole_purchases_and_every_acknowledged_one() -> TestResul
     let mut recovery_count = 0;
     for seed in 0..20 {
         println!("seed={seed}");
-        let mut simulation = start_linking_cluster(seed)?;
+        let mut simulation = start_streaming_cluster(seed)?;
         let request = DirectoryRequest::ReadCatalog { first_timeline: TimelineId::DIRECTORY, is_cached: false };
         let catalog = simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(request))?;
-        let initial_count = count_linked_members(&simulation);
+        let initial_count = count_streamed_commits(&simulation);
         let submit = |index: u8| submit_purchase(&mut simulation, index, CALL_INTERVAL * index.into(), Vec::new());
         let tasks: Vec<_> = (0..80).map(submit).collect();
         simulation.run_for(MILLISECOND * (40 + seed as u32))?;
-        assert!(count_linked_members(&simulation) > initial_count && count_prepared(&simulation) > 0);
+        assert!(count_streamed_commits(&simulation) > initial_count && count_prepared(&simulation) > 0);
         let is_committed = |task: &&TaskId| {
             matches!(simulation.clients.get_task(**task).result, Some((_, ResponseBody::Committed { .. })))
         };

@@ -1,0 +1,449 @@
+//! The root's side of a [stream](crate::stream): recognize a transaction that uses hot rows, prepare its branches, submit it
+//! to the sequencer, and answer its client.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use vatline_commit::{
+    AttemptId,
+    stream::{Commit, Envelope, Learner, LearnerMessage, Resolution, Stream, WitnessMessage},
+};
+use vatline_model::{Key, Lane, Row, RowAddress, TimelineId};
+
+use super::{Phase, Transaction, answers::Durability};
+use crate::{
+    Host, Transactions,
+    cells::{Work, Works},
+    outcomes::Verdict,
+    router::{Health, Route},
+    shared::Shared,
+    stream::{
+        Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES, PreparedBranch, StreamWindow,
+        Submission, is_preferred,
+    },
+    wire::{Refusal, Request, SequencerRequest},
+};
+
+/// A transaction that reaches this score commits alone, and locks its hot rows like any others. That stops the stream for
+/// a whole commit, so it must not follow from a few conflicts, and even less from a failover.
+pub(super) const MAX_REFUSAL_SCORE: u32 = 48;
+/// What a conflict or a wrong prediction adds to the score. Every attempt adds 1.
+const REFUSAL_COST: u32 = 4;
+
+pub(super) struct Destination {
+    stream: Arc<Stream>,
+    /// Sorted.
+    hot_rows: Vec<RowAddress>,
+}
+
+#[derive(Debug)]
+pub(super) struct StreamedAttempt {
+    learner: Learner,
+    /// The votes complete it.
+    submission: Arc<Submission>,
+    /// The predicted work, also in the sequencer's timeline.
+    works: Works,
+    hot_rows: Vec<RowAddress>,
+    /// The route of each request that has been sent.
+    routes: Vec<(TimelineId, Option<Route>)>,
+    /// Set by a sequencer that is also the root.
+    verdict: Option<Verdict>,
+    started_at: Duration,
+    sent_at: Duration,
+    is_late: bool,
+}
+
+impl Transaction {
+    pub(super) fn can_join_stream(&self) -> bool {
+        self.lane == Lane::Inline && self.refusal_score < MAX_REFUSAL_SCORE && self.forced_failure.is_none()
+    }
+}
+
+impl PreparedBranch {
+    fn add_vote(&mut self, vote: BranchSnapshot) {
+        let own_rows = std::mem::replace(&mut self.snapshot, vote).rows;
+        if self.snapshot.rows.is_empty() && self.iter_ranges().next().is_none() {
+            self.snapshot.rows = own_rows;
+            return;
+        }
+        let is_outside_ranges = |(key, _): &(Key, Row)| self.iter_ranges().all(|range| !range.contains(key));
+        let mut rows: BTreeMap<Key, Row> = own_rows.into_iter().filter(is_outside_ranges).collect();
+        rows.extend(self.snapshot.rows.drain(..));
+        self.snapshot.rows.extend(rows);
+    }
+}
+
+impl Transactions {
+    /// Returns the stream that the transaction should join, if it uses a hot row.
+    pub(super) fn find_stream(&self, host: &Host, transaction: &Transaction, works: &Works) -> Option<Destination> {
+        transaction.can_join_stream().then_some(())?;
+        let (hints, mut chosen, mut hot_rows) = (&self.executor.hot_hints, None, Vec::new());
+        for (&timeline, work) in works {
+            let leader = self.leaders.get(&timeline);
+            for (key, row) in &work.rows {
+                let address = RowAddress { timeline, key: key.clone() };
+                let stream = match leader {
+                    Some(leader) => leader.contention.find_stream(host.now, key, row),
+                    None => hints.find_stream(host.now, &address, row),
+                };
+                let Some(stream) = stream.map(|stream| hints.get_latest_stream(stream)) else { continue };
+                chosen = chosen.filter(|chosen: &&Arc<Stream>| !is_preferred(stream, chosen)).or(Some(stream));
+                hot_rows.push(address);
+            }
+        }
+        Some(Destination { stream: chosen?.clone(), hot_rows })
+    }
+
+    /// `inputs` are the rows from which the execution has predicted `works`.
+    pub(super) fn join_stream(
+        &mut self,
+        host: &mut Host,
+        mut transaction: Box<Transaction>,
+        Destination { stream, hot_rows }: Destination,
+        mut works: Works,
+        mut inputs: Vec<(RowAddress, Row)>,
+    ) {
+        let sequencer = stream.sequencer;
+        if self.shared.router.get_health(sequencer) != Health::Healthy {
+            // The transaction does not use that timeline, and its hot rows will soon name another.
+            hot_rows.iter().for_each(|address| self.executor.hot_hints.remove_hint(address));
+            return self.retry(host, transaction, &works, vec![(sequencer, Refusal::Unready)]);
+        }
+        if transaction.window != Some(sequencer) {
+            self.leave_window(host, &mut transaction, false);
+            let window =
+                self.executor.windows.entry(sequencer).or_insert_with(|| StreamWindow::new(&self.shared.settings));
+            // One that has reservations would delay others while it waits.
+            let is_new = transaction.refusal_score == 0 && transaction.reserved.is_empty();
+            match if is_new { window.admit_transaction(host.now.monotonic, transaction.id) } else { Ok(true) } {
+                Ok(true) => window.record_start(),
+                Ok(false) => return self.suspend(host, transaction, Phase::AwaitingWindow),
+                Err(overload) => {
+                    let failure = self.describe_delay(&format!("a hot object in timeline {sequencer}"), overload);
+                    return self.refuse(host, transaction, failure);
+                }
+            }
+            transaction.window = Some(sequencer);
+        }
+        let range_row_count = self.widen_locks(host, &mut transaction, &mut works, sequencer);
+        inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
+        if inputs.is_empty() {
+            // Without a version, the vote brings the row.
+            works.values_mut().flat_map(|work| &mut Arc::make_mut(work).rows).for_each(|(_, row)| row.version = None);
+        }
+        let create_branch = |(&timeline, work): (&TimelineId, &Arc<Work>)| {
+            let start = inputs.partition_point(|(address, _)| address.timeline < timeline);
+            let copies = inputs[start..].iter().take_while(|(address, _)| address.timeline == timeline);
+            let project = |(RowAddress { key, .. }, row): &(RowAddress, Row)| {
+                Some((key.clone(), work.get_row(key)?.project(row)))
+            };
+            let snapshot = BranchSnapshot { rows: copies.filter_map(project).collect(), ..BranchSnapshot::default() };
+            PreparedBranch { timeline, work: work.clone(), snapshot }
+        };
+        let branches: Vec<_> =
+            works.iter().filter(|(timeline, _)| **timeline != sequencer).map(create_branch).collect();
+        let rows = branches.iter().flat_map(|branch| &branch.snapshot.rows);
+        let row_bytes: usize = rows.map(|(key, row)| key.len() + row.get_byte_count()).sum();
+        if row_bytes + transaction.invocation.arguments.len() > MAX_STREAMED_BYTES {
+            return self.retry(host, transaction, &works, vec![(sequencer, Refusal::TooLarge)]);
+        }
+
+        let (attempt, priority) = (self.shared.create_attempt_id(host.now), transaction.priority);
+        let is_joint = hot_rows.iter().any(|address| address.timeline != hot_rows[0].timeline);
+        let mut routes = Vec::with_capacity(works.len());
+        for &PreparedBranch { timeline, ref work, .. } in &branches {
+            let (stream, work) = (stream.clone(), work.clone());
+            let request =
+                Request::PrepareBranch(BranchRequest { attempt, stream, priority, work, range_row_count, is_joint });
+            routes.push((timeline, self.shared.send_request(host, timeline, request, false)));
+        }
+        transaction.refusal_score += 1;
+        self.shared.counters.attempts_total += 1;
+        self.executor.streamed_attempts.insert(attempt, transaction.id);
+        let (invocation, vats) = (transaction.invocation.clone(), transaction.cache.vats.clone());
+        let claim = transaction.get_claim().expect("a query does not commit");
+        let mut streamed = Box::new(StreamedAttempt {
+            learner: Learner::new(attempt, stream.clone(), branches.iter().map(|branch| branch.timeline)),
+            submission: Arc::new(Submission { attempt, stream, priority, invocation, claim, branches, vats }),
+            works,
+            hot_rows,
+            routes,
+            verdict: None,
+            is_late: false,
+            started_at: host.now.monotonic,
+            sent_at: host.now.monotonic,
+        });
+        streamed.submit_if_prepared(&mut self.shared, host);
+        self.suspend(host, transaction, Phase::Streaming(streamed));
+    }
+
+    /// Ends the transaction's use of its window, and resumes those for which that makes room.
+    pub(super) fn leave_window(&mut self, host: &Host, transaction: &mut Transaction, is_timely_commit: bool) {
+        let Some(sequencer) = transaction.window.take() else { return };
+        let super::Executor { windows, waiting, resumed, .. } = &mut self.executor;
+        let window = windows.get_mut(&sequencer).expect("a window with transactions is kept");
+        window.record_end(is_timely_commit);
+        while let Some(task) = window.pop_transaction(host.now.monotonic) {
+            let next = waiting.get_mut(&task).expect("a queued transaction waits until it is resumed");
+            (next.phase, next.window) = (Phase::Ready, Some(sequencer));
+            resumed.push_back(task);
+        }
+        if window.is_obsolete(host.now.monotonic, &self.shared.settings) {
+            windows.remove(&sequencer);
+        }
+    }
+
+    /// Adds the locks that earlier attempts have lacked. Returns [`crate::stream::Widening::range_row_count`].
+    fn widen_locks(
+        &mut self,
+        host: &Host,
+        transaction: &mut Transaction,
+        works: &mut Works,
+        sequencer: TimelineId,
+    ) -> Option<u32> {
+        let (hints, method) = (&mut self.executor.hot_hints, &transaction.invocation.method);
+        let mut widening = hints.get_widening(host.now, method);
+        if !transaction.uncovered_works.is_empty() {
+            widening.merge_locks(works, &std::mem::take(&mut transaction.uncovered_works), sequencer);
+            hints.set_widening(host.now, method, widening.clone());
+        }
+        if !(widening.counter_columns.is_empty() && transaction.exact_rows.is_empty()) {
+            for (&timeline, work) in works {
+                for (key, row) in &mut Arc::make_mut(work).rows {
+                    let is_exact = transaction.exact_rows.contains(&RowAddress { timeline, key: key.clone() });
+                    row.lock_counters(|column| is_exact || widening.counter_columns.contains(column));
+                }
+            }
+        }
+        widening.range_row_count
+    }
+
+    pub(crate) fn handle_branch_vote(
+        &mut self,
+        host: &mut Host,
+        attempt: AttemptId,
+        timeline: TimelineId,
+        reply: BranchReply,
+    ) {
+        let Some(streamed) = self.executor.get_streamed_attempt(attempt) else { return };
+        if !streamed.learner.handle_vote(timeline) {
+            return;
+        }
+        let branches = &mut Arc::make_mut(&mut streamed.submission).branches;
+        let branch = branches.iter_mut().find(|branch| branch.timeline == timeline).expect("a voter has a branch");
+        branch.add_vote(reply.snapshot);
+        let work = branch.work.clone();
+        streamed.submit_if_prepared(&mut self.shared, host);
+        self.executor.hot_hints.update_rows(host.now, timeline, work.rows.iter().map(|(key, _)| key), reply.hot_rows);
+    }
+
+    pub(crate) fn handle_sequenced_verdict(&mut self, attempt: AttemptId, verdict: Verdict) {
+        if let Some(streamed) = self.executor.get_streamed_attempt(attempt) {
+            streamed.verdict = Some(verdict);
+        }
+    }
+
+    pub(crate) fn handle_stream_refusal(
+        &mut self,
+        host: &mut Host,
+        attempt: AttemptId,
+        timeline: TimelineId,
+        refusal: Refusal,
+    ) {
+        let Some(streamed) = self.executor.get_streamed_attempt(attempt) else { return };
+        // A participant that has voted may still refuse a duplicate of the request.
+        if timeline == streamed.submission.stream.sequencer
+            || streamed.learner.iter_missing_votes().any(|other| other == timeline)
+        {
+            let (mut transaction, streamed) = self.end_streamed_attempt(host, attempt, &Resolution::Discarded);
+            tracing::debug!(?attempt, %timeline, ?refusal, "a streamed attempt was refused");
+            if matches!(refusal, Refusal::Conflict(_) | Refusal::Uncovered(_)) {
+                transaction.refusal_score += REFUSAL_COST;
+            }
+            self.retry(host, transaction, &streamed.works, vec![(timeline, refusal)]);
+        }
+    }
+
+    /// Executes the transaction on the `rows` on which `sequencer` has found that `works` lock too little.
+    pub(super) fn predict_again(
+        &mut self,
+        host: &mut Host,
+        mut transaction: Box<Transaction>,
+        works: &Works,
+        sequencer: TimelineId,
+        rows: Vec<(RowAddress, Row)>,
+    ) {
+        let mut sequenced_rows = BTreeMap::new();
+        for (address, row) in rows {
+            let locked = works.get(&address.timeline).and_then(|work| work.get_row(&address.key));
+            let row = match locked.filter(|locked| address.timeline != sequencer && !locked.is_read_whole) {
+                None => row,
+                // The sequencer has only the locked columns.
+                Some(locked) => {
+                    let local = self
+                        .leaders
+                        .contains_key(&address.timeline)
+                        .then(|| host.timelines.read_row(address.timeline, &address.key));
+                    let copy = local.or_else(|| transaction.cache.rows.get(&address).cloned());
+                    let Some(copy) = copy.or_else(|| self.executor.hot_hints.get_copy(host.now, &address)) else {
+                        continue;
+                    };
+                    copy.with_changes(locked.cells.iter().map(|cell| (&cell.column[..], row.get_column(&cell.column))))
+                }
+            };
+            self.executor.hot_hints.update_copy(&address, &row);
+            sequenced_rows.insert(address, row);
+        }
+        transaction.invalidate_cache();
+        (transaction.sequenced_rows, transaction.uncovered_works) = (sequenced_rows, works.clone());
+        self.resume(host, transaction);
+    }
+
+    pub(crate) fn handle_learner_message(&mut self, host: &mut Host, attempt: AttemptId, message: LearnerMessage) {
+        let streamed = self.executor.get_streamed_attempt(attempt);
+        let Some(resolution) = streamed.and_then(|streamed| streamed.learner.handle_message(message)) else { return };
+        let (transaction, streamed) = self.end_streamed_attempt(host, attempt, &resolution);
+        match resolution {
+            Resolution::Committed(commit) => self.answer_streamed_commit(host, transaction, *streamed, &commit),
+            Resolution::Discarded => self.restart_in_doubt(host, transaction),
+        }
+    }
+
+    fn answer_streamed_commit(
+        &mut self,
+        host: &mut Host,
+        mut transaction: Box<Transaction>,
+        StreamedAttempt { submission, mut works, hot_rows, mut verdict, is_late, .. }: StreamedAttempt,
+        commit: &Commit,
+    ) {
+        self.leave_window(host, &mut transaction, !is_late);
+        for address in hot_rows.iter().filter(|address| address.timeline == submission.stream.sequencer) {
+            if commit.is_contended {
+                self.executor.hot_hints.renew_hint(host.now, address);
+            } else {
+                self.executor.hot_hints.remove_hint(address);
+            }
+        }
+        let root = transaction.get_root();
+        if let Some((branch, work)) =
+            commit.branches.iter().find(|branch| branch.timeline == root).zip(works.get_mut(&root))
+        {
+            branch.amendment.iter().for_each(|amendment| _ = Amendment::apply(amendment, work));
+            verdict = Some(submission.claim.read_verdict(work));
+        }
+        transaction.cache.vats.retain(|(_, timeline)| !works.contains_key(timeline));
+        let Some(verdict) = verdict else { return self.restart_in_doubt(host, transaction) };
+        let counters = &mut self.shared.counters;
+        let commit_count = if works.len() == 1 {
+            &mut counters.single_timeline_commits_total
+        } else {
+            &mut counters.cross_timeline_commits_total
+        };
+        *commit_count += u64::from(verdict.is_ok());
+        transaction.reserved.retain(|timeline| commit.branches.iter().all(|branch| branch.timeline != *timeline));
+        self.answer_with_verdict(host, transaction, verdict, Durability::Durable);
+    }
+
+    /// Removes the attempt, and tells its participants.
+    fn end_streamed_attempt(
+        &mut self,
+        host: &mut Host,
+        attempt: AttemptId,
+        resolution: &Resolution,
+    ) -> (Box<Transaction>, Box<StreamedAttempt>) {
+        let (transaction, streamed) = self.executor.take_streamed_attempt(attempt);
+        streamed
+            .learner
+            .create_decisions(resolution)
+            .into_iter()
+            .for_each(|decision| self.shared.send_envelope(host, decision));
+        (transaction, streamed)
+    }
+
+    /// Repeats or gives up what the attempt has waited too long for.
+    pub(super) fn poll_streamed_attempt(
+        &mut self,
+        host: &mut Host,
+        transaction: Box<Transaction>,
+        mut streamed: Box<StreamedAttempt>,
+    ) {
+        let (attempt, shared) = (streamed.submission.attempt, &mut self.shared);
+        if host.now.monotonic >= streamed.started_at + StreamWindow::get_target_latency(&shared.settings)
+            && !std::mem::replace(&mut streamed.is_late, true)
+            && let Some(window) = self.executor.windows.get_mut(&streamed.submission.stream.sequencer)
+        {
+            window.record_late_attempt(host.now.monotonic);
+        }
+        let is_submitted = streamed.learner.iter_missing_votes().next().is_none();
+        let has_failed = host.now.monotonic >= streamed.sent_at + shared.settings.probe_delay / 2
+            && if is_submitted { streamed.poll_sequencer(shared, host) } else { streamed.poll_branches(shared, host) };
+        self.suspend(host, transaction, Phase::Streaming(streamed));
+        if has_failed && is_submitted {
+            let (transaction, _) = self.executor.take_streamed_attempt(attempt);
+            self.restart_in_doubt(host, transaction);
+        } else if has_failed {
+            let (transaction, streamed) = self.end_streamed_attempt(host, attempt, &Resolution::Discarded);
+            self.reserve(host, transaction, &streamed.works);
+        }
+    }
+}
+
+impl StreamedAttempt {
+    fn submit_if_prepared(&mut self, shared: &mut Shared, host: &mut Host) {
+        if self.learner.iter_missing_votes().next().is_none() {
+            let (sequencer, request) =
+                (self.submission.stream.sequencer, SequencerRequest::Submit(self.submission.clone()));
+            self.routes.clear();
+            self.routes.push((sequencer, shared.send_request(host, sequencer, Request::Sequencer(request), false)));
+            self.sent_at = host.now.monotonic;
+        }
+    }
+
+    /// Returns true if a vote is unlikely to arrive.
+    fn poll_branches(&self, shared: &mut Shared, host: &mut Host) -> bool {
+        let age = host.now.monotonic - self.started_at;
+        let mut has_failed = age > shared.settings.recovery_timeout * 3 / 2;
+        for &(timeline, route) in &self.routes {
+            if self.learner.iter_missing_votes().any(|other| other == timeline) {
+                has_failed |= route.is_some_and(|route| shared.is_route_broken(route))
+                    || (age >= shared.settings.probe_delay && shared.probe_timeline(host, timeline) != Health::Healthy);
+            }
+        }
+        has_failed
+    }
+
+    /// Returns true if the decision is unlikely to arrive. The branches then ask for it themselves.
+    fn poll_sequencer(&mut self, shared: &mut Shared, host: &mut Host) -> bool {
+        let (sequencer, route) = self.routes[0];
+        let (probe_delay, recovery_timeout) = (shared.settings.probe_delay, shared.settings.recovery_timeout);
+        let age = host.now.monotonic - self.started_at;
+        if age < probe_delay * 2 || shared.probe_timeline(host, sequencer) == Health::Healthy {
+            // A submission is rarely repeated merely for being late, which would multiply the load of a slow sequencer.
+            if route.is_some_and(|route| shared.has_better_route(host, sequencer, route))
+                || host.now.monotonic > self.sent_at + recovery_timeout / 2
+            {
+                self.submit_if_prepared(shared, host);
+            }
+        } else if age > recovery_timeout && host.now.monotonic > self.sent_at + recovery_timeout / 2 {
+            self.sent_at = host.now.monotonic;
+            shared.probe_timeline(host, TimelineId::DIRECTORY);
+            shared.send_envelope(host, Envelope::Witness(WitnessMessage::Inquire(self.learner.create_inquiry())));
+        }
+        age > recovery_timeout * 4
+    }
+}
+
+impl super::Executor {
+    fn get_streamed_attempt(&mut self, attempt: AttemptId) -> Option<&mut StreamedAttempt> {
+        let transaction = self.waiting.get_mut(self.streamed_attempts.get(&attempt)?)?;
+        if let Phase::Streaming(streamed) = &mut transaction.phase { Some(streamed) } else { None }
+    }
+
+    fn take_streamed_attempt(&mut self, attempt: AttemptId) -> (Box<Transaction>, Box<StreamedAttempt>) {
+        let owner = self.streamed_attempts.remove(&attempt).and_then(|task| self.waiting.remove(&task));
+        let mut transaction = owner.expect("the attempt is running");
+        match std::mem::replace(&mut transaction.phase, Phase::Ready) {
+            Phase::Streaming(streamed) => (transaction, streamed),
+            phase => unreachable!("the owner of a streamed attempt has phase={phase:?}"),
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The side of a busy node: it chooses and checks its relays, and hands them its messages.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{Rng, seq::IteratorRandom};
+use vatline_model::NodeId;
+
+use super::{Packet, Packets, RENEWAL_INTERVAL, RelayedMessage};
+
+/// The messages per second for which a hub leases one relay. A small machine spends about a quarter of its core on them.
+const MESSAGE_RATE_PER_RELAY: u32 = 1000;
+const MIN_RELAY_COUNT: usize = 3;
+/// A relay writes its packets one after another, so a burst for more nodes is shared between relays.
+const MAX_DESTINATIONS_PER_PACKET: usize = 16;
+/// A longer round trip is a stall, or a distant node.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(16);
+
+#[derive(Clone, Copy, Debug)]
+struct LeaseState {
+    is_confirmed: bool,
+    /// When the latest answered request was sent, or else the first.
+    requested_at: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Hub {
+    relays: BTreeMap<NodeId, LeaseState>,
+    latest_renewal: Duration,
+    previous_renewal: Duration,
+    measured_renewal: Duration,
+    /// The moving average over the renewals. It grows as this node saturates.
+    round_trip: Option<Duration>,
+    held_messages: Vec<RelayedMessage>,
+    send_time: Duration,
+    sent_packet_count: usize,
+}
+
+impl Hub {
+    pub fn has_relays(&self) -> bool {
+        self.iter_relays().next().is_some()
+    }
+
+    pub fn is_relay(&self, node: NodeId) -> bool {
+        self.relays.contains_key(&node)
+    }
+
+    pub fn hold_message(&mut self, message: RelayedMessage) {
+        self.held_messages.push(message);
+    }
+
+    /// A relay has failed if another has answered two renewals more. A timeout would drop them all when this node is slow.
+    pub fn confirm_relay(&mut self, now: Duration, node: NodeId, sent_at: Duration) {
+        self.relays.entry(node).and_modify(|state| *state = LeaseState { is_confirmed: true, requested_at: sent_at });
+        self.relays.retain(|_, state| {
+            sent_at < state.requested_at + 2 * RENEWAL_INTERVAL || state.requested_at >= self.previous_renewal
+        });
+        // Only the first answer to each renewal counts. The others also measure how busy their relays are.
+        if sent_at > self.measured_renewal {
+            let sample = now.saturating_sub(sent_at).min(MAX_ROUND_TRIP);
+            (self.round_trip, self.measured_renewal) =
+                (Some((self.round_trip.unwrap_or(sample / 2) * 3 + sample) / 4), sent_at);
+        }
+    }
+
+    pub fn remove_relay(&mut self, node: NodeId) {
+        self.relays.remove(&node);
+    }
+
+    pub fn is_renewal_due(&self, now: Duration) -> bool {
+        now >= self.latest_renewal + RENEWAL_INTERVAL
+    }
+
+    /// Drops the relays that have not answered the last renewal, and asks further `peers` as `message_rate` requires.
+    pub fn renew_leases(
+        &mut self,
+        now: Duration,
+        message_rate: u32,
+        peers: &[NodeId],
+        random: &mut impl Rng,
+        packets: &mut Packets,
+    ) {
+        self.previous_renewal = std::mem::replace(&mut self.latest_renewal, now);
+        let relay_count = (message_rate.div_ceil(MESSAGE_RATE_PER_RELAY) as usize).min(peers.len() / 4);
+        let relay_count = relay_count.max(MIN_RELAY_COUNT);
+        while self.relays.len() > relay_count * 3 / 2 {
+            self.relays.pop_last();
+        }
+        let missing_count = relay_count.saturating_sub(self.relays.len());
+        let candidates = peers.iter().filter(|node| !self.is_relay(**node)).choose_multiple(random, missing_count);
+        self.relays
+            .extend(candidates.into_iter().map(|&node| (node, LeaseState { is_confirmed: false, requested_at: now })));
+        let forwarding_interval = self.get_packet_interval() * self.relays.len() as u32;
+        let request = Packet::Lease { message_rate, forwarding_interval, sent_at: now };
+        packets.extend(self.relays.keys().map(|&node| (node, request.clone())));
+    }
+
+    /// Has the requested relays tell all `peers` at once. Their answers would wait behind the packets that they are to prevent.
+    pub fn announce_relays(&self, source: NodeId, peers: &[NodeId], packets: &mut Packets) {
+        for (index, &relay) in self.relays.keys().enumerate() {
+            let create_message =
+                |&destination| RelayedMessage { source, destination, is_return_path: false, body: None };
+            packets.push((
+                relay,
+                Packet::Relayed(peers.iter().skip(index).step_by(self.relays.len()).map(create_message).collect()),
+            ));
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (!self.held_messages.is_empty()).then_some(self.send_time)
+    }
+
+    /// `get_relay` returns the relay of a destination that is a hub too.
+    pub fn send_held_messages(
+        &mut self,
+        now: Duration,
+        get_relay: impl Fn(NodeId) -> Option<NodeId>,
+        packets: &mut Packets,
+    ) {
+        if self.get_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        let relays: Vec<NodeId> = self.iter_relays().collect();
+        let mut by_destination: BTreeMap<NodeId, Vec<RelayedMessage>> = BTreeMap::new();
+        self.held_messages.drain(..).for_each(|held| by_destination.entry(held.destination).or_default().push(held));
+        let mut by_recipient: BTreeMap<NodeId, Vec<RelayedMessage>> = BTreeMap::new();
+        for (index, (destination, messages)) in by_destination.into_iter().enumerate() {
+            let own_index = (self.sent_packet_count + index / MAX_DESTINATIONS_PER_PACKET).checked_rem(relays.len());
+            let recipient = get_relay(destination).or(own_index.map(|index| relays[index])).unwrap_or(destination);
+            by_recipient.entry(recipient).or_default().extend(messages);
+        }
+        self.sent_packet_count += by_recipient.len();
+        self.send_time = now + self.get_packet_interval() * by_recipient.len().min(relays.len()) as u32;
+        packets.extend(by_recipient.into_iter().map(|(node, messages)| (node, Packet::Relayed(messages))));
+    }
+
+    /// Sends the held messages directly. The leases expire.
+    pub fn stop(self, packets: &mut Packets) {
+        let messages = self.held_messages.into_iter();
+        packets.extend(messages.filter_map(|message| Some((message.destination, Packet::Direct(message.body?)))));
+    }
+
+    fn iter_relays(&self) -> impl Iterator<Item = NodeId> {
+        self.relays.iter().filter(|(_, state)| state.is_confirmed).map(|(&node, _)| node)
+    }
+
+    /// Returns the mean time between the packets of all relays, in each direction. It follows the round trip, so that
+    /// waiting adds about as much latency on a fast network as on a slow one.
+    pub fn get_packet_interval(&self) -> Duration {
+        self.round_trip.unwrap_or_default() / 2
+    }
+}

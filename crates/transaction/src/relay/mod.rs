@@ -1,0 +1,268 @@
+//! Keeps the packets of a busy node from growing with the size of the cluster.
+//!
+//! On a large cluster each message comes from another node, in a packet of its own, and packets cost a small machine far
+//! more than their content. A node that talks to many more peers than the others becomes a **hub**: it leases a few
+//! **relays**, and exchanges its messages with them, several to a packet.
+//!
+//! A node that gets a message of a hub through a relay sends its own the same way, and a hub answers
+//! a direct message with an empty one through a relay. Relays keep no state that safety depends on, and may reorder messages.
+
+mod hub;
+mod leases;
+mod traffic;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+use serde::{Deserialize, Serialize};
+use vatline_model::{NodeId, TimelineId};
+
+use self::{hub::Hub, leases::Leases, traffic::Traffic};
+use crate::{Host, router::Router, wire::Body};
+
+/// After this time a node sends directly again, which lets the hub spread its peers over its current relays.
+const PATH_LIFETIME: Duration = Duration::from_secs(10);
+/// How often a hub renews its leases, and how long a relay may take to answer a check.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Packet {
+    Direct(Body),
+    Relayed(Vec<RelayedMessage>),
+    /// Asks for a lease, or renews it.
+    Lease {
+        message_rate: u32,
+        forwarding_interval: Duration,
+        sent_at: Duration,
+    },
+    Leased {
+        sent_at: Duration,
+    },
+    /// The sender does not relay for `hub`.
+    NotLeased {
+        hub: NodeId,
+    },
+    Check,
+    Checked,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RelayedMessage {
+    source: NodeId,
+    destination: NodeId,
+    /// The sender is a relay of `source`, and takes messages for it.
+    is_return_path: bool,
+    body: Option<Body>,
+}
+
+/// The packets to send, each with its recipient.
+type Packets = Vec<(NodeId, Packet)>;
+
+/// How this node reaches a hub.
+#[derive(Debug)]
+struct Path {
+    relay: NodeId,
+    expires_at: Duration,
+    /// When an unanswered [`Packet::Check`] ends the path.
+    check_deadline: Option<Duration>,
+}
+
+pub(crate) struct Relays {
+    node: NodeId,
+    /// The monotonic time of the last input.
+    now: Duration,
+    min_hub_peer_count: u32,
+    random: SmallRng,
+    traffic: Traffic,
+    paths: BTreeMap<NodeId, Path>,
+    hub: Option<Hub>,
+    leases: Leases,
+    packets: Packets,
+}
+
+impl Relays {
+    pub fn new(node: NodeId, min_hub_peer_count: u32, seed: u64) -> Self {
+        Self {
+            node,
+            now: Duration::ZERO,
+            min_hub_peer_count,
+            random: SmallRng::seed_from_u64(seed),
+            traffic: Traffic::default(),
+            paths: BTreeMap::new(),
+            hub: None,
+            leases: Leases::default(),
+            packets: Vec::new(),
+        }
+    }
+
+    /// Returns the relay through which messages for `node` go.
+    pub fn get_relay(&self, node: NodeId) -> Option<NodeId> {
+        self.paths.get(&node).map(|path| path.relay)
+    }
+
+    /// Returns [`Hub::get_packet_interval`], if this node is a hub.
+    pub fn get_packet_interval(&self) -> Option<Duration> {
+        self.hub.as_ref().filter(|hub| hub.has_relays()).map(Hub::get_packet_interval)
+    }
+
+    pub fn is_hub(&self, node: NodeId) -> bool {
+        self.paths.contains_key(&node)
+    }
+
+    /// Returns the packet to send for `body` now, with its recipient, unless it waits for others.
+    pub fn route_message(&mut self, destination: NodeId, body: Body, is_deferrable: bool) -> Option<(NodeId, Packet)> {
+        if !body.is_relayable() {
+            return Some((destination, Packet::Direct(body)));
+        }
+        let source = self.node;
+        let wrap = |body| RelayedMessage { source, destination, is_return_path: false, body: Some(body) };
+        if !is_deferrable {
+            self.traffic.record_message(self.now, destination, false);
+            if let Some(hub) = self.hub.as_mut().filter(|hub| hub.has_relays()) {
+                hub.hold_message(wrap(body));
+                return None;
+            }
+        }
+        Some(match self.get_relay(destination) {
+            Some(relay) => (relay, Packet::Relayed(vec![wrap(body)])),
+            None => (destination, Packet::Direct(body)),
+        })
+    }
+
+    /// Passes each message for this node to `deliver`, with its source. Returns the number of messages for other nodes.
+    pub fn handle_packet(
+        &mut self,
+        now: Duration,
+        sender: NodeId,
+        packet: Packet,
+        mut deliver: impl FnMut(NodeId, Body),
+    ) -> u64 {
+        self.now = now;
+        let mut relayed_count = 0;
+        match packet {
+            Packet::Direct(body) => {
+                self.record_arrival(sender, sender, &body);
+                deliver(sender, body);
+            }
+            Packet::Relayed(messages) => {
+                for message in messages {
+                    if message.destination != self.node {
+                        relayed_count += 1;
+                        self.leases.forward_message(message, &mut self.packets);
+                        continue;
+                    }
+                    if message.is_return_path {
+                        let path = Path { relay: sender, expires_at: now + PATH_LIFETIME, check_deadline: None };
+                        self.paths.insert(message.source, path);
+                    }
+                    if let Some(body) = message.body {
+                        self.record_arrival(message.source, sender, &body);
+                        deliver(message.source, body);
+                    }
+                }
+            }
+            Packet::Lease { message_rate, forwarding_interval, sent_at } => {
+                let own_rate = self.traffic.get_message_rate(now);
+                let is_leased = self.leases.grant_lease(now, sender, message_rate, own_rate, forwarding_interval);
+                let answer = if is_leased { Packet::Leased { sent_at } } else { Packet::NotLeased { hub: sender } };
+                self.packets.push((sender, answer));
+            }
+            Packet::Leased { sent_at } => {
+                self.hub.iter_mut().for_each(|hub| hub.confirm_relay(now, sender, sent_at));
+            }
+            Packet::NotLeased { hub } if hub == self.node => {
+                self.hub.iter_mut().for_each(|hub| hub.remove_relay(sender))
+            }
+            Packet::NotLeased { hub } => self.paths.retain(|&node, path| (node, path.relay) != (hub, sender)),
+            Packet::Check => self.packets.push((sender, Packet::Checked)),
+            Packet::Checked => {
+                self.paths.values_mut().filter(|path| path.relay == sender).for_each(|path| path.check_deadline = None);
+            }
+        }
+        relayed_count
+    }
+
+    /// Checks the relay of `node`, which is late. Bypassing it at once would send every node to a hub that is only slow.
+    pub fn check_path(&mut self, node: NodeId) {
+        if let Some(path) = self.paths.get_mut(&node).filter(|path| path.check_deadline.is_none()) {
+            path.check_deadline = Some(self.now + RENEWAL_INTERVAL);
+            self.packets.push((path.relay, Packet::Check));
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.paths.retain(|&hub, path| hub != node && path.relay != node);
+        self.hub.iter_mut().for_each(|hub| hub.remove_relay(node));
+    }
+
+    /// Expires paths, and starts, renews or ends this node's leases.
+    pub fn advance_time(&mut self, host: &Host, router: &mut Router) {
+        let now = host.now.monotonic;
+        self.now = now;
+        for (_, path) in self.paths.extract_if(.., |_, path| now >= path.check_deadline.unwrap_or(path.expires_at)) {
+            if path.check_deadline.is_some() {
+                router.set_silent(path.relay, true);
+            }
+        }
+        if !self.traffic.is_busy(now, self.min_hub_peer_count, self.hub.is_some()) {
+            return self.hub.take().into_iter().for_each(|hub| hub.stop(&mut self.packets));
+        }
+        // A node that is busy with its own requests tells its peers by sending them.
+        let is_announcing = self.hub.is_none() && self.traffic.is_serving();
+        let hub = self.hub.get_or_insert_default();
+        if hub.is_renewal_due(now) {
+            let mut peers = host.placement.list_nodes();
+            peers.retain(|&node| node != self.node && router.is_usable(host, node) && !self.paths.contains_key(&node));
+            hub.renew_leases(now, self.traffic.get_message_rate(now), &peers, &mut self.random, &mut self.packets);
+            if is_announcing {
+                hub.announce_relays(self.node, &peers, &mut self.packets);
+            }
+        }
+    }
+
+    /// Returns the packets that are due.
+    pub fn drain_packets(&mut self) -> std::vec::Drain<'_, (NodeId, Packet)> {
+        if let Some(hub) = &mut self.hub {
+            hub.send_held_messages(self.now, |node| self.paths.get(&node).map(|path| path.relay), &mut self.packets);
+        }
+        self.leases.send_held_messages(self.now, &mut self.packets);
+        self.packets.drain(..)
+    }
+
+    /// Returns when held messages are next due.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.hub.as_ref().and_then(Hub::get_deadline).into_iter().chain(self.leases.get_deadline()).min()
+    }
+
+    /// Sends `packet` through a third node if `node` is suspected, because only the link may have failed.
+    pub fn detour_packet(&mut self, host: &Host, router: &Router, node: &mut NodeId, packet: &mut Packet) {
+        if !matches!(packet, Packet::Direct(_)) || !host.timelines.is_suspected(*node) {
+            return;
+        }
+        let candidates = host.placement.get_replicas(TimelineId::DIRECTORY).iter().copied();
+        if let Some(relay) =
+            candidates.filter(|&relay| relay != self.node && router.is_usable(host, relay)).choose(&mut self.random)
+            && let Packet::Direct(body) = std::mem::replace(packet, Packet::Check)
+        {
+            let destination = std::mem::replace(node, relay);
+            let message = RelayedMessage { source: self.node, destination, is_return_path: false, body: Some(body) };
+            *packet = Packet::Relayed(vec![message]);
+        }
+    }
+
+    fn record_arrival(&mut self, source: NodeId, sender: NodeId, body: &Body) {
+        if !body.is_relayable() {
+            return;
+        }
+        let is_new_contact =
+            self.traffic.record_message(self.now, source, matches!(body, Body::Request(_) | Body::Probe { .. }));
+        if let Some(hub) = self.hub.as_mut().filter(|hub| is_new_contact && hub.has_relays() && !hub.is_relay(sender)) {
+            hub.hold_message(RelayedMessage {
+                source: self.node,
+                destination: source,
+                is_return_path: false,
+                body: None,
+            });
+        }
+    }
+}

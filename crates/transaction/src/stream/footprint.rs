@@ -1,0 +1,129 @@
+//! What a branch locks: whether an execution stays within that, and how the next try locks more if it does not.
+
+use std::sync::Arc;
+
+use vatline_model::{Key, KeyRange, KeySpace, Row, TimelineId};
+
+use super::PreparedBranch;
+use crate::cells::{Addition, CellWork, RowBase, RowWork, Work, Works, Write};
+
+const MAX_RANGE_ROW_COUNT: u32 = 512;
+
+impl PreparedBranch {
+    /// Iterates over the ranges of which the snapshot has every row.
+    pub fn iter_ranges(&self) -> impl Iterator<Item = &KeyRange> {
+        self.work.scans.iter().map(|scan| &scan.range).chain(&self.snapshot.ranges)
+    }
+
+    /// Returns true if the branch's locks and snapshot are enough for `executed`.
+    pub(super) fn covers(&self, executed: &Work) -> bool {
+        let covers_row = |(key, row): &(Key, RowWork)| {
+            self.work.get_row(key).is_some_and(|locked| locked.covers(key, row))
+                || self.snapshot.ranges.iter().any(|range| range.contains(key))
+                || (!row.is_written() && self.iter_ranges().any(|range| range.contains(key)))
+                // The lock on its channel protects a dead letter.
+                || key.is_in(KeySpace::DeadLetter)
+        };
+        let covers_range =
+            |read: &KeyRange| self.iter_ranges().any(|range| range.start <= read.start && read.end <= range.end);
+        executed.rows.iter().all(covers_row)
+            && executed.scans.iter().all(|scan| covers_range(&scan.range))
+            && executed.iter_destinations().all(|timeline| self.work.iter_destinations().any(|other| other == timeline))
+    }
+}
+
+impl RowWork {
+    fn covers(&self, key: &Key, executed: &Self) -> bool {
+        let is_exclusive_row = self.base != RowBase::Existing;
+        let covers_cell = |cell: &CellWork| {
+            let locked = self.get_cell(&cell.column);
+            let is_known = self.is_read_whole || locked.is_some_and(|locked| locked.is_read);
+            let is_exclusive = is_exclusive_row || locked.is_some_and(CellWork::is_exclusive);
+            let is_writable = match (&cell.write, locked.map(|locked| &locked.write)) {
+                (Write::None, _) => true,
+                (Write::Add(addition), Some(Write::Add(escrow))) => covers_addition(key, escrow, addition),
+                (Write::Add(addition), _) => is_exclusive && (is_known || addition.bounds.is_none()),
+                (Write::Lock | Write::Put(_), _) => is_exclusive,
+            };
+            is_writable && (is_known || !cell.is_read)
+        };
+        (self.is_read_whole || !executed.is_read_whole)
+            && (is_exclusive_row || executed.base == RowBase::Existing)
+            && executed.cells.iter().all(covers_cell)
+    }
+
+    /// Returns the columns of `row` that are locked.
+    pub fn project(&self, row: &Row) -> Row {
+        if self.is_read_whole {
+            return row.clone();
+        }
+        row.with_changes(row.columns().filter(|(name, _)| self.get_cell(name).is_none()).map(|(name, _)| (name, None)))
+    }
+
+    /// Locks the bounded counters that `is_selected` against other additions, so that any amount can be added.
+    pub fn lock_counters(&mut self, is_selected: impl Fn(&Key) -> bool) {
+        for cell in self.cells.iter_mut().filter(|cell| cell.write.is_bounded() && is_selected(&cell.column)) {
+            (cell.is_read, cell.write, self.version) = (true, Write::Lock, None);
+        }
+    }
+}
+
+fn covers_addition(key: &Key, escrow: &Addition, addition: &Addition) -> bool {
+    // A prepare checks the bounds of a counter, and that the class of a new object is not being dropped.
+    let is_checked = addition.bounds.is_some() || key.is_in(KeySpace::ClassCount);
+    escrow.bounds == addition.bounds
+        && (!is_checked || (escrow.lowest <= addition.lowest && addition.highest <= escrow.highest))
+}
+
+/// What the branches of a method lock beyond the cells of its predicted execution, because hot values decide them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Widening {
+    /// If set, a branch also locks the end of each collection that it uses, and this many rows after each used key.
+    pub range_row_count: Option<u32>,
+    /// The counters to which the method adds varying amounts.
+    pub counter_columns: Vec<Key>,
+}
+
+impl Widening {
+    /// Adds the locks of `previous`, which were not enough, to `works`, and learns from the difference.
+    pub fn merge_locks(&mut self, works: &mut Works, previous: &Works, sequencer: TimelineId) {
+        let mut has_new_entry = false;
+        for (&timeline, previous) in previous.iter().filter(|(timeline, _)| **timeline != sequencer) {
+            let work = Arc::make_mut(works.entry(timeline).or_default());
+            has_new_entry |=
+                work.rows.iter().any(|(key, _)| key.is_in(KeySpace::Entry) && previous.get_row(key).is_none())
+                    || work.scans.iter().any(|scan| previous.scans.iter().all(|other| other.range != scan.range));
+            for (key, old) in previous.rows.iter().filter(|(key, _)| key[0] >= KeySpace::Object as u8) {
+                let index = work.rows.binary_search_by(|(other, _)| other.cmp(key)).unwrap_or_else(|index| {
+                    work.rows.insert(index, (key.clone(), RowWork { base: old.base, ..RowWork::default() }));
+                    index
+                });
+                self.merge_row(&mut work.rows[index].1, old);
+            }
+            if work.sends.is_empty() {
+                work.sends.clone_from(&previous.sends);
+            }
+        }
+        if has_new_entry {
+            self.range_row_count =
+                Some(self.range_row_count.map_or(0, |count| (count * 2 + 8).min(MAX_RANGE_ROW_COUNT)));
+        }
+    }
+
+    fn merge_row(&mut self, row: &mut RowWork, old: &RowWork) {
+        row.is_read_whole |= old.is_read_whole;
+        row.version = None;
+        for CellWork { column, is_read, write } in &old.cells {
+            let cell = row.get_or_insert_cell(column);
+            cell.is_read |= is_read;
+            if cell.write == Write::None {
+                cell.write = write.clone();
+            } else if cell.write.is_bounded() && cell.write != *write && !self.counter_columns.contains(column) {
+                // A failed execution keeps the range of its additions, without their sum.
+                let has_same_range = matches!((&cell.write, write), (Write::Add(new), Write::Add(old))
+                    if (new.lowest, new.highest) == (old.lowest, old.highest));
+                self.counter_columns.extend((!has_same_range).then(|| column.clone()));
+            }
+        }
+    }
+}

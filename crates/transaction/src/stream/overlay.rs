@@ -1,0 +1,171 @@
+//! The recent writes of a stream to other timelines.
+//!
+//! A branch's snapshot includes the stream's commits up to its watermark. From its vote on, only the stream can change the
+//! cells that it has read. So the snapshot plus the later commits is the state at the branch's turn.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use smallvec::SmallVec;
+use vatline_commit::stream::Slot;
+use vatline_model::{
+    CellValue, Key, KeyRange, KeySpace, Row, RowAddress, TimelineId, Timestamp, decode_counter, encode_counter,
+};
+
+use crate::cells::{RowBase, Work, Write};
+
+/// The writes of one cell, in a form whose reading does not get slower with their number.
+#[derive(Debug, Default)]
+struct CellWrites {
+    column: Key,
+    last_put: Option<(Slot, Option<CellValue>)>,
+    /// Each addition since `last_put`, with what `sum` was before it.
+    additions: VecDeque<(Slot, i64)>,
+    sum: i64,
+}
+
+impl CellWrites {
+    /// Returns the value after the writes above `watermark`, or `None` if there are none.
+    fn compute_value(&self, row: &Row, watermark: Slot) -> Option<Option<CellValue>> {
+        let put = self.last_put.as_ref().filter(|(slot, _)| *slot > watermark).map(|(_, value)| value);
+        let first_index = self.additions.partition_point(|(slot, _)| *slot <= watermark);
+        let Some((_, earlier_sum)) = self.additions.get(first_index) else { return put.cloned() };
+        let base = decode_counter(put.map_or_else(|| row.get_column(&self.column), Option::as_deref));
+        Some(Some(encode_counter(base.wrapping_add(self.sum.wrapping_sub(*earlier_sum)))[..].into()))
+    }
+}
+
+#[derive(Debug, Default)]
+struct RowWrites {
+    last_slot: Slot,
+    cleared_at: Option<Slot>,
+    /// Those since `cleared_at`, sorted by column.
+    cells: Vec<CellWrites>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Overlay {
+    rows: BTreeMap<RowAddress, RowWrites>,
+    /// Each of `rows` once, with a time that is not after its oldest write that is not yet checked for expiry.
+    expiry_queue: VecDeque<(Timestamp, RowAddress)>,
+    /// Writes up to this timestamp may have been dropped.
+    floor: Timestamp,
+}
+
+impl Overlay {
+    /// Returns true if every write above `watermark` is here.
+    pub fn is_complete(&self, watermark: Slot) -> bool {
+        watermark.timestamp > self.floor
+    }
+
+    pub fn record_writes(&mut self, timeline: TimelineId, work: Work, slot: Slot) {
+        for (key, row) in work.rows {
+            // Branches do not share the other rows.
+            if key[0] < KeySpace::Object as u8 || !row.is_changed() {
+                continue;
+            }
+            let writes = self.rows.entry(RowAddress { timeline, key }).or_insert_with_key(|address| {
+                self.expiry_queue.push_back((slot.timestamp, address.clone()));
+                RowWrites::default()
+            });
+            writes.last_slot = slot;
+            if row.base != RowBase::Existing {
+                (writes.cleared_at, writes.cells) = (Some(slot), Vec::new());
+            }
+            for cell in row.cells.into_iter().filter(|cell| cell.is_changed()) {
+                let index =
+                    writes.cells.binary_search_by(|other| other.column.cmp(&cell.column)).unwrap_or_else(|index| {
+                        writes.cells.reserve_exact(1);
+                        writes.cells.insert(index, CellWrites { column: cell.column, ..CellWrites::default() });
+                        index
+                    });
+                let written = &mut writes.cells[index];
+                if let Write::Put(value) = cell.write {
+                    written.last_put = Some((slot, value));
+                    written.additions.clear();
+                } else if let Write::Add(addition) = cell.write {
+                    written.additions.push_back((slot, written.sum));
+                    written.sum = written.sum.wrapping_add(addition.delta);
+                }
+            }
+        }
+    }
+
+    /// Returns `row` after the writes above `watermark`.
+    pub fn apply_writes(&self, address: &RowAddress, mut row: Row, watermark: Slot) -> Row {
+        let Some(writes) = self.rows.get(address).filter(|writes| writes.last_slot > watermark) else { return row };
+        if writes.cleared_at > Some(watermark) {
+            row = Row::default();
+        }
+        let values: SmallVec<[_; 4]> =
+            writes.cells.iter().filter_map(|cell| Some((&cell.column, cell.compute_value(&row, watermark)?))).collect();
+        row.with_changes(values.iter().map(|(column, value)| (&column[..], value.as_deref())))
+    }
+
+    /// Returns the keys in `range` that have writes above `watermark`.
+    pub fn list_keys(&self, timeline: TimelineId, range: &KeyRange, watermark: Slot) -> Vec<Key> {
+        let locate = |key: &Key| RowAddress { timeline, key: key.clone() };
+        let rows = self.rows.range(locate(&range.start)..locate(&range.end));
+        rows.filter(|(_, writes)| writes.last_slot > watermark).map(|(address, _)| address.key.clone()).collect()
+    }
+
+    /// Drops the writes up to `floor`, in at most `max_row_count` rows.
+    pub fn trim(&mut self, floor: Timestamp, max_row_count: usize) {
+        self.floor = self.floor.max(floor);
+        for _ in 0..max_row_count {
+            let Some((_, address)) = self.expiry_queue.pop_front_if(|(timestamp, _)| *timestamp <= floor) else {
+                break;
+            };
+            let writes = self.rows.get_mut(&address).expect("a queued row has writes");
+            if writes.last_slot.timestamp <= floor {
+                self.rows.remove(&address);
+                continue;
+            }
+            for cell in &mut writes.cells {
+                cell.additions.drain(..cell.additions.partition_point(|(slot, _)| slot.timestamp <= floor));
+            }
+            self.expiry_queue.push_back((writes.last_slot.timestamp, address));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+
+    use super::*;
+    use crate::cells::{Addition, RowWork};
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+        #[test]
+        fn every_snapshot_with_its_later_writes_gives_the_latest_row(
+            writes in vec((0..8_u8, 0..3_u8, -5..5_i64), 1..30),
+            floor in 0..20_u64,
+        ) {
+            let address = RowAddress { timeline: TimelineId(1), key: Key::new(KeySpace::Object) };
+            let get_slot = |index: usize| Slot { timestamp: Timestamp(1 + index as u64 / 2), index: index as u32 % 2 };
+            let (mut overlay, mut snapshots) = (Overlay::default(), vec![Row::default()]);
+            for (kind, column, amount) in writes {
+                let base = if kind == 0 { RowBase::Cleared } else { RowBase::Existing };
+                let mut row = RowWork { base, ..RowWork::default() };
+                row.get_or_insert_cell(&[column]).write = match kind {
+                    0..=2 => Write::Put(Some(encode_counter(amount)[..].into())),
+                    3 => Write::Put(None),
+                    _ => Write::Add(Addition::new(amount, None)),
+                };
+                snapshots.push(row.apply(snapshots.last().unwrap()));
+                let work = Work { rows: vec![(address.key.clone(), row)], ..Work::default() };
+                overlay.record_writes(address.timeline, work, get_slot(snapshots.len() - 1));
+            }
+            overlay.trim(Timestamp(floor), 10);
+            for (index, snapshot) in snapshots.iter().enumerate() {
+                prop_assert_eq!(overlay.is_complete(get_slot(index)), index as u64 / 2 >= floor);
+                if overlay.is_complete(get_slot(index)) {
+                    let row = overlay.apply_writes(&address, snapshot.clone(), get_slot(index));
+                    prop_assert_eq!(&row, snapshots.last().unwrap());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The timelines of this node that sequence a stream, or still keep batches of one.
+
+mod batch;
+mod mirrors;
+mod source;
+mod timeline;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use vatline_commit::stream::Process;
+use vatline_model::{KeyRange, KeySpace, Scan, TimelineId};
+
+use self::timeline::SequencingTimeline;
+use crate::{
+    Host,
+    leader::{Leader, Leaders},
+    shared::Shared,
+    timers::Timer,
+    wire::SequencerRequest,
+};
+
+#[derive(Default)]
+pub(crate) struct Sequencers {
+    /// Each has a [`Timer::Sequencer`].
+    timelines: BTreeMap<TimelineId, Box<SequencingTimeline>>,
+    /// Those that can execute a batch.
+    ready: VecDeque<TimelineId>,
+}
+
+impl Sequencers {
+    /// Takes over the batches that earlier leaders have stored.
+    pub fn handle_leadership_gain(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
+        let scan = Scan::forward(KeyRange::from_space(KeySpace::Stream), u32::MAX);
+        let rows = host.timelines.scan_rows(leader.timeline, &scan);
+        if !rows.is_empty() {
+            self.get_or_insert(leader, shared, host).restore_batches(leader, shared, host, &rows);
+        }
+    }
+
+    pub fn handle_leadership_loss(&mut self, shared: &mut Shared, timeline: TimelineId) {
+        self.timelines.remove(&timeline).into_iter().for_each(|sequencing| sequencing.stop(shared));
+    }
+
+    pub fn handle_request(
+        &mut self,
+        leader: &mut Leader,
+        shared: &mut Shared,
+        host: &mut Host,
+        request: SequencerRequest,
+    ) {
+        self.get_or_insert(leader, shared, host).handle_request(leader, shared, host, request);
+        self.schedule_if_ready(leader);
+    }
+
+    pub fn handle_mirror_offer(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host, process: Process) {
+        if let Some(sequencing) = self.timelines.get_mut(&leader.timeline) {
+            sequencing.handle_mirror_offer(leader, shared, host, process);
+            self.schedule_if_ready(leader);
+        }
+    }
+
+    pub fn handle_timer(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
+        let sequencing =
+            self.timelines.get_mut(&leader.timeline).expect("only its timer removes a timeline in its epoch");
+        sequencing.handle_timer(leader, shared, host);
+        if sequencing.is_idle() {
+            self.timelines.remove(&leader.timeline);
+        } else {
+            schedule_timer(leader, shared, host);
+            self.schedule_if_ready(leader);
+        }
+    }
+
+    fn schedule_if_ready(&mut self, leader: &Leader) {
+        let is_ready = self.timelines.get(&leader.timeline).is_some_and(|sequencing| sequencing.is_ready());
+        if is_ready && !self.ready.contains(&leader.timeline) {
+            self.ready.push_back(leader.timeline);
+        }
+    }
+
+    pub fn has_ready_work(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Executes one batch. Returns false if there is none.
+    pub fn run_batch(&mut self, leaders: &mut Leaders, shared: &mut Shared, host: &mut Host) -> bool {
+        let Some(timeline) = self.ready.pop_front() else { return false };
+        if let Some((sequencing, leader)) = self.timelines.get_mut(&timeline).zip(leaders.get_mut(&timeline)) {
+            sequencing.run_batch(leader, shared, host);
+            self.schedule_if_ready(leader);
+        }
+        true
+    }
+
+    fn get_or_insert(&mut self, leader: &Leader, shared: &mut Shared, host: &Host) -> &mut SequencingTimeline {
+        self.timelines.entry(leader.timeline).or_insert_with(|| {
+            schedule_timer(leader, shared, host);
+            Box::default()
+        })
+    }
+}
+
+fn schedule_timer(leader: &Leader, shared: &mut Shared, host: &Host) {
+    let timer = Timer::Sequencer { timeline: leader.timeline, epoch: leader.epoch };
+    shared.schedule(host.now, shared.settings.probe_delay, timer);
+}

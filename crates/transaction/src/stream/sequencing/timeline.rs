@@ -1,0 +1,372 @@
+//! Connects the [`Sequencer`] of one timeline to its queue, rows, locks and timer.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use vatline_commit::{
+    AttemptId, Gate,
+    stream::{
+        Commit, Envelope, Executed, LearnerMessage, Process, Sequencer, SequencerEffect, SequencerMessage, Slot,
+        StoredBatch, Stream, StreamId,
+    },
+};
+use vatline_model::{Key, KeySpace, Row, TimelineId, Timestamp, Urgency};
+
+use super::{
+    batch::{FormingBatch, RemoteWrites},
+    mirrors::MirrorSearch,
+};
+use crate::{
+    Host,
+    cells::Work,
+    codec::{decode_row, encode_row, get_attempt_key},
+    leader::{Leader, Obstacle},
+    shared::Shared,
+    stream::Submission,
+    wire::{Body, Reply, Request, Routed, SequencerRequest},
+};
+
+/// Follows the id in the key of a pending batch's work, in [`KeySpace::Prepared`].
+const PENDING_BATCH_TAG: u8 = 2;
+/// A batch executes for at most this long, so that the node's other work is not delayed.
+const MAX_BATCH_TIME: Duration = Duration::from_micros(500);
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// A stream with more is replaced, because its closure must fit in a row.
+const MAX_RETAINED_BYTES: usize = 6 << 20;
+/// An execution costs about as much CPU time as this many row writes, and a whole batch writes a hot row once.
+const WRITES_PER_EXECUTION: u64 = 18;
+/// The number of timers after which a mirror that lacks a committed batch has failed.
+const MAX_MIRROR_LAG: u32 = 3;
+/// The number of timers between searches for missing mirrors.
+const SEARCH_INTERVAL: u32 = 10;
+
+fn get_batch_key(stream: StreamId, number: u64) -> Key {
+    get_attempt_key(KeySpace::Stream, stream).with_suffix(&number.to_be_bytes())
+}
+
+/// Returns the id under which a pending batch holds its locks.
+fn get_holder_id(StoredBatch { stream, batch }: &StoredBatch) -> AttemptId {
+    AttemptId { start: batch.commits[0].slot.timestamp, ..stream.id }
+}
+
+fn get_pending_key(holder: AttemptId) -> Key {
+    get_attempt_key(KeySpace::Prepared, holder).with_suffix(&[PENDING_BATCH_TAG])
+}
+
+#[derive(Debug, Default)]
+struct OpenStream {
+    remote: RemoteWrites,
+    pending_count: usize,
+    retained_bytes: usize,
+    /// The number of batches that every mirror should have at the next timer.
+    expected_count: u64,
+    lagging_timer_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct SequencingTimeline {
+    sequencer: Sequencer,
+    open: OpenStream,
+    search: Option<MirrorSearch>,
+    first_opened_at: Option<Timestamp>,
+    /// When the last two streams were opened, latest first.
+    opening_times: [Option<Duration>; 2],
+    queue: VecDeque<Arc<Submission>>,
+    timer_count: u32,
+    confirmation_time: Duration,
+}
+
+impl SequencingTimeline {
+    pub fn restore_batches(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host, rows: &[(Key, Row)]) {
+        let restore_batch = |stored: StoredBatch| {
+            let holder = get_holder_id(&stored);
+            let work: Option<Arc<Work>> =
+                decode_row(&host.timelines.read_row(leader.timeline, &get_pending_key(holder)));
+            let is_pending = work.map(|work| leader.lock_batch(host.now, holder, &stored.stream, work)).is_some();
+            self.first_opened_at = Some(stored.stream.first_opened_at);
+            (stored, is_pending)
+        };
+        self.sequencer = Sequencer::new(rows.iter().filter_map(|(_, row)| decode_row(row)).map(restore_batch));
+        self.call_sequencer(leader, shared, host, |sequencer, effects| sequencer.repeat_requests(effects));
+    }
+
+    /// Returns the queued submissions to their roots, which send them to the next leader.
+    pub fn stop(self, shared: &mut Shared) {
+        for submission in self.queue {
+            let (timeline, origin) = (submission.stream.sequencer, submission.attempt.executor);
+            let request = Request::Sequencer(SequencerRequest::Submit(submission));
+            shared.send(origin, Body::Bounce(Routed { timeline, origin, forward_count: 0, request }), false);
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.sequencer.is_empty() && self.search.is_none() && self.queue.is_empty()
+    }
+
+    /// Transactions without branches wait for the pending batches, and then commit directly. If they formed pending batches
+    /// of their own, they would keep each other in the stream for good.
+    pub fn is_ready(&self) -> bool {
+        self.sequencer.get_open_stream().is_some()
+            && self.queue.iter().any(|submission| self.open.pending_count == 0 || !submission.branches.is_empty())
+    }
+
+    pub fn handle_request(
+        &mut self,
+        leader: &mut Leader,
+        shared: &mut Shared,
+        host: &mut Host,
+        request: SequencerRequest,
+    ) {
+        match request {
+            SequencerRequest::Open => self.require_stream(leader, shared, host),
+            SequencerRequest::Submit(submission) => {
+                self.first_opened_at.get_or_insert(submission.stream.first_opened_at);
+                self.queue.push_back(submission);
+                self.require_stream(leader, shared, host);
+            }
+            SequencerRequest::Protocol(message) => {
+                self.call_sequencer(leader, shared, host, |sequencer, effects| {
+                    sequencer.handle_message(message, effects)
+                });
+            }
+        }
+    }
+
+    pub fn handle_mirror_offer(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host, process: Process) {
+        self.search.iter_mut().for_each(|search| search.add_offer(process));
+        self.finish_search(leader, shared, host, MirrorSearch::is_complete);
+    }
+
+    pub fn run_batch(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
+        let Some(stream) = self.sequencer.get_open_stream().cloned() else { return };
+        let mut batch = FormingBatch::new(stream.id, shared.clock.tick(host.now));
+        let (time_limit, mut effects) = (host.engine.get_busy_time() + MAX_BATCH_TIME, Vec::new());
+
+        while batch.executed.len() < shared.settings.max_batch_length
+            && batch.byte_count < MAX_BATCH_BYTES
+            && (shared.settings.is_time_virtual || host.engine.get_busy_time() < time_limit)
+            && let Some(submission) = self.queue.pop_front()
+        {
+            let attempt = submission.attempt;
+            if submission.stream.id != stream.id {
+                shared.reply(attempt.executor, Reply::CurrentStream(stream.clone()));
+            }
+            // The sequencer does not know the forming batch, and would tell the root of a duplicate that it is absent.
+            if batch.executed.iter().any(|executed| executed.attempt == attempt)
+                || !self.sequencer.admit_attempt(&submission.stream, attempt, &mut effects)
+            {
+                continue;
+            }
+            for branch in &submission.branches {
+                let (participant, slot) = (branch.timeline, branch.snapshot.watermark);
+                self.sequencer
+                    .handle_message(SequencerMessage::Applied { stream: stream.id, participant, slot }, &mut effects);
+            }
+            match batch.execute(leader, shared, host, &mut self.open.remote, &submission) {
+                Ok(()) => {}
+                Err(Obstacle::Refusal(refusal)) => {
+                    shared
+                        .reply(attempt.executor, Reply::StreamRefusal { attempt, timeline: leader.timeline, refusal });
+                }
+                Err(Obstacle::Holder(holder)) => {
+                    let request = Request::Sequencer(SequencerRequest::Submit(submission));
+                    leader.wait_for_holder(holder, attempt.executor, request);
+                    continue;
+                }
+            }
+            self.sequencer.close_attempt(attempt);
+        }
+
+        if !batch.executed.is_empty() {
+            self.log_batch(leader, shared, host, batch, &mut effects);
+        }
+        if self.open.retained_bytes > MAX_RETAINED_BYTES {
+            self.sequencer.end_stream(&mut effects);
+        }
+        self.execute_effects(leader, shared, host, effects);
+    }
+
+    pub fn handle_timer(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
+        let (horizon, mut effects) = (shared.compute_horizon(host.now), Vec::new());
+        self.timer_count = self.timer_count.wrapping_add(1);
+        self.sequencer.raise_horizon(horizon);
+        self.open.remote.trim(horizon);
+        self.finish_search(leader, shared, host, |search| search.is_late);
+        self.search.iter_mut().for_each(|search| search.is_late = true);
+
+        let is_lagging = self.check_mirrors();
+        if is_lagging || self.sequencer.has_undecided_stream() {
+            self.sequencer.repeat_requests(&mut effects);
+        }
+        if self.sequencer.has_undecided_stream() {
+            shared.probe_timeline(host, TimelineId::DIRECTORY);
+        }
+        if host.now.monotonic >= self.confirmation_time {
+            self.confirmation_time = host.now.monotonic + shared.settings.inquiry_timeout / 2;
+            let cutoff = horizon.0.saturating_sub(shared.settings.inquiry_timeout.as_nanos() as u64 / 2);
+            self.sequencer.request_confirmations(Timestamp(cutoff), &mut effects);
+            for effect in &effects {
+                if let SequencerEffect::Send(Envelope::Participant(timeline, _), _) = effect {
+                    shared.probe_timeline(host, *timeline);
+                }
+            }
+        }
+        self.execute_effects(leader, shared, host, effects);
+
+        let Some(stream) = self.sequencer.get_open_stream() else { return };
+        if self.open.lagging_timer_count >= MAX_MIRROR_LAG {
+            self.start_search(leader, shared, host, None);
+        } else if self.timer_count.is_multiple_of(SEARCH_INTERVAL) {
+            let remote_count = stream.mirrors.iter().filter(|mirror| mirror.node != shared.node).count();
+            self.start_search(leader, shared, host, Some(remote_count));
+        }
+    }
+
+    /// Returns true if a mirror lacks a batch from before the previous timer.
+    fn check_mirrors(&mut self) -> bool {
+        let Some((batch_count, mirrored_counts)) = self.sequencer.get_mirrored_counts() else { return false };
+        let is_lagging = mirrored_counts.iter().any(|&count| count < self.open.expected_count);
+        if is_lagging {
+            self.open.lagging_timer_count += 1;
+        } else {
+            (self.open.expected_count, self.open.lagging_timer_count) = (batch_count, 0);
+        }
+        is_lagging
+    }
+
+    /// Under load, several batches share a log entry, and therefore their packets to followers and mirrors.
+    fn log_batch(
+        &mut self,
+        leader: &mut Leader,
+        shared: &mut Shared,
+        host: &mut Host,
+        batch: FormingBatch,
+        effects: &mut Vec<SequencerEffect>,
+    ) {
+        let (timeline, timestamp) = (leader.timeline, batch.timestamp);
+        let (executed, work) = batch.into_parts();
+        host.placement.record_load(timeline, WRITES_PER_EXECUTION * executed.len() as u64);
+        if self.open.pending_count == 0 && executed.iter().all(|executed| executed.amendments.is_empty()) {
+            leader.commit_directly(shared, host, &work);
+            effects.extend(executed.into_iter().map(|Executed { attempt, is_contended, .. }| {
+                let commit = Commit { attempt, slot: Slot { timestamp, index: 0 }, branches: Vec::new(), is_contended };
+                SequencerEffect::Send(Envelope::Learner(attempt, LearnerMessage::Chosen(commit)), Gate::Commit)
+            }));
+            return;
+        }
+        shared.counters.batches_total += 1;
+        shared.counters.batch_members_total += executed.len() as u64;
+        // Freeing as much as the batch has added spares the timer a long pause.
+        self.open.remote.overlay.trim(shared.compute_horizon(host.now), 16 * executed.len());
+        let stored = self.sequencer.append_batch(timestamp, executed, effects);
+        let (holder, row) = (get_holder_id(&stored), encode_row(&stored));
+        self.open.pending_count += 1;
+        self.open.retained_bytes += row.get_byte_count();
+        host.timelines.close_full_batch(timeline);
+        host.timelines.insert_row(timeline, get_batch_key(stored.stream.id, stored.batch.number), row);
+        host.timelines.insert_row(timeline, get_pending_key(holder), encode_row(&work));
+        leader.lock_batch(host.now, holder, &stored.stream, Arc::new(work));
+        leader.request_paced_commit(shared, host);
+    }
+
+    fn require_stream(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
+        if self.sequencer.get_open_stream().is_none() {
+            self.start_search(leader, shared, host, None);
+        }
+    }
+
+    fn start_search(
+        &mut self,
+        leader: &mut Leader,
+        shared: &mut Shared,
+        host: &mut Host,
+        current_count: Option<usize>,
+    ) {
+        if self.search.is_none() {
+            self.search = MirrorSearch::start(shared, host, leader.timeline, current_count);
+            self.finish_search(leader, shared, host, MirrorSearch::is_complete);
+        }
+    }
+
+    /// Opens a stream with the mirrors that have answered, if the search `is_finished`.
+    fn finish_search(
+        &mut self,
+        leader: &mut Leader,
+        shared: &mut Shared,
+        host: &mut Host,
+        is_finished: impl Fn(&MirrorSearch) -> bool,
+    ) {
+        let search = self.search.take_if(|search| is_finished(search));
+        let Some(mirrors) = search.and_then(|search| search.into_mirrors(shared.process)) else { return };
+        let id = shared.create_attempt_id(host.now);
+        let first_opened_at = *self.first_opened_at.get_or_insert(id.start);
+        let stream = Arc::new(Stream { id, sequencer: leader.timeline, mirrors, first_opened_at });
+        tracing::debug!(?stream, "opened a stream");
+        shared.counters.opened_streams_total += 1;
+        self.open = OpenStream::default();
+        self.record_opening(leader.timeline, shared, host);
+        self.call_sequencer(leader, shared, host, |sequencer, effects| sequencer.open_stream(stream, effects));
+    }
+
+    /// Mirrors are random nodes. If a stable stream and its replacement both fail, it is likelier that this node is losing
+    /// its links, although it still reaches its followers.
+    fn record_opening(&mut self, timeline: TimelineId, shared: &Shared, host: &mut Host) {
+        let (now, stable_time) = (host.now.monotonic, shared.settings.unavailability_timeout);
+        if let [Some(latest), Some(previous)] = self.opening_times
+            && latest >= previous + stable_time
+            && now < latest + stable_time
+        {
+            host.timelines.request_handover(timeline);
+        }
+        self.opening_times = [Some(now), self.opening_times[0]];
+    }
+
+    fn call_sequencer(
+        &mut self,
+        leader: &mut Leader,
+        shared: &mut Shared,
+        host: &mut Host,
+        call: impl FnOnce(&mut Sequencer, &mut Vec<SequencerEffect>),
+    ) {
+        let mut effects = Vec::new();
+        call(&mut self.sequencer, &mut effects);
+        self.execute_effects(leader, shared, host, effects);
+    }
+
+    fn execute_effects(
+        &mut self,
+        leader: &mut Leader,
+        shared: &mut Shared,
+        host: &mut Host,
+        effects: Vec<SequencerEffect>,
+    ) {
+        let (timeline, open_stream) = (leader.timeline, self.sequencer.get_open_stream());
+        let is_open = |id: StreamId| open_stream.is_some_and(|stream| stream.id == id);
+        leader.contention.set_own_stream(open_stream);
+        for effect in effects {
+            let is_applied = matches!(effect, SequencerEffect::ApplyBatch(_));
+            match effect {
+                SequencerEffect::Send(envelope, gate) => leader.send_envelope(shared, host, envelope, gate),
+                SequencerEffect::ApplyBatch(stored) | SequencerEffect::DiscardBatch(stored) => {
+                    let holder = get_holder_id(&stored);
+                    self.open.pending_count -= usize::from(is_open(stored.stream.id));
+                    if is_applied {
+                        host.timelines.close_full_batch(timeline);
+                    }
+                    host.timelines.write_row(timeline, get_pending_key(holder), Row::default());
+                    leader.release_prepared(shared, host, holder, is_applied.then_some(holder.start), |_| None);
+                }
+                SequencerEffect::DeleteBatch { stream, number } => {
+                    let key = get_batch_key(stream, number);
+                    if is_open(stream) {
+                        self.open.retained_bytes -= host.timelines.read_row(timeline, &key).get_byte_count();
+                    }
+                    host.timelines.write_row(timeline, key, Row::default());
+                    leader.request_commit(shared, host, Urgency::Deferred);
+                }
+            }
+        }
+        if !self.queue.is_empty() {
+            self.require_stream(leader, shared, host);
+        }
+    }
+}

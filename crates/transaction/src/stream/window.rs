@@ -1,0 +1,99 @@
+//! Congestion control for streams: how many transactions a root may have in flight to one sequencer.
+//!
+//! The bottleneck can be the sequencer, a second hot timeline, a relay or the packets of every node, and each shows as
+//! latency. Without a window, an excess would wait inside the commit, where it holds locks and causes timeouts. With one, it
+//! waits at the root, where the [`AdmissionRule`] can refuse it cheaply.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::{
+    Settings,
+    admission::{AdmissionRule, Overload},
+    wire::TaskId,
+};
+
+/// What a timely commit adds to the window, and a late attempt takes from it. The median latency thus settles at the
+/// target, and a few slow participants change nothing.
+const SIZE_STEP: f64 = 0.5;
+const MIN_SIZE: f64 = 2.0;
+
+#[derive(Debug)]
+pub(crate) struct StreamWindow {
+    /// Unlimited until an attempt is late, so that a sudden load starts at full speed.
+    size: f64,
+    transaction_count: usize,
+
+    decreased_at: Duration,
+    /// The transactions that wait for room, each with the time of its arrival.
+    queue: VecDeque<(TaskId, Duration)>,
+    rule: AdmissionRule,
+    queued_since: Duration,
+    served_at: Duration,
+}
+
+impl StreamWindow {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            size: f64::INFINITY,
+            transaction_count: 0,
+            decreased_at: Duration::ZERO,
+            queue: VecDeque::new(),
+            rule: AdmissionRule::new(settings.max_queue_delay, 4).with_burst_allowance(settings.unavailability_timeout),
+            queued_since: Duration::ZERO,
+            served_at: Duration::ZERO,
+        }
+    }
+
+    /// Returns true if a new transaction may start now. Otherwise it is queued or refused.
+    pub fn admit_transaction(&mut self, now: Duration, task: TaskId) -> Result<bool, Overload> {
+        match self.queue.front() {
+            None if (self.transaction_count as f64) < self.size => return Ok(true),
+            None => {
+                (self.queued_since, self.served_at) = (now, now);
+                self.rule.reset_rate();
+            }
+            Some(&(_, oldest_arrival)) => {
+                let delay = self.rule.estimate_delay(self.queue.len() as f64).max(now - oldest_arrival);
+                self.rule.check_delay(delay, self.queue.len(), now - self.queued_since)?;
+            }
+        }
+        self.queue.push_back((task, now));
+        Ok(false)
+    }
+
+    pub fn record_start(&mut self) {
+        self.transaction_count += 1;
+    }
+
+    /// Returns the age from which an attempt is late.
+    pub fn get_target_latency(settings: &Settings) -> Duration {
+        settings.probe_delay * 2
+    }
+
+    pub fn record_late_attempt(&mut self, now: Duration) {
+        let max_size = 2.0 * (self.transaction_count as f64 + MIN_SIZE);
+        self.size = (self.size.min(max_size) - SIZE_STEP).max(MIN_SIZE);
+        self.decreased_at = now;
+    }
+
+    pub fn record_end(&mut self, is_timely_commit: bool) {
+        self.transaction_count -= 1;
+        if is_timely_commit {
+            self.size += SIZE_STEP;
+        }
+    }
+
+    /// Returns the next queued transaction, if there is room. It counts as started.
+    pub fn pop_transaction(&mut self, now: Duration) -> Option<TaskId> {
+        let (task, _) = self.queue.pop_front_if(|_| (self.transaction_count as f64) < self.size)?;
+        self.rule.record_service(now - std::mem::replace(&mut self.served_at, now), 1.0);
+        self.record_start();
+        Some(task)
+    }
+
+    /// Returns true if it has been unused or uncongested for long enough to be dropped.
+    pub fn is_obsolete(&self, now: Duration, settings: &Settings) -> bool {
+        self.transaction_count == 0
+            && (self.size.is_infinite() || now > self.decreased_at + settings.unavailability_timeout)
+    }
+}
