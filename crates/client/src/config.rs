@@ -69,11 +69,15 @@ impl ClientConfig {
         roots.add(certificate).map_err(|cause| create_error(&cause))?;
         // Nodes accept only X25519, which is also the cheapest group. Offering another first costs a round trip.
         let provider = CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() };
-        Ok(rustls::ClientConfig::builder_with_provider(Arc::new(provider))
+        let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the ring provider supports TLS 1.3")
             .with_root_certificates(roots)
-            .with_no_client_auth())
+            .with_no_client_auth();
+        if vatline_link::EXPERIMENT.carrier != "tcp" {
+            config.alpn_protocols = vec![vatline_link::ALPN_PROTOCOL.into()];
+        }
+        Ok(config)
     }
 }
 

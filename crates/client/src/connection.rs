@@ -1,12 +1,16 @@
 //! The pipelined connection to one node, and its failure detection.
 //!
 //! Callers append frames to a buffer, and one task writes whatever has accumulated, so concurrent requests share a
-//! TLS record and a system call. A request is accepted only while the connection is established and the node answers,
+//! packet and a system call. A request is accepted only while the connection is established and the node answers,
 //! so a request that is not accepted has provably not been sent.
+
+mod datagrams;
 
 use std::{
     convert::Infallible,
     io,
+    net::SocketAddr,
+    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -18,20 +22,22 @@ use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpStream, UdpSocket},
     sync::{Notify, oneshot},
     task::AbortHandle,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
+use vatline_link::{ALPN_PROTOCOL, Link, MAX_WRITE_BYTES, PathConfig, Side};
 use vatline_model::{
     Failure, NodeId,
     client::{
         FRAME_HEADER_BYTES, Hello, MAX_FRAME_BYTES, NOTIFICATION_REQUEST_ID, RequestBody, Response, ResponseBody,
-        Welcome, append_frame, get_frame_length,
+        Topology, Welcome, append_frame, get_frame_length,
     },
 };
 
+use self::datagrams::{DatagramSocket, DatagramSockets};
 use crate::router::Router;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,7 +52,7 @@ const DISCONNECT_DELAY: Duration = Duration::from_secs(4);
 /// An idle connection is pinged at this interval, which keeps address caches and middleboxes warm.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// Writing a chunk of this size counts as activity of the node, since a ping waits behind a large request.
-const WRITE_CHUNK_BYTES: usize = 256 << 10;
+const WRITE_CHUNK_BYTES: usize = MAX_WRITE_BYTES;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 
 /// Resolves to an error if the connection is lost first.
@@ -54,8 +60,19 @@ pub(crate) type PendingResponse = oneshot::Receiver<ResponseBody>;
 
 /// What all connections of one client share.
 pub(crate) struct Connector {
-    pub tls: TlsConnector,
+    pub tls: Dialer,
     pub hello: Hello,
+}
+
+pub(crate) struct Dialer {
+    tls: Arc<rustls::ClientConfig>,
+    datagram_sockets: DatagramSockets,
+}
+
+impl From<Arc<rustls::ClientConfig>> for Dialer {
+    fn from(tls: Arc<rustls::ClientConfig>) -> Self {
+        Self { tls, datagram_sockets: DatagramSockets::default() }
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -88,6 +105,15 @@ struct State {
     task: Option<AbortHandle>,
     last_error: Option<(Instant, ConnectionError)>,
     output: Vec<u8>,
+    input: BytesMut,
+    /// `None` if the node supports only bare frames on TLS.
+    link: Option<Link>,
+    /// When the writer next wakes for the link.
+    link_deadline: Option<std::time::Instant>,
+    /// An error in a packet, with which the writer ends the connection.
+    packet_error: Option<ConnectionError>,
+    /// The writer passes it to the router, which locks this state.
+    announced_topology: Option<Topology>,
     next_request_id: u64,
     pending: FxHashMap<u64, oneshot::Sender<ResponseBody>>,
     /// Counts reads and full chunk writes.
@@ -205,90 +231,182 @@ impl Connection {
         }
         state.status = Status::Disconnected;
         state.last_error = Some((Instant::now(), error));
-        state.output = Vec::new();
+        (state.output, state.input, state.link, state.link_deadline, state.packet_error) = Default::default();
         state.pending = FxHashMap::default();
         self.connect_finished.notify_waiters();
     }
 
-    async fn connect_and_serve(&self) -> Result<Infallible, ConnectionError> {
-        let mut input = BytesMut::new();
-        let stream = timeout(CONNECT_TIMEOUT, self.perform_handshake(&mut input)).await.map_err(|_| {
-            ConnectionError::Transport(format!("no handshake within connect_timeout={CONNECT_TIMEOUT:?}"))
-        })??;
-        {
-            let mut state = self.state.lock();
-            state.status = Status::Ready;
-            state.last_error = None;
-        }
-        self.connect_finished.notify_waiters();
+    async fn connect_and_serve(self: &Arc<Self>) -> Result<Infallible, ConnectionError> {
+        let deadline = Instant::now() + CONNECT_TIMEOUT;
+        let build_timeout_error =
+            |_| ConnectionError::Transport(format!("no handshake within connect_timeout={CONNECT_TIMEOUT:?}"));
+        let (stream, datagram_socket) =
+            timeout_at(deadline, self.open_stream()).await.map_err(build_timeout_error)??;
         let (reader, writer) = tokio::io::split(stream);
+        let welcomed = self.connect_finished.notified();
+        let monitor = async {
+            timeout_at(deadline, welcomed).await.map_err(build_timeout_error)?;
+            Err(self.monitor_node().await)
+        };
         // Reading comes first, so that a stall of this process is not attributed to the node.
         tokio::select! {
             biased;
-            result = self.read_responses(reader, input) => Ok(result?),
-            result = self.write_requests(writer) => Ok(result?),
-            error = self.monitor_node() => Err(error),
+            result = self.read_stream(reader) => result,
+            result = self.write_requests(writer, datagram_socket.as_ref().map(|shared| &*shared.socket)) => result,
+            result = monitor => result,
         }
     }
 
-    async fn perform_handshake(&self, input: &mut BytesMut) -> Result<TlsStream<TcpStream>, ConnectionError> {
+    /// Performs the TLS handshake, and queues the hello.
+    async fn open_stream(self: &Arc<Self>) -> io::Result<(TlsStream<TcpStream>, Option<Arc<DatagramSocket>>)> {
+        let Connector { tls: Dialer { tls, datagram_sockets }, hello } = &*self.connector;
         let socket = TcpStream::connect(self.get_address()).await?;
         socket.set_nodelay(true)?;
-        let name = ServerName::try_from(format!("node-{}.vatline", self.node)).expect("a valid DNS name");
-        let mut stream = self.connector.tls.connect(name, socket).await?;
-        let mut output = Vec::new();
-        append_frame(&mut output, &self.connector.hello);
-        stream.write_all(&output).await?;
-        stream.flush().await?;
-        loop {
-            match take_frame::<Welcome>(input)? {
-                Some(welcome) => return welcome.map(|_| stream).map_err(ConnectionError::Rejected),
-                None => read_input(&mut stream, input).await?,
+        let server_name = format!("node-{}.vatline", self.node);
+        let name = ServerName::try_from(server_name.clone()).expect("a valid DNS name");
+        let stream = TlsConnector::from(tls.clone()).connect(name, socket).await?;
+
+        let ((socket, session), mut datagram_socket) = (stream.get_ref(), None);
+        if session.alpn_protocol() == Some(ALPN_PROTOCOL) {
+            let link_id = self.node.0.into();
+            // Without a UDP socket, the link stays on TCP.
+            datagram_socket = datagram_sockets.register_link(socket.local_addr()?.ip(), link_id, self).ok();
+            let side = Side::Dialer { tls: tls.clone(), server_name, address: socket.peer_addr()? };
+            let config = PathConfig { link_id, side, max_segment_bytes: vatline_link::get_max_segment_bytes(socket) };
+            self.state.lock().link = Some(Link::new(Instant::now().into(), config));
+        }
+        vatline_link::configure_tcp_socket(socket);
+        append_frame(&mut self.state.lock().output, hello);
+        Ok((stream, datagram_socket))
+    }
+
+    async fn read_stream(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, ConnectionError> {
+        let mut buffer = Vec::with_capacity(READ_BUFFER_BYTES);
+        while reader.read_buf(&mut buffer).await? > 0 {
+            let state = &mut *self.state.lock();
+            match &mut state.link {
+                Some(link) => link
+                    .handle_stream_bytes(Instant::now().into(), &buffer, &mut state.input)
+                    .map_err(io::Error::other)?,
+                None => state.input.extend_from_slice(&buffer),
             }
+            buffer.clear();
+            self.dispatch_input(state)?;
+            self.update_link_timer(state);
+        }
+        Err(ConnectionError::Transport("the node closed the connection".into()))
+    }
+
+    /// Takes a UDP packet that claims to be from the node.
+    fn handle_packet(&self, source: SocketAddr, packet: &[u8]) {
+        let state = &mut *self.state.lock();
+        let Some(link) = &mut state.link else { return };
+        let input_bytes = state.input.len();
+        let result = match link.handle_packet(Instant::now().into(), source, packet, &mut state.input) {
+            Ok(_) if state.input.len() > input_bytes => self.dispatch_input(state),
+            Ok(_) => Ok(()),
+            Err(error) => Err(io::Error::other(error).into()),
+        };
+        if let Err(error) = result {
+            state.packet_error = Some(error);
+            self.output_available.notify_one();
+        }
+        self.update_link_timer(state);
+    }
+
+    /// Wakes the writer, unless its timer will do so in time and is still needed.
+    fn update_link_timer(&self, state: &mut State) {
+        match (state.link_deadline, state.link.as_mut().and_then(Link::get_deadline)) {
+            (None, None) => {}
+            (Some(scheduled), Some(needed)) if scheduled <= needed => {}
+            _ => self.output_available.notify_one(),
         }
     }
 
-    async fn read_responses(&self, mut reader: impl AsyncRead + Unpin, mut input: BytesMut) -> io::Result<Infallible> {
-        let mut responses: Vec<Response> = Vec::new();
+    fn dispatch_input(&self, state: &mut State) -> Result<(), ConnectionError> {
+        if state.status == Status::Connecting {
+            let Some(welcome) = take_frame::<Welcome>(&mut state.input)? else { return Ok(()) };
+            welcome.map_err(ConnectionError::Rejected)?;
+            state.last_error = None;
+            self.connect_finished.notify_waiters();
+        }
+        state.status = Status::Ready;
+        state.activity_count += 1;
+        let mut has_committed = false;
+        while let Some(Response { request_id, body }) = take_frame(&mut state.input)? {
+            has_committed |= matches!(body, ResponseBody::Committed { .. });
+            if request_id == NOTIFICATION_REQUEST_ID
+                && let ResponseBody::Topology(topology) = body
+            {
+                state.announced_topology = Some(topology);
+                self.output_available.notify_one();
+            } else if let Some(sender) = state.pending.remove(&request_id) {
+                // The caller may have received its answer from another node, or have timed out.
+                let _ = sender.send(body);
+            }
+        }
+        if has_committed {
+            state.last_commit_time = Some(Instant::now());
+        }
+        if state.input.is_empty() && state.input.try_reclaim(WRITE_CHUNK_BYTES) {
+            // Releases the memory of a large response.
+            state.input = BytesMut::new();
+        }
+        Ok(())
+    }
+
+    async fn write_requests(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        datagram_socket: Option<&UdpSocket>,
+    ) -> Result<Infallible, ConnectionError> {
+        let (mut output, mut stream_output, mut packets) = (Vec::new(), Vec::new(), Vec::new());
+        let mut timer = pin!(sleep(Duration::ZERO));
         loop {
-            read_input(&mut reader, &mut input).await?;
-            while let Some(response) = take_frame(&mut input)? {
-                match response {
-                    Response { request_id: NOTIFICATION_REQUEST_ID, body: ResponseBody::Topology(topology) } => {
-                        self.router.upgrade().inspect(|router| router.apply_nodes(topology.nodes));
+            let topology = {
+                let mut state = self.state.lock();
+                std::mem::swap(&mut output, &mut state.output);
+                state.packet_error.take().map_or(Ok(()), Err)?;
+                state.announced_topology.take()
+            };
+            if let Some(topology) = topology {
+                self.router.upgrade().inspect(|router| router.apply_nodes(topology.nodes));
+            }
+            // The link can have something to send without new requests.
+            for chunk in output.chunks(WRITE_CHUNK_BYTES).chain(output.is_empty().then_some(&[][..])) {
+                {
+                    let state = &mut *self.state.lock();
+                    if let Some(link) = &mut state.link {
+                        let queue_packet = |_, destination, packet: &[u8]| packets.push((destination, packet.to_vec()));
+                        link.transmit(Instant::now().into(), chunk, true, &mut stream_output, queue_packet);
+                        state.link_deadline = link.get_deadline();
+                    } else {
+                        stream_output.extend_from_slice(chunk);
                     }
-                    response => responses.push(response),
                 }
-            }
-            let mut state = self.state.lock();
-            state.status = Status::Ready;
-            state.activity_count += 1;
-            if responses.iter().any(|response| matches!(response.body, ResponseBody::Committed { .. })) {
-                state.last_commit_time = Some(Instant::now());
-            }
-            for response in responses.drain(..) {
-                if let Some(sender) = state.pending.remove(&response.request_id) {
-                    // The caller may have received its answer from another node, or have timed out.
-                    let _ = sender.send(response.body);
+                for (destination, packet) in packets.drain(..) {
+                    // The link treats a failure as a lost packet.
+                    if let Some(socket) = datagram_socket {
+                        let _ = socket.send_to(&packet, destination).await;
+                    }
                 }
-            }
-        }
-    }
-
-    async fn write_requests(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
-        let mut output = Vec::new();
-        loop {
-            self.output_available.notified().await;
-            std::mem::swap(&mut output, &mut self.state.lock().output);
-            for chunk in output.chunks(WRITE_CHUNK_BYTES) {
-                writer.write_all(chunk).await?;
+                if !stream_output.is_empty() {
+                    writer.write_all(&stream_output).await?;
+                    writer.flush().await?;
+                    stream_output.clear();
+                }
                 if chunk.len() == WRITE_CHUNK_BYTES {
                     self.state.lock().activity_count += 1;
                 }
             }
-            writer.flush().await?;
             output.clear();
             output.shrink_to(WRITE_CHUNK_BYTES);
+            let deadline = self.state.lock().link_deadline.inspect(|&deadline| timer.as_mut().reset(deadline.into()));
+            tokio::select! {
+                biased;
+                () = self.output_available.notified() => {}
+                () = &mut timer, if deadline.is_some() => {}
+            }
         }
     }
 
@@ -329,16 +447,4 @@ fn take_frame<Body: DeserializeOwned>(input: &mut BytesMut) -> io::Result<Option
     let body = postcard::from_bytes(frame).map_err(|cause| io::Error::other(format!("malformed frame: {cause}")))?;
     input.advance(FRAME_HEADER_BYTES + length);
     Ok(Some(body))
-}
-
-async fn read_input(reader: &mut (impl AsyncRead + Unpin), input: &mut BytesMut) -> io::Result<()> {
-    if input.is_empty() && input.try_reclaim(WRITE_CHUNK_BYTES) {
-        // Releases the memory of a large response.
-        *input = BytesMut::new();
-    }
-    input.reserve(READ_BUFFER_BYTES);
-    match reader.read_buf(input).await? {
-        0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the node closed the connection")),
-        _ => Ok(()),
-    }
 }

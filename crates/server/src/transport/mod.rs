@@ -1,7 +1,8 @@
 //! The node's port: peer and client connections on one `mio` event loop.
 //!
 //! One iteration is [`Transport::wait`], [`Transport::receive`], any number of sends, and [`Transport::flush`]. An
-//! accepted connection that presents a node certificate is a peer; any other is a client.
+//! accepted connection that presents a node certificate is a peer; any other is a client. With peers and the Rust
+//! client, a connection is a [`vatline_link::Link`], which also uses the UDP port of the same number.
 //!
 //! # Invariants
 //! - No call blocks, except `wait`.
@@ -12,6 +13,7 @@
 //!   heartbeats or starve another client.
 
 mod clients;
+mod datagrams;
 mod peers;
 mod resolver;
 mod stream;
@@ -32,9 +34,11 @@ use mio::{
 };
 use slab::Slab;
 use socket2::{SockRef, TcpKeepalive};
+use vatline_link::Side;
 use vatline_model::{ConnectionId, NodeId, admin::server::TransportReport, client::Request};
 
 use self::{
+    datagrams::{DATAGRAM_TOKEN, Datagrams},
     peers::PeerTable,
     resolver::Resolver,
     stream::{FramedStream, StreamError},
@@ -98,6 +102,7 @@ struct Connection {
     remote_address: SocketAddr,
     created_at: Instant,
     last_received_at: Instant,
+    link_deadline: Option<Instant>,
     is_queued_for_read: bool,
     is_queued_for_write: bool,
     /// It is in [`Transport::recently_read`].
@@ -114,6 +119,7 @@ pub struct Transport {
     waker: Arc<Waker>,
     listener: TcpListener,
     is_listener_ready: bool,
+    datagrams: Datagrams,
     /// Set at `max_connection_count` and after a failed `accept`. The next sweep retries.
     is_accept_suspended: bool,
     connections: Slab<Connection>,
@@ -164,6 +170,7 @@ impl Transport {
             config,
             tls,
             operator_digest,
+            datagrams: Datagrams::bind(listener.local_addr()?, poll.registry()),
             poll,
             events: Events::with_capacity(1024),
             resolver: Resolver::new(waker.clone()),
@@ -204,11 +211,15 @@ impl Transport {
         let has_work = !self.readable_peers.is_empty()
             || !self.readable_clients.is_empty()
             || !self.writable.is_empty()
+            || self.datagrams.is_readable
             || !self.peer_events.is_empty()
             || (self.is_listener_ready && !self.is_accept_suspended);
         let mut timeout = if has_work { Duration::ZERO } else { timeout.min(SWEEP_INTERVAL) };
         if !self.writable_clients.is_empty() {
             timeout = timeout.min(self.next_client_write_at.saturating_duration_since(Instant::now()));
+        }
+        if let Some((deadline, _)) = self.datagrams.timers.first() {
+            timeout = timeout.min(deadline.saturating_duration_since(Instant::now()));
         }
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
@@ -219,6 +230,7 @@ impl Transport {
         for event in &events {
             match event.token() {
                 LISTENER_TOKEN => self.is_listener_ready = true,
+                DATAGRAM_TOKEN => self.datagrams.is_readable = true,
                 WAKER_TOKEN => {}
                 Token(id) => {
                     let id = ConnectionId(id as u64);
@@ -241,6 +253,7 @@ impl Transport {
             self.handle_resolution(resolution);
         }
         self.accept_connections();
+        self.receive_packets();
 
         for _ in 0..self.readable_peers.len() {
             let id = self.readable_peers.pop_front().expect("the length was counted");
@@ -256,6 +269,7 @@ impl Transport {
                 self.now = Instant::now();
             }
         }
+        self.fire_link_timers();
         if self.now >= self.last_sweep_at + SWEEP_INTERVAL {
             self.sweep();
         }
@@ -275,21 +289,42 @@ impl Transport {
             self.writable.append(&mut self.writable_clients);
         }
         let mut writable = mem::take(&mut self.writable);
-        for id in writable.drain(..) {
-            let Some(connection) = self.find_connection(id) else { continue };
-            connection.is_queued_for_write = false;
-            match connection.stream.write_socket() {
-                Ok(byte_count) => {
-                    self.report.socket_writes_total += u64::from(byte_count > 0);
-                    self.report.sent_bytes_total += byte_count as u64;
-                    // A client that was not read because of its backlog may be readable again.
-                    self.queue_read(id);
-                }
-                Err(error) => self.close_connection(id, &error),
+        // A write can take 100 µs or more, so frames that nothing waits for go last.
+        writable.retain(|&id| {
+            let is_awaited = self.find_connection(id).is_some_and(|connection| connection.stream.is_output_awaited);
+            if is_awaited {
+                self.write_connection(id);
             }
-        }
+            !is_awaited
+        });
+        writable.drain(..).for_each(|id| self.write_connection(id));
         writable.append(&mut self.writable);
         self.writable = writable;
+    }
+
+    fn write_connection(&mut self, id: ConnectionId) {
+        let Self { connections, datagrams, report, .. } = self;
+        let Some(connection) = connections.get_mut(get_index(id)).filter(|connection| connection.id == id) else {
+            return;
+        };
+        connection.is_queued_for_write = false;
+        let result = connection.stream.write_socket(Instant::now(), |_kind, destination, packet| {
+            // The link treats a failure as a lost packet.
+            if datagrams.socket.as_ref().is_some_and(|socket| socket.send_to(packet, destination).is_ok()) {
+                report.socket_writes_total += 1;
+                report.sent_bytes_total += packet.len() as u64;
+            }
+        });
+        match result {
+            Ok(byte_count) => {
+                report.socket_writes_total += u64::from(byte_count > 0);
+                report.sent_bytes_total += byte_count as u64;
+                // A client that was not read because of its backlog may be readable again.
+                self.queue_read(id);
+                self.schedule_link(id);
+            }
+            Err(error) => self.close_connection(id, &error),
+        }
     }
 
     fn find_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
@@ -310,6 +345,8 @@ impl Transport {
 
     fn queue_write(&mut self, id: ConnectionId) {
         let Some(connection) = self.find_connection(id) else { return };
+        connection.stream.is_output_awaited |=
+            matches!(connection.role, Role::Client { .. }) && !connection.stream.output.is_empty();
         if !connection.is_queued_for_write && connection.stream.has_output() {
             connection.is_queued_for_write = true;
             match connection.role {
@@ -333,9 +370,10 @@ impl Transport {
             }
             match self.listener.accept() {
                 Ok((socket, remote_address)) => {
+                    let side = Side::Acceptor { tls: self.tls.acceptor.clone() };
                     let result = rustls::ServerConnection::new(self.tls.acceptor.clone())
                         .map_err(StreamError::from)
-                        .and_then(|tls| self.add_connection(socket, remote_address, tls.into(), Role::Accepted));
+                        .and_then(|tls| self.add_connection(socket, remote_address, tls.into(), side, Role::Accepted));
                     if let Err(error) = result {
                         tracing::debug!(%remote_address, %error, "cannot set up an accepted connection");
                     }
@@ -355,6 +393,7 @@ impl Transport {
         mut socket: TcpStream,
         remote_address: SocketAddr,
         tls: rustls::Connection,
+        side: Side,
         role: Role,
     ) -> Result<ConnectionId, StreamError> {
         socket.set_nodelay(true)?;
@@ -371,10 +410,11 @@ impl Transport {
         self.connections.insert(Connection {
             id,
             role,
-            stream: FramedStream::new(socket, tls),
+            stream: FramedStream::new(socket, tls, id.0, side),
             remote_address,
             created_at: self.now,
             last_received_at: self.now,
+            link_deadline: None,
             is_queued_for_read: false,
             is_queued_for_write: false,
             is_recently_read: false,
@@ -389,6 +429,7 @@ impl Transport {
             Ok(()) => {
                 self.queue_read(id);
                 self.queue_write(id);
+                self.schedule_link(id);
             }
             Err(error) => self.close_connection(id, &error),
         }
@@ -396,8 +437,9 @@ impl Transport {
 
     fn dispatch_input(&mut self, id: ConnectionId, handler: &mut impl Handler) -> Result<(), StreamError> {
         let connection = &mut self.connections[get_index(id)];
-        if !connection.stream.has_frame() {
-            let byte_count = connection.stream.read_socket(&mut self.scratch)?;
+        let is_reading_socket = !connection.stream.has_frame();
+        if is_reading_socket {
+            let byte_count = connection.stream.read_socket(self.now, &mut self.scratch)?;
             if byte_count == 0 {
                 return Ok(());
             }
@@ -409,11 +451,13 @@ impl Transport {
             self.report.received_bytes_total += byte_count as u64;
         }
         match connection.role {
-            Role::Peer(peer) => self.dispatch_peer_frames(id, peer, handler),
+            Role::Peer(peer) => self.dispatch_peer_frames(id, peer, is_reading_socket, handler),
             Role::Client { is_operator } => self.dispatch_requests(id, is_operator, handler),
             Role::Accepted | Role::Dialing(_) if connection.stream.tls.is_handshaking() => Ok(()),
-            Role::Accepted if connection.stream.tls.peer_certificates().is_none() => self.receive_client_hello(id),
-            Role::Accepted | Role::Dialing(_) => self.receive_peer_hello(id),
+            Role::Accepted if connection.stream.tls.peer_certificates().is_none() => {
+                self.receive_client_hello(id).map(|()| self.offer_datagrams(id))
+            }
+            Role::Accepted | Role::Dialing(_) => self.receive_peer_hello(id).map(|()| self.offer_datagrams(id)),
         }
     }
 

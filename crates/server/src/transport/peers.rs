@@ -7,8 +7,8 @@
 //!   still holds, the lower id sends on the newest and the higher id follows it. The other falls silent and is closed.
 //! - **Half-open connections.** A node that receives bytes after [`SILENCE_THRESHOLD`] without sending answers at its
 //!   next sweep, unless it has sent a frame by then. So a node that sends after hearing nothing for that long can
-//!   expect bytes, and replaces the connection if none arrive within `peer_timeout`. Requests that are answered, and
-//!   idle connections, cost no frame.
+//!   expect bytes, and replaces the connection if none arrive within `peer_timeout`. Requests that are answered, idle
+//!   connections, and datagrams, which the link acknowledges, cost no frame.
 //! - **Warm mesh.** In the background each node dials its half of the pairs, at `warm_connections_per_second`.
 
 use std::{
@@ -21,6 +21,7 @@ use mio::net::TcpStream;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use vatline_link::Side;
 use vatline_model::{ConnectionId, NodeId};
 
 use super::{
@@ -86,6 +87,11 @@ pub(super) struct PeerTable {
 impl PeerTable {
     pub fn new(node: NodeId) -> Self {
         Self { peers: FxHashMap::default(), warm_dial_budget: 0.0, random: SmallRng::seed_from_u64(node.0.into()) }
+    }
+
+    pub fn record_input(&mut self, node: NodeId, now: Instant) {
+        let peer = self.get_or_insert(node, now);
+        (peer.last_received_at, peer.reply_deadline) = (now, None);
     }
 
     fn get_or_insert(&mut self, node: NodeId, now: Instant) -> &mut Peer {
@@ -159,6 +165,10 @@ impl Transport {
 
     /// Queues `frame`, and dials `node` if necessary. The frame is lost if the connection fails or is too far behind.
     pub fn send_frame(&mut self, node: NodeId, frame: &[u8]) {
+        self.queue_frame(node, frame, true);
+    }
+
+    fn queue_frame(&mut self, node: NodeId, frame: &[u8], is_awaited: bool) {
         let now = self.now;
         let peer = self.peers.get_or_insert(node, now);
         let queue = match peer.active {
@@ -177,6 +187,7 @@ impl Transport {
             if !frame.is_empty() && now - peer.last_received_at >= SILENCE_THRESHOLD {
                 peer.reply_deadline.get_or_insert(now + self.config.peer_timeout);
             }
+            self.connections[get_index(id)].stream.is_output_awaited |= is_awaited || peer.reply_deadline.is_some();
             self.queue_write(id);
         } else if peer.can_dial(now) {
             self.dial_peer(node);
@@ -200,7 +211,12 @@ impl Transport {
         let Some(&address) = peer.socket_addresses.first() else { return Ok(()) };
 
         let tls = rustls::ClientConnection::new(self.tls.connector.clone(), get_server_name(node))?;
-        let id = self.add_connection(TcpStream::connect(address)?, address, tls.into(), Role::Dialing(node))?;
+        let side = Side::Dialer {
+            tls: self.tls.connector.clone(),
+            server_name: get_server_name(node).to_str().into(),
+            address,
+        };
+        let id = self.add_connection(TcpStream::connect(address)?, address, tls.into(), side, Role::Dialing(node))?;
         self.peers.get_or_insert(node, self.now).dialing = Some(id);
         self.queue_hello(id);
         Ok(())
@@ -274,6 +290,7 @@ impl Transport {
         &mut self,
         id: ConnectionId,
         node: NodeId,
+        is_from_tcp: bool,
         handler: &mut impl Handler,
     ) -> Result<(), StreamError> {
         let stream = &mut self.connections[get_index(id)].stream;
@@ -288,10 +305,9 @@ impl Transport {
         }
         has_node_bytes |= stream.has_partial_frame();
 
+        self.peers.record_input(node, self.now);
         let peer = self.peers.get_or_insert(node, self.now);
-        peer.last_received_at = self.now;
-        peer.reply_deadline = None;
-        peer.is_reply_due |= has_node_bytes && self.now - peer.last_sent_at >= SILENCE_THRESHOLD;
+        peer.is_reply_due |= is_from_tcp && has_node_bytes && self.now - peer.last_sent_at >= SILENCE_THRESHOLD;
         if node < self.node && peer.active != Some(id) {
             peer.activate(id);
         }

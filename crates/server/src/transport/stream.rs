@@ -1,14 +1,21 @@
-//! Length-prefixed frames over TLS on one non-blocking socket.
+//! Length-prefixed frames over TLS on one non-blocking socket, or over a link if the other side supports it.
 
-use std::io::{self, BufRead, Write};
+use std::{
+    io::{self, BufRead, Write},
+    net::SocketAddr,
+    time::Instant,
+};
 
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 use serde::{Serialize, de::DeserializeOwned};
+use vatline_link::{ALPN_PROTOCOL, Link, LinkError, MAX_WRITE_BYTES, PacketKind, PathConfig, Side};
 use vatline_model::client::{FRAME_HEADER_BYTES, append_frame, get_frame_length};
 
 /// The most ciphertext that waits inside rustls, and thereby the size of one `writev`.
 const MAX_CIPHERTEXT_BYTES: usize = 256 << 10;
+/// With this many bytes of unread frames, datagrams are dropped.
+const MAX_DATAGRAM_INPUT_BYTES: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StreamError {
@@ -18,6 +25,8 @@ pub enum StreamError {
     Io(#[from] io::Error),
     #[error("TLS error: {0}")]
     Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Link(#[from] LinkError),
     #[error("frame_bytes={frame_bytes} exceeds max_frame_bytes={max_frame_bytes}")]
     OversizedFrame { frame_bytes: usize, max_frame_bytes: usize },
     #[error("{0}")]
@@ -78,6 +87,14 @@ pub struct FramedStream {
     pub socket: TcpStream,
     pub tls: rustls::Connection,
     pub output: FrameQueue,
+    /// Something waits for a frame in `output`.
+    pub is_output_awaited: bool,
+    pub link: Option<Box<Link>>,
+    pub is_link_due: bool,
+    /// The link's id and side, until the TLS handshake shows whether there is a link.
+    link_setup: Option<(u64, Side)>,
+    /// What the link has put on the TLS connection.
+    link_output: FrameQueue,
     /// Plaintext that starts at a frame boundary. It grows as bytes arrive, never by an announced length.
     input: BytesMut,
     /// False once a read has drained the socket, until the next readiness event.
@@ -95,12 +112,17 @@ impl FramedStream {
         let _ = socket2::SockRef::from(&self.socket).set_tcp_quickack(false);
     }
 
-    pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
+    pub fn new(socket: TcpStream, mut tls: rustls::Connection, link_id: u64, side: Side) -> Self {
         tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));
         Self {
             socket,
             tls,
             output: FrameQueue::default(),
+            is_output_awaited: false,
+            link: None,
+            is_link_due: false,
+            link_setup: Some((link_id, side)),
+            link_output: FrameQueue::default(),
             input: BytesMut::new(),
             is_readable: false,
             is_closing: false,
@@ -123,21 +145,42 @@ impl FramedStream {
     }
 
     pub fn has_partial_frame(&self) -> bool {
-        !self.input.is_empty() && !self.has_frame()
+        (!self.input.is_empty() && !self.has_frame())
+            || self.link.as_ref().is_some_and(|link| link.has_partial_record())
     }
 
     pub fn has_output(&self) -> bool {
-        !self.output.is_empty() || self.tls.wants_write()
+        self.get_output_bytes() > 0 || self.tls.wants_write() || self.is_link_due
+    }
+
+    pub fn get_output_bytes(&self) -> usize {
+        self.output.len() + self.link_output.len()
     }
 
     pub fn get_buffered_bytes(&self) -> usize {
-        self.input.len() + self.output.len()
+        self.input.len() + self.get_output_bytes() + self.link.as_ref().map_or(0, |link| link.get_buffered_bytes())
+    }
+
+    /// See [`Link::handle_packet`].
+    pub fn handle_packet(&mut self, now: Instant, source: SocketAddr, packet: &[u8]) -> Result<bool, StreamError> {
+        let has_space = self.input.len() < MAX_DATAGRAM_INPUT_BYTES || !self.has_frame();
+        let Some(link) = self.link.as_mut().filter(|_| has_space) else { return Ok(false) };
+        Ok(link.handle_packet(now, source, packet, &mut self.input)?)
+    }
+
+    fn start_link(&mut self, now: Instant) {
+        let Some((link_id, side)) = self.link_setup.take_if(|_| !self.tls.is_handshaking()) else { return };
+        vatline_link::configure_tcp_socket(&self.socket);
+        if self.tls.alpn_protocol() == Some(ALPN_PROTOCOL) {
+            let max_segment_bytes = vatline_link::get_max_segment_bytes(&self.socket);
+            self.link = Some(Box::new(Link::new(now, PathConfig { link_id, side, max_segment_bytes })));
+        }
     }
 
     /// Reads the socket at most once, decrypts, and returns the number of bytes read.
     ///
     /// The read goes through `scratch` because rustls would ask the socket for only 4 KiB at a time.
-    pub fn read_socket(&mut self, scratch: &mut [u8]) -> Result<usize, StreamError> {
+    pub fn read_socket(&mut self, now: Instant, scratch: &mut [u8]) -> Result<usize, StreamError> {
         if self.has_close_notify {
             return Err(StreamError::Closed);
         } else if !self.is_readable {
@@ -160,11 +203,15 @@ impl FramedStream {
             let state = self.tls.process_new_packets()?;
             self.has_close_notify = state.peer_has_closed();
             let mut plaintext_bytes = state.plaintext_bytes_to_read();
+            self.start_link(now);
             let mut reader = self.tls.reader();
             while plaintext_bytes > 0 {
                 let chunk = reader.fill_buf()?;
                 let chunk_bytes = chunk.len();
-                self.input.extend_from_slice(chunk);
+                match &mut self.link {
+                    Some(link) => link.handle_stream_bytes(now, chunk, &mut self.input)?,
+                    None => self.input.extend_from_slice(chunk),
+                }
                 reader.consume(chunk_bytes);
                 plaintext_bytes -= chunk_bytes;
             }
@@ -190,13 +237,27 @@ impl FramedStream {
     }
 
     /// Encrypts and writes until the output is empty or the socket is full. Returns the number of bytes written.
-    pub fn write_socket(&mut self) -> Result<usize, StreamError> {
+    pub fn write_socket(
+        &mut self,
+        now: Instant,
+        mut send_packet: impl FnMut(PacketKind, SocketAddr, &[u8]),
+    ) -> Result<usize, StreamError> {
         let mut total_bytes = 0;
         loop {
-            if !self.output.is_empty() && !self.tls.is_handshaking() {
-                let accepted_bytes = self.tls.writer().write(self.output.as_bytes())?;
-                self.output.consume_bytes(accepted_bytes);
+            if let Some(link) = &mut self.link {
+                let byte_count = if self.link_output.is_empty() { self.output.len().min(MAX_WRITE_BYTES) } else { 0 };
+                if std::mem::take(&mut self.is_link_due) || byte_count > 0 {
+                    let data = &self.output.as_bytes()[..byte_count];
+                    link.transmit(now, data, self.is_output_awaited, &mut self.link_output.bytes, &mut send_packet);
+                    self.output.consume_bytes(byte_count);
+                }
             }
+            let plaintext = if self.link.is_some() { &mut self.link_output } else { &mut self.output };
+            if !plaintext.is_empty() && !self.tls.is_handshaking() {
+                let accepted_bytes = self.tls.writer().write(plaintext.as_bytes())?;
+                plaintext.consume_bytes(accepted_bytes);
+            }
+            self.is_output_awaited &= !self.output.is_empty();
             if !self.tls.wants_write() {
                 return Ok(total_bytes);
             }
@@ -213,7 +274,11 @@ impl FramedStream {
 
     /// Makes one attempt to send the remaining output and a final TLS alert, which tell the other side why it ends.
     pub fn close(mut self) {
-        if self.write_socket().is_ok() {
+        if let Some(link) = &mut self.link {
+            link.disable_datagrams();
+            self.is_link_due = true;
+        }
+        if self.write_socket(Instant::now(), |_, _, _| {}).is_ok() {
             self.tls.send_close_notify();
             let _ = self.tls.write_tls(&mut self.socket);
         }
@@ -224,8 +289,9 @@ impl FramedStream {
         if self.input.is_empty() {
             self.input = BytesMut::new();
         }
-        if self.output.is_empty() {
-            self.output = FrameQueue::default();
+        for queue in [&mut self.output, &mut self.link_output].into_iter().filter(|queue| queue.is_empty()) {
+            *queue = FrameQueue::default();
         }
+        self.link.iter_mut().for_each(|link| link.release_buffers());
     }
 }

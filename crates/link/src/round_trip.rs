@@ -1,0 +1,52 @@
+//! Estimates the round-trip time from echoed timestamps, with the smoothing of RFC 6298.
+
+use std::time::Duration;
+
+/// Over a longer time, the drift between the two clocks would distort the sample.
+const MAX_ECHO_AGE: Duration = Duration::from_secs(5);
+
+/// A sample counts for at most this much more than twice the average. Otherwise one pause of the other side would lengthen
+/// the timeouts of a quiet link for minutes.
+const MAX_SAMPLE_EXCESS: Duration = Duration::from_millis(10);
+
+/// Returns a timestamp, which wraps around.
+pub fn get_timestamp_us(now: Duration) -> u32 {
+    now.as_micros() as u32
+}
+
+pub struct RoundTrip {
+    smoothed: Duration,
+    deviation: Duration,
+    /// The other side's latest timestamp that has not been echoed, and when it arrived.
+    unechoed: Option<(u32, Duration)>,
+}
+
+impl Default for RoundTrip {
+    /// A slow local network. The handshake is no better guess, because a busy machine can delay it by seconds.
+    fn default() -> Self {
+        Self { smoothed: Duration::from_millis(2), deviation: Duration::from_millis(1), unechoed: None }
+    }
+}
+
+impl RoundTrip {
+    /// Returns a time that few round trips exceed.
+    pub fn get_upper_estimate(&self) -> Duration {
+        self.smoothed + 4 * self.deviation
+    }
+
+    /// Returns the other side's timestamp, advanced by the time for which it was held here.
+    pub fn take_echo_us(&mut self, now: Duration) -> Option<u32> {
+        let (timestamp_us, received_at) = self.unechoed.take()?;
+        let age = now.saturating_sub(received_at);
+        (age <= MAX_ECHO_AGE).then(|| timestamp_us.wrapping_add(get_timestamp_us(age)))
+    }
+
+    pub fn record_timestamps(&mut self, now: Duration, timestamp_us: u32, echo_us: Option<u32>) {
+        self.unechoed = Some((timestamp_us, now));
+        let Some(echo_us) = echo_us else { return };
+        let sample = Duration::from_micros((get_timestamp_us(now).wrapping_sub(echo_us) as i32).max(0) as u64);
+        let sample = sample.min(2 * self.smoothed + MAX_SAMPLE_EXCESS);
+        self.deviation = (3 * self.deviation + self.smoothed.abs_diff(sample)) / 4;
+        self.smoothed = (7 * self.smoothed + sample) / 8;
+    }
+}
