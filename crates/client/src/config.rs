@@ -74,9 +74,7 @@ impl ClientConfig {
             .expect("the ring provider supports TLS 1.3")
             .with_root_certificates(roots)
             .with_no_client_auth();
-        if vatline_link::EXPERIMENT.carrier != "tcp" {
-            config.alpn_protocols = vec![vatline_link::ALPN_PROTOCOL.into()];
-        }
+        config.alpn_protocols = vec![vatline_link::ALPN_PROTOCOL.into()];
         Ok(config)
     }
 }

@@ -268,6 +268,7 @@ impl Connection {
 
         let ((socket, session), mut datagram_socket) = (stream.get_ref(), None);
         if session.alpn_protocol() == Some(ALPN_PROTOCOL) {
+            vatline_link::configure_tcp_socket(socket);
             let link_id = self.node.0.into();
             // Without a UDP socket, the link stays on TCP.
             datagram_socket = datagram_sockets.register_link(socket.local_addr()?.ip(), link_id, self).ok();
@@ -275,7 +276,6 @@ impl Connection {
             let config = PathConfig { link_id, side, max_segment_bytes: vatline_link::get_max_segment_bytes(socket) };
             self.state.lock().link = Some(Link::new(Instant::now().into(), config));
         }
-        vatline_link::configure_tcp_socket(socket);
         append_frame(&mut self.state.lock().output, hello);
         Ok((stream, datagram_socket))
     }

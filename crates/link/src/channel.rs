@@ -19,11 +19,13 @@ use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EXPERIMENT, LinkError,
+    LinkError,
     reassembly::Reassembly,
     round_trip::{RoundTrip, get_timestamp_us},
 };
 
+/// Most replies leave within this time. A longer one saves few packets, and delays the repair of every loss.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(6);
 /// How late an event loop can fire a timer.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(2);
 const MAX_PROBE_COUNT: u32 = 2;
@@ -173,9 +175,6 @@ impl Channel {
             self.owes_stream_reply = true;
             self.record_datagram_failure(now);
         }
-        if EXPERIMENT.carrier == "hedged" && header.sent_end >= self.received.end {
-            self.round_trip.record_timestamps(now, header.timestamp_us, header.echo_us);
-        }
         self.handle_segment(now, header, payload, input).map(drop)
     }
 
@@ -217,11 +216,7 @@ impl Channel {
         }
         if self.acknowledge_at.is_some_and(|acknowledge_at| acknowledge_at <= now) {
             let header = self.create_header(now, SegmentKind::Plain, self.sent_end);
-            if EXPERIMENT.carrier == "hedged" {
-                paths.send_on_stream(header, [&[], &[]]);
-            } else {
-                paths.send_datagram(header, &[]);
-            }
+            paths.send_datagram(header, &[]);
         }
         self.update_timers(now);
     }
@@ -280,14 +275,12 @@ impl Channel {
         self.sent_end += data.len() as u64;
         let is_remote_timer_running = self.remote_request_end > self.reported_end;
         let mut kind = SegmentKind::Plain;
-        if is_awaited && !is_remote_timer_running && EXPERIMENT.carrier != "quic" {
+        if is_awaited && !is_remote_timer_running {
             (kind, self.request_end) = (SegmentKind::Request, self.sent_end);
         }
         for payload in data.chunks(max_payload_bytes) {
             let header = self.create_header(now, kind, payload_offset);
-            if EXPERIMENT.carrier == "hedged" {
-                paths.send_on_stream(header, [payload, &[]]);
-            } else if !paths.send_datagram(header, payload) {
+            if !paths.send_datagram(header, payload) {
                 self.send_on_stream(now, SegmentKind::Plain, &[], paths);
                 break;
             }
@@ -329,13 +322,13 @@ impl Channel {
 
     fn update_timers(&mut self, now: Duration) {
         if self.remote_request_end.min(self.received.end) > self.reported_end {
-            self.acknowledge_at.get_or_insert(now + EXPERIMENT.acknowledgement_delay);
+            self.acknowledge_at.get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
         }
         if !self.has_open_request() && !self.has_gap() {
             (self.probe_at, self.timeout_count) = (None, 0);
         } else if self.probe_at.is_none() {
             let round_trip_time = self.round_trip.get_upper_estimate() + TIMER_GRANULARITY;
-            self.probe_at = Some(now + EXPERIMENT.acknowledgement_delay + round_trip_time * (1 << self.timeout_count));
+            self.probe_at = Some(now + ACKNOWLEDGEMENT_DELAY + round_trip_time * (1 << self.timeout_count));
         }
     }
 

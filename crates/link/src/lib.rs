@@ -25,22 +25,3 @@ pub use channel::{Channel, Header, Paths, SegmentKind};
 pub use link::{ALPN_PROTOCOL, Link, LinkError, MAX_WRITE_BYTES, PacketKind};
 pub use quic::{MAX_DATAGRAM_BYTES, PathConfig, Side, get_link_id};
 pub use socket::{bind_udp_socket, configure_tcp_socket, get_max_segment_bytes};
-
-/// The transports that `journal/transport.md` compares, selected by `VATLINE_TRANSPORT=carrier,ack_ms,tcp_timer_ms`.
-pub struct Experiment {
-    /// `tcp`, `hedged`, `quic` or `link`.
-    pub carrier: String,
-    pub acknowledgement_delay: std::time::Duration,
-    /// 0 keeps the kernel's timers.
-    pub tcp_timer_ms: u64,
-}
-
-pub static EXPERIMENT: std::sync::LazyLock<Experiment> = std::sync::LazyLock::new(|| {
-    let text = std::env::var("VATLINE_TRANSPORT").unwrap_or("link,8,8".into());
-    let fields: Vec<_> = text.split(',').collect();
-    Experiment {
-        carrier: fields[0].into(),
-        acknowledgement_delay: std::time::Duration::from_millis(fields[1].parse().unwrap()),
-        tcp_timer_ms: fields[2].parse().unwrap(),
-    }
-});

@@ -168,7 +168,7 @@ impl Link {
     ) -> Result<bool, LinkError> {
         self.quic.handle_packet(now, source, packet);
         self.needs_flush = true;
-        Ok(self.receive_datagrams(now, input)? || crate::EXPERIMENT.carrier == "quic")
+        self.receive_datagrams(now, input)
     }
 
     /// Like [`Channel::transmit`]. It appends to `stream_output` what must be written to the TLS connection.
@@ -200,7 +200,7 @@ impl Link {
             && let Some(datagram) = self.quic.poll_datagram()
         {
             let (header, payload) = postcard::take_from_bytes(&datagram)?;
-            self.needs_flush = crate::EXPERIMENT.carrier == "quic";
+            self.needs_flush = false;
             has_advanced |= self.channel.handle_datagram(now - self.created_at, header, payload, input)?;
         }
         Ok(has_advanced)

@@ -10,15 +10,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, Connection, ConnectionHandle, ConnectionId, ConnectionIdGenerator, DatagramEvent,
-    Dir, Endpoint, EndpointConfig, RandomConnectionIdGenerator, ServerConfig, StreamId, TransportConfig,
+    Endpoint, EndpointConfig, RandomConnectionIdGenerator, ServerConfig, TransportConfig,
     congestion::CubicConfig,
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
-
-use crate::EXPERIMENT;
 
 /// The largest UDP payload, on a path that allows it.
 pub const MAX_DATAGRAM_BYTES: usize = 16 << 10;
@@ -87,8 +85,6 @@ pub struct QuicPath {
     clock: Instant,
     last_event_at: Instant,
     empty_queue_space: usize,
-    streams: [Option<StreamId>; 2],
-    stream_input: BytesMut,
 }
 
 impl QuicPath {
@@ -97,7 +93,6 @@ impl QuicPath {
         endpoint_config.cid_generator(move || Box::new(IdGenerator { link_id, sequence: 0 }));
         endpoint_config.max_udp_payload_size(MAX_DATAGRAM_BYTES as u16).expect("the size is valid for UDP");
         let endpoint = Endpoint::new(Arc::new(endpoint_config), None, false, None);
-        let (streams, stream_input) = Default::default();
         Self {
             config,
             endpoint,
@@ -106,8 +101,6 @@ impl QuicPath {
             clock: now,
             last_event_at: now,
             empty_queue_space: 0,
-            streams,
-            stream_input,
         }
     }
 
@@ -139,15 +132,12 @@ impl QuicPath {
         acknowledgements
             .ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKET_COUNT.into())
             .reordering_threshold(0_u8.into());
-        if EXPERIMENT.carrier == "quic" {
-            acknowledgements.reordering_threshold(1_u8.into()).max_ack_delay(Some(EXPERIMENT.acknowledgement_delay));
-        }
         let mut congestion = CubicConfig::default();
         congestion.initial_window(INITIAL_WINDOW_PACKET_COUNT * u64::from(datagram_bytes));
         let mut config = TransportConfig::default();
         config
             .max_concurrent_bidi_streams(0_u8.into())
-            .max_concurrent_uni_streams(u8::from(EXPERIMENT.carrier == "quic").into())
+            .max_concurrent_uni_streams(0_u8.into())
             .max_idle_timeout(None)
             .initial_rtt(Duration::from_millis(50))
             .initial_mtu(datagram_bytes)
@@ -170,7 +160,7 @@ impl QuicPath {
     fn advance_clock(&mut self, now: Instant) {
         let elapsed = now.saturating_duration_since(self.last_event_at);
         self.last_event_at += elapsed;
-        let is_established = self.get_established_connection().is_some() && EXPERIMENT.carrier != "quic";
+        let is_established = self.get_established_connection().is_some();
         self.clock += if is_established { elapsed.min(MAX_CLOCK_STEP) } else { elapsed };
     }
 
@@ -184,9 +174,7 @@ impl QuicPath {
 
     /// Returns the next timeout of the handshake.
     pub fn get_deadline(&mut self) -> Option<Instant> {
-        self.get_connection()
-            .filter(|connection| connection.is_handshaking() || EXPERIMENT.carrier == "quic")?
-            .poll_timeout()
+        self.get_connection().filter(|connection| connection.is_handshaking())?.poll_timeout()
     }
 
     /// Ignores a packet that is not authentic.
@@ -216,20 +204,6 @@ impl QuicPath {
     }
 
     pub fn poll_datagram(&mut self) -> Option<Bytes> {
-        if EXPERIMENT.carrier == "quic" {
-            let (_, connection) = self.connection.as_deref_mut()?;
-            self.streams[1] = self.streams[1].or_else(|| connection.streams().accept(Dir::Uni));
-            let mut stream = connection.recv_stream(self.streams[1]?);
-            let mut chunks = stream.read(true).ok()?;
-            while let Ok(Some(chunk)) = chunks.next(usize::MAX) {
-                self.stream_input.extend_from_slice(&chunk.bytes);
-            }
-            let _ = chunks.finalize();
-            let length = vatline_model::client::get_frame_length(&self.stream_input)?;
-            self.stream_input.get(..4 + length)?;
-            self.stream_input.advance(4);
-            return Some(self.stream_input.split_to(length).freeze());
-        }
         self.get_connection()?.datagrams().recv()
     }
 
@@ -247,12 +221,6 @@ impl QuicPath {
 
     /// Returns false if `datagram` was refused.
     pub fn queue_datagram(&mut self, datagram: Vec<u8>) -> bool {
-        if EXPERIMENT.carrier == "quic" {
-            let (_, connection) = self.connection.as_deref_mut().unwrap();
-            let id = *self.streams[0].get_or_insert_with(|| connection.streams().open(Dir::Uni).unwrap());
-            let frame = [&(datagram.len() as u32).to_le_bytes(), &datagram[..]].concat();
-            return connection.send_stream(id).write(&frame) == Ok(frame.len());
-        }
         !self.is_blocked()
             && self
                 .get_connection()

@@ -30,12 +30,12 @@ pub fn get_max_segment_bytes(socket: &impl AsFd) -> usize {
 /// connection must do so. Kernels before Linux 6.15 lack the options, and keep their timers.
 pub fn configure_tcp_socket(socket: &impl AsFd) {
     #[cfg(target_os = "linux")]
-    if crate::EXPERIMENT.tcp_timer_ms > 0 {
+    {
         // From `linux/tcp.h`.
         const TCP_RTO_MIN_US: i32 = 45;
         const TCP_DELACK_MAX_US: i32 = 46;
         // The kernel refuses less than two of its ticks, which last 1 to 10 ms.
-        let _is_set = [crate::EXPERIMENT.tcp_timer_ms as i32 * 1000, 20_000].into_iter().any(|time_us| {
+        let _is_set = [8000, 20_000].into_iter().any(|time_us| {
             set_tcp_option(socket, TCP_DELACK_MAX_US, time_us) && set_tcp_option(socket, TCP_RTO_MIN_US, time_us)
         });
     }

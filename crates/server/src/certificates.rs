@@ -116,10 +116,8 @@ impl NodeTls {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         connector.resumption = Resumption::disabled();
-        if vatline_link::EXPERIMENT.carrier != "tcp" {
-            acceptor.alpn_protocols = vec![vatline_link::ALPN_PROTOCOL.into()];
-            connector.alpn_protocols = acceptor.alpn_protocols.clone();
-        }
+        acceptor.alpn_protocols = vec![vatline_link::ALPN_PROTOCOL.into()];
+        connector.alpn_protocols = acceptor.alpn_protocols.clone();
         Ok(Self { acceptor: Arc::new(acceptor), connector: Arc::new(connector) })
     }
 }

@@ -170,8 +170,8 @@ impl FramedStream {
 
     fn start_link(&mut self, now: Instant) {
         let Some((link_id, side)) = self.link_setup.take_if(|_| !self.tls.is_handshaking()) else { return };
-        vatline_link::configure_tcp_socket(&self.socket);
         if self.tls.alpn_protocol() == Some(ALPN_PROTOCOL) {
+            vatline_link::configure_tcp_socket(&self.socket);
             let max_segment_bytes = vatline_link::get_max_segment_bytes(&self.socket);
             self.link = Some(Box::new(Link::new(now, PathConfig { link_id, side, max_segment_bytes })));
         }
