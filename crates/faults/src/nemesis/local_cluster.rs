@@ -10,7 +10,12 @@ use std::{
 
 use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::{net::TcpListener, process::Child, task::JoinSet, time::timeout};
+use tokio::{
+    net::{TcpListener, UdpSocket},
+    process::Child,
+    task::JoinSet,
+    time::timeout,
+};
 
 use super::proxy::Network;
 use crate::{
@@ -55,6 +60,10 @@ impl LocalCluster {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, proxy_port)).await;
             let listener = listener.with_context(|| format!("cannot listen on port={proxy_port}"))?;
             proxies.spawn(network.clone().run_proxy(listener, node, node_port));
+            let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, proxy_port)).await;
+            let socket = socket.with_context(|| format!("cannot bind UDP port={proxy_port}"))?;
+            network.node_ports.lock().insert(node_port, node);
+            proxies.spawn(network.clone().run_udp_proxy(socket, node_port));
         }
         let mut cluster = Self {
             network,

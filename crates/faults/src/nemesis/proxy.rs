@@ -1,12 +1,12 @@
 //! Loopback proxies in front of the nodes. A cut link withholds its bytes until it heals, as TCP does after lost
-//! packets. Each direction is cut by itself. Connections from other processes than nodes are never cut.
+//! packets, and drops its datagrams. Each direction is cut by itself. Traffic of other processes than nodes is never cut.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
     net::{Ipv4Addr, SocketAddr},
     path::Path,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -15,16 +15,18 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
-        TcpListener, TcpStream,
+        TcpListener, TcpStream, UdpSocket,
         tcp::{ReadHalf, WriteHalf},
     },
     sync::{OnceCell, watch},
     task::{JoinSet, spawn_blocking},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 /// The connections of most commands end before this.
 const SOURCE_LOOKUP_DELAY: Duration = Duration::from_millis(500);
+/// As in a router that translates addresses, a source that gets no packet for this long is forgotten.
+const UDP_MAPPING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// From a sending node to a receiving node.
 pub type Link = (u32, u32);
@@ -33,6 +35,8 @@ pub type Link = (u32, u32);
 pub struct Network {
     /// The process id of each running node.
     pub process_ids: Mutex<BTreeMap<u32, u32>>,
+    /// The node that sends from each UDP port.
+    pub node_ports: Mutex<BTreeMap<u16, u32>>,
     cut_links: watch::Sender<BTreeSet<Link>>,
 }
 
@@ -48,6 +52,46 @@ impl Network {
         while let Ok((stream, _)) = listener.accept().await {
             while connections.try_join_next().is_some() {}
             connections.spawn(self.clone().forward_connection(stream, node, node_port));
+        }
+    }
+
+    /// Forwards the packets of `socket` to `node_port`, from one socket for each source.
+    pub async fn run_udp_proxy(self: Arc<Self>, socket: UdpSocket, node_port: u16) {
+        let (socket, mut buffer) = (Arc::new(socket), vec![0; 64 * 1024]);
+        let (mut mappings, mut reply_tasks) = (BTreeMap::<SocketAddr, Weak<UdpSocket>>::new(), JoinSet::new());
+        while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
+            while reply_tasks.try_join_next().is_some() {}
+            let outbound = match mappings.get(&source).and_then(Weak::upgrade) {
+                Some(outbound) => outbound,
+                None => {
+                    let Ok(outbound) = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.map(Arc::new) else { continue };
+                    mappings.insert(source, Arc::downgrade(&outbound));
+                    reply_tasks.spawn(self.clone().forward_replies(outbound.clone(), socket.clone(), source));
+                    outbound
+                }
+            };
+            self.forward_packet(&outbound, &buffer[..length], source, (Ipv4Addr::LOCALHOST, node_port).into()).await;
+        }
+    }
+
+    async fn forward_replies(
+        self: Arc<Self>,
+        outbound: Arc<UdpSocket>,
+        inbound: Arc<UdpSocket>,
+        destination: SocketAddr,
+    ) {
+        let mut buffer = vec![0; 64 * 1024];
+        while let Ok(Ok((length, source))) = timeout(UDP_MAPPING_TIMEOUT, outbound.recv_from(&mut buffer)).await {
+            self.forward_packet(&inbound, &buffer[..length], source, destination).await;
+        }
+    }
+
+    async fn forward_packet(&self, socket: &UdpSocket, packet: &[u8], source: SocketAddr, destination: SocketAddr) {
+        let [sender, receiver] =
+            [source, destination].map(|address| self.node_ports.lock().get(&address.port()).copied());
+        if sender.zip(receiver).is_none_or(|link| !self.cut_links.borrow().contains(&link)) {
+            // A failure is a lost packet.
+            let _ = socket.send_to(packet, destination).await;
         }
     }
 
