@@ -6,13 +6,16 @@ use std::{
     net::{Ipv4Addr, TcpListener, UdpSocket},
 };
 
+/// Nodes need the UDP ports with their own numbers.
+const RESERVATION_OFFSET: u16 = 32_000;
+
 /// Returns the first of `port_count` free TCP ports, below the range from which the system assigns ports.
 ///
-/// A port looks free before its node has started and while that node is down. So this process holds the UDP port of the
-/// same number until it exits, and no other caller gets that port.
+/// A port looks free before its node has started and while that node is down. So this process holds a UDP port that stands
+/// for it until it exits, and no other caller gets that port.
 pub fn reserve_ports(port_count: u16) -> u16 {
     let reserve_port = |port| {
-        let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
+        let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port + RESERVATION_OFFSET))?;
         TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(|_| reservation)
     };
     loop {

@@ -27,7 +27,7 @@ const REQUEST_QUANTUM: usize = 64;
 const MAX_QUICK_CALL_BYTES: usize = 512;
 
 pub(super) fn is_backlogged(connection: &Connection) -> bool {
-    matches!(connection.role, Role::Client { .. }) && connection.stream.output.len() >= BACKLOG_BYTES
+    matches!(connection.role, Role::Client { .. }) && connection.stream.get_output_bytes() >= BACKLOG_BYTES
 }
 
 impl Transport {

@@ -174,14 +174,52 @@ fn bounds_the_queue_of_a_paused_peer_and_replaces_its_connection() {
 }
 
 #[test]
-fn keeps_a_connection_whose_frames_flow_one_way() {
+fn keeps_a_connection_whose_frames_flow_one_way_without_udp() {
     let mut endpoints = create_mesh(2, &build_on_demand_config());
+    endpoints[0].transport.datagrams.socket = None;
     run_until(&mut endpoints, |endpoints| {
         endpoints[0].transport.send_frame(NodeId(2), b"frame");
         endpoints[1].transport.report.peer_frames_sent_total == 4
     });
     assert_eq!(endpoints[0].recorder.peer_events, [(NodeId(2), PeerEvent::Connected)]);
     assert!(endpoints[0].recorder.frames.is_empty());
+}
+
+/// Returns two endpoints whose link uses datagrams.
+fn connect_with_datagrams(config: &NetworkConfig) -> Vec<Endpoint> {
+    let mut endpoints = create_mesh(2, config);
+    run_until(&mut endpoints, |endpoints| {
+        endpoints.iter().all(|endpoint| {
+            let mut links = endpoint.transport.connections.iter().flat_map(|(_, connection)| &connection.stream.link);
+            links.any(|link| link.is_using_datagrams())
+        })
+    });
+    endpoints
+}
+
+#[test]
+fn keeps_a_connection_whose_datagrams_flow_one_way_until_the_peer_exits() {
+    let config = NetworkConfig { peer_timeout: Duration::from_secs(1), ..NetworkConfig::default() };
+    let (mut endpoints, start) = (connect_with_datagrams(&config), Instant::now());
+    run_until(&mut endpoints, |endpoints| {
+        endpoints[0].transport.send_frame(NodeId(2), b"frame");
+        start.elapsed() > 3 * config.peer_timeout
+    });
+    assert_eq!(endpoints[0].recorder.peer_events, [(NodeId(2), PeerEvent::Connected)]);
+    endpoints.pop();
+    run_until(&mut endpoints, |endpoints| endpoints[0].has_event(2, PeerEvent::Reset));
+}
+
+#[test]
+fn loses_no_frame_when_udp_stops_working() {
+    let mut endpoints = connect_with_datagrams(&NetworkConfig::default());
+    let frames: Vec<_> = (0..200).map(|index| (NodeId(1), vec![index; 1 << (index % 20)])).collect();
+    for (index, (_, frame)) in frames.iter().enumerate() {
+        endpoints[1].transport.datagrams.socket.take_if(|_| index == 102);
+        endpoints[0].transport.send_frame(NodeId(2), frame);
+        run_until(&mut endpoints, |endpoints| endpoints[1].recorder.frames.len() > index);
+    }
+    assert!(endpoints[1].recorder.frames == frames);
 }
 
 #[test]
