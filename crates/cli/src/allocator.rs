@@ -12,7 +12,7 @@ use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
     ptr,
-    sync::atomic::{AtomicIsize, Ordering},
+    sync::atomic::{AtomicIsize, AtomicU32, Ordering},
 };
 
 use mimalloc::MiMalloc;
@@ -29,8 +29,24 @@ const MAX_CLASS_BYTES: usize = 64 << 10;
 const MAX_UNPUBLISHED_BYTES: usize = 64 << 10;
 
 static ALLOCATED_BYTES: AtomicIsize = AtomicIsize::new(0);
+static TRIM_COUNT: AtomicU32 = AtomicU32::new(0);
 
 pub struct CachingAllocator;
+
+/// Makes each thread give up its stacks and its free pages at its next deallocation. A few megabytes of scattered blocks
+/// can keep tens of megabytes resident.
+pub fn request_trim() {
+    TRIM_COUNT.fetch_add(1, Ordering::Relaxed);
+}
+
+#[cold]
+fn trim_thread() {
+    SEEN_TRIM_COUNT.set(TRIM_COUNT.load(Ordering::Relaxed));
+    if CACHE.try_with(ThreadCache::free_blocks).is_ok() {
+        // SAFETY: any thread may collect at any time.
+        unsafe { libmimalloc_sys::mi_collect(false) };
+    }
+}
 
 /// Returns the size of the live blocks and of those in the stacks.
 pub fn get_allocated_bytes() -> usize {
@@ -64,6 +80,7 @@ struct BlockStack {
 struct ThreadCache([BlockStack; CLASS_COUNT]);
 
 thread_local! {
+    static SEEN_TRIM_COUNT: Cell<u32> = const { Cell::new(0) };
     static UNPUBLISHED_BYTES: Cell<isize> = const { Cell::new(0) };
     static CACHE: ThreadCache = const {
         ThreadCache([const { BlockStack { top: Cell::new(ptr::null_mut()), byte_count: Cell::new(0) } }; CLASS_COUNT])
@@ -100,6 +117,12 @@ impl BlockStack {
 
 impl Drop for ThreadCache {
     fn drop(&mut self) {
+        self.free_blocks();
+    }
+}
+
+impl ThreadCache {
+    fn free_blocks(&self) {
         for (class, stack) in self.0.iter().enumerate() {
             let layout = get_class_layout(class);
             while let Some(block) = stack.pop_block(layout.size()) {
@@ -144,6 +167,9 @@ unsafe impl GlobalAlloc for CachingAllocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if SEEN_TRIM_COUNT.get() != TRIM_COUNT.load(Ordering::Relaxed) {
+            trim_thread();
+        }
         let class = find_class(layout);
         let layout = class.map_or(layout, get_class_layout);
         // SAFETY: the caller gives up a block that `alloc` returned for the same layout.

@@ -21,7 +21,7 @@ use std::{
 use vatline_model::MemoryBudget;
 use vatline_server::{get_process_cpu_seconds, get_resident_memory_bytes};
 
-use crate::allocator::get_allocated_bytes;
+use crate::allocator::{get_allocated_bytes, request_trim};
 
 /// Indexes in `mi_option_e` of mimalloc 3, for which its bindings have no constants.
 const PURGE_DELAY_OPTION: c_int = 15;
@@ -111,6 +111,8 @@ fn manage_heap(limit_bytes: u64) {
         }
         if purged_at.max(busy_at).elapsed() >= IDLE_PURGE_INTERVAL || purged_at.elapsed() >= BUSY_PURGE_INTERVAL {
             if is_sparse {
+                request_trim();
+                thread::sleep(POLL_INTERVAL);
                 shrink_heap();
                 is_large = false;
             } else {
