@@ -328,8 +328,6 @@ def measure_large_state(cluster):
         print_step("large_move", **figures)
         wait_until(lambda: shelf.locate()["leader"] == nodes[0])
         print_step("large_verification", seconds=measure_seconds(shelf.verify_documents))
-        # A leader also keeps entries for a replica that is down.
-        cluster.memory_limit_mib += 512
         cluster.restart_with_settings(settings)
         cluster.kill_nodes([nodes[1]])
         shutil.rmtree(cluster.path / f"nodes/{nodes[1]}/data")

@@ -41,10 +41,13 @@ pub fn request_trim() {
 
 #[cold]
 fn trim_thread() {
+    unsafe extern "C" {
+        fn mi_collect(is_forced: bool);
+    }
     SEEN_TRIM_COUNT.set(TRIM_COUNT.load(Ordering::Relaxed));
     if CACHE.try_with(ThreadCache::free_blocks).is_ok() {
         // SAFETY: any thread may collect at any time.
-        unsafe { libmimalloc_sys::mi_collect(false) };
+        unsafe { mi_collect(false) };
     }
 }
 
