@@ -55,6 +55,16 @@ The queue's functions take 1.7% of a saturated protocol thread by `perf`, a thir
 A refusal is not much cheaper than one of Furlong's single writes. With three nodes on three shared cores, which commit
 about 35,000/s, bursts of 60,000, 120,000 and 400,000/s committed 34,000, 24,000 and 11,000/s. The last also saturated the
 generator, and an earlier run of it with 32 initial tokens and no backoff committed 19,000/s. Other processes took up to half
-of those cores, so the two are not comparable. By profile, refusals took about 20% of the protocol threads. The mix also
-shifted to purchases, which cost several times as much: the retry budget is kept for each vat and method, so it rarely
-engages for a method that is spread thinly.
+of those cores, so the two are not comparable. By profile, refusals took about 20% of the protocol threads.
+
+Those runs kept a retry budget for each vat and method. It rarely engaged for a thinly spread method, so the mix shifted to
+purchases, which cost several times as much. A refusal that does not depend on the method now limits the whole vat. Bursts of
+400,000/s, in two alternating rounds at a load average of 100 to 150, where a burst of 45,000/s committed 25,000 and 28,000/s:
+
+| Retry budget | Commits/s | Median refusal, with the generator's delay |
+|---|---|---|
+| None | 14,200; 10,800 | 2.0 s; 2.8 s |
+| For each method | 11,800; 9,200 | 1.1 s; 0.47 s |
+| For each vat | 13,300; 17,100 | 0.24 s; 0.15 s |
+
+So with many vats and cheap calls, the aim of 80% of capacity at 10 times the load is missed.

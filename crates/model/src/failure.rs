@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// Precedes the retry hint, which ends a message so that the layout of [`Failure`] stays that of stored data.
 const RETRY_DELAY_PREFIX: &str = "; retry_after_ms=";
+/// Ends the cause of a refusal that any method of the target's vat would have received.
+const VAT_SCOPE_MARKER: &str = "; scope=vat";
 
 /// The order of the variants is part of the wire and disk formats: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,6 +61,17 @@ impl Failure {
     pub fn with_retry_delay(mut self, delay: Duration) -> Self {
         write!(self.message, "{RETRY_DELAY_PREFIX}{}", delay.as_millis()).expect("a string accepts every write");
         self
+    }
+
+    /// Marks a refusal with a retry hint as one that does not depend on the method.
+    pub fn with_vat_scope(mut self) -> Self {
+        let offset = self.message.rfind(RETRY_DELAY_PREFIX).unwrap_or(self.message.len());
+        self.message.insert_str(offset, VAT_SCOPE_MARKER);
+        self
+    }
+
+    pub fn has_vat_scope(&self) -> bool {
+        self.message.contains(VAT_SCOPE_MARKER)
     }
 
     /// Returns how long an overloaded node asks the client to wait.

@@ -1,4 +1,4 @@
-// Limits the requests for a method of a vat while its node refuses them, because a refusal also costs the node time.
+// Limits the requests for a vat or a method while its node refuses them, because a refusal also costs the node time.
 //
 // After a refusal with a retry hint, a request needs a token or must come after the hinted delay. Each answer earns two
 // tokens, so a client offers at most twice what the node accepts. Other requests are refused without being sent.
@@ -22,8 +22,8 @@ interface Throttle {
   tokenCount: number;
 }
 
-function createKey({ target, method }: Invocation): string {
-  return `${target.timeline}/${method}`;
+function createKey({ target, method }: Invocation, hasVatScope: boolean): string {
+  return hasVatScope ? `${target.timeline}` : `${target.timeline}/${method}`;
 }
 
 export class RetryBudget {
@@ -32,28 +32,28 @@ export class RetryBudget {
 
   /** Throws the node's last refusal if the request must not be sent. */
   acquireToken(invocation: Invocation): void {
-    const throttle = this.#findThrottle(invocation);
-    if (throttle === undefined) return;
-    const now = performance.now();
-    if (now >= throttle.expiryTime) this.#throttles.delete(createKey(invocation));
-    else if (throttle.tokenCount > 0) throttle.tokenCount--;
-    else if (now < throttle.retryTime) throw throttle.refusal;
-    else {
-      throttle.retryDelayMs = Math.min(throttle.retryDelayMs * 2, MAX_BACKOFF_MS);
-      throttle.retryTime = now + throttle.retryDelayMs;
+    for (const [key, throttle] of this.#listThrottles(invocation)) {
+      const now = performance.now();
+      if (now >= throttle.expiryTime) this.#throttles.delete(key);
+      else if (throttle.tokenCount > 0) throttle.tokenCount--;
+      else if (now < throttle.retryTime) throw throttle.refusal;
+      else {
+        throttle.retryDelayMs = Math.min(throttle.retryDelayMs * 2, MAX_BACKOFF_MS);
+        throttle.retryTime = now + throttle.retryDelayMs;
+      }
     }
   }
 
   recordAnswer(invocation: Invocation): void {
-    const throttle = this.#findThrottle(invocation);
-    if (throttle === undefined) return;
-    throttle.tokenCount = Math.min(MAX_TOKEN_COUNT, throttle.tokenCount + TOKENS_PER_ANSWER);
-    throttle.retryDelayMs = throttle.refusal.retryDelayMs ?? 0;
+    for (const [, throttle] of this.#listThrottles(invocation)) {
+      throttle.tokenCount = Math.min(MAX_TOKEN_COUNT, throttle.tokenCount + TOKENS_PER_ANSWER);
+      throttle.retryDelayMs = throttle.refusal.retryDelayMs ?? 0;
+    }
   }
 
   recordError(invocation: Invocation, refusal: unknown): void {
     if (!(refusal instanceof RefusedError) || refusal.retryDelayMs === undefined) return;
-    const [key, now] = [createKey(invocation), performance.now()];
+    const [key, now] = [createKey(invocation, refusal.message.includes("; scope=vat")), performance.now()];
     const previous = this.#throttles.get(key);
     const tokenCount = previous?.tokenCount ?? INITIAL_TOKEN_COUNT;
     const retryDelayMs = Math.max(refusal.retryDelayMs, previous?.retryDelayMs ?? 0);
@@ -67,7 +67,9 @@ export class RetryBudget {
     this.#throttles.set(key, { refusal, retryDelayMs, retryTime, expiryTime, tokenCount });
   }
 
-  #findThrottle(invocation: Invocation): Throttle | undefined {
-    return this.#throttles.size > 0 ? this.#throttles.get(createKey(invocation)) : undefined;
+  #listThrottles(invocation: Invocation): [string, Throttle][] {
+    if (this.#throttles.size === 0) return [];
+    const keys = [createKey(invocation, false), createKey(invocation, true)];
+    return keys.filter((key) => this.#throttles.has(key)).map((key) => [key, this.#throttles.get(key)!]);
   }
 }

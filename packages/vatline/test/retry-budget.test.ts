@@ -33,3 +33,10 @@ test("a hinted refusal limits one method of one vat to the tokens that its answe
   budget.recordAnswer(invocation);
   assert.equal(countAllowedRequests(budget, invocation), 2);
 });
+
+test("a refusal for the whole vat limits its other methods too", () => {
+  const [budget, message] = [new RetryBudget(), "busy; scope=vat; retry_after_ms=60000"];
+  budget.recordError(createInvocation(1, "buy"), new RefusedError({ code: "overloaded", message }));
+  assert.equal(countAllowedRequests(budget, createInvocation(1, "play")), 8);
+  assert.equal(countAllowedRequests(budget, createInvocation(2, "buy")), 100);
+});

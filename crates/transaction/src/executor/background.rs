@@ -135,6 +135,12 @@ impl Transactions {
             Execution::Failed(failure) if failure.code == vatline_model::ErrorCode::Overloaded => {
                 self.refuse(host, transaction, failure)
             }
+            // A job that the driver failed has not read the inbox position, which must be checked before it is written.
+            Execution::Failed(failure)
+                if transaction.get_flow().is_message && workspace.list_timelines().is_empty() =>
+            {
+                self.fail(host, transaction, failure)
+            }
             execution => self.handle_execution(host, transaction, execution, workspace, Freshness::Unknown),
         }
     }

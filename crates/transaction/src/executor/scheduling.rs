@@ -88,7 +88,7 @@ impl Transactions {
         } else {
             self.describe_delay(if is_paused { "replication" } else { "execution" }, overload)
         };
-        self.refuse(host, transaction, failure);
+        self.refuse(host, transaction, failure.with_vat_scope());
     }
 
     /// Runs the next transaction that is ready. Returns false if there is none.
