@@ -50,7 +50,8 @@ impl Learner {
                 if !self.receipts.contains(&mirror) {
                     self.receipts.push(mirror);
                 }
-                (self.receipts.len() >= self.stream.get_quorum_size()).then_some(Resolution::Committed(commit))
+                (self.receipts.len() >= Stream::get_append_quorum_size(self.stream.mirrors.len()))
+                    .then_some(Resolution::Committed(commit))
             }
             LearnerMessage::Chosen(commit) => Some(Resolution::Committed(commit)),
             LearnerMessage::Absent => Some(Resolution::Discarded),

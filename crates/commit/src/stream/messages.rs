@@ -30,8 +30,14 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub(super) fn get_quorum_size(&self) -> usize {
-        self.mirrors.len() / 2 + 1
+    /// Returns the number of mirrors that must have a batch for it to be chosen.
+    pub fn get_append_quorum_size(mirror_count: usize) -> usize {
+        mirror_count.div_ceil(2)
+    }
+
+    /// Returns the number of mirrors that the witness must fence. They include one of every append quorum.
+    pub fn get_fence_quorum_size(mirror_count: usize) -> usize {
+        mirror_count / 2 + 1
     }
 }
 
@@ -174,6 +180,8 @@ pub enum SequencerMessage {
         slot: Slot,
     },
     Inquire(Inquiry),
+    /// Ends the stream, and asks for [`WitnessMessage::Complete`], because a majority of its mirrors may be gone.
+    End(Arc<Stream>),
     /// The witness has committed the closure. It also asks for [`WitnessMessage::Released`].
     Closed {
         stream: StreamId,
@@ -197,6 +205,6 @@ pub enum WitnessMessage {
     Complete(Closure),
     /// All that `mirror` has. It accepts no further batch.
     Fenced { mirror: NodeId, closure: Closure },
-    /// The sequencer has no batch of the closed stream any more.
+    /// The sequencer has no batch of the closed stream or of an older one, and will never have one.
     Released(StreamId),
 }

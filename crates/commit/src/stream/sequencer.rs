@@ -111,6 +111,12 @@ impl StreamLog {
         SequencerEffect::Send(Envelope::Mirror(mirror, message), Gate::Commit)
     }
 
+    fn create_offer(&self) -> SequencerEffect {
+        let batches = self.iter_batches().cloned().collect();
+        let closure = Closure { stream: self.stream.clone(), batch_count: self.batch_count, batches };
+        SequencerEffect::Send(Envelope::Witness(WitnessMessage::Complete(closure)), Gate::Commit)
+    }
+
     fn choose_batches(&mut self, batch_count: u64, effects: &mut Vec<SequencerEffect>) {
         for number in self.chosen_count..batch_count.min(self.batch_count) {
             effects.push(SequencerEffect::ApplyBatch(self.get_stored_batch(number)));
@@ -206,7 +212,7 @@ impl Sequencer {
         self.closed.raise_horizon(horizon);
     }
 
-    /// Replaces the open stream with `stream`, whose id is new.
+    /// Replaces the open stream with `stream`, whose id is above that of every stream that the timeline has released.
     pub fn open_stream(&mut self, stream: Arc<Stream>, effects: &mut Vec<SequencerEffect>) {
         self.end_stream(effects);
         let open =
@@ -281,9 +287,7 @@ impl Sequencer {
                 if log.chosen_count == log.batch_count {
                     continue;
                 }
-                let batches = log.iter_batches().cloned().collect();
-                let closure = Closure { stream: log.stream.clone(), batch_count: log.batch_count, batches };
-                effects.push(SequencerEffect::Send(Envelope::Witness(WitnessMessage::Complete(closure)), Gate::Commit));
+                effects.push(log.create_offer());
             }
             for (mirror, &mirrored_count) in log.stream.mirrors.iter().zip(&log.mirrored_counts) {
                 let missing = log.batches.range(mirrored_count..);
@@ -315,7 +319,8 @@ impl Sequencer {
                 log.mirrored_counts[index] = log.mirrored_counts[index].max(batch_count);
                 let counts = log.mirrored_counts.iter();
                 let is_chosen = |count: &&u64| {
-                    counts.clone().filter(|other| other >= count).count() >= log.stream.get_quorum_size()
+                    counts.clone().filter(|other| other >= count).count()
+                        >= Stream::get_append_quorum_size(counts.len())
                 };
                 let chosen_count = counts.clone().filter(is_chosen).max().copied().unwrap_or_default();
                 log.choose_batches(chosen_count, effects);
@@ -325,13 +330,18 @@ impl Sequencer {
                 log.record_applied(participant, slot, effects);
             }
             SequencerMessage::Inquire(inquiry) => self.answer_inquiry(&inquiry, effects),
+            SequencerMessage::End(stream) => {
+                self.open_stream.take_if(|id| *id == stream.id);
+                effects.push(self.logs.entry(stream.id).or_insert_with(|| StreamLog::new(stream)).create_offer());
+            }
             SequencerMessage::Closed { stream, batch_count } => {
                 self.open_stream.take_if(|id| *id == stream);
                 if let Some(log) = self.logs.get_mut(&stream) {
                     log.choose_batches(batch_count, effects);
                     log.discard_pending_batches(effects);
                 }
-                if self.logs.get(&stream).is_none_or(|log| log.batches.is_empty()) {
+                self.remove_empty_logs();
+                if self.logs.keys().all(|&other| other > stream) {
                     let envelope = Envelope::Witness(WitnessMessage::Released(stream));
                     effects.push(SequencerEffect::Send(envelope, Gate::DeferredCommit));
                 }

@@ -59,7 +59,8 @@ impl Leader {
     pub(super) fn restore_channel(&mut self, shared: &mut Shared, host: &mut Host, size: ChannelSize) {
         self.channels.insert(size.destination, Channel { message_count: size.message_count, ..Channel::default() });
         shared.backpressure.resize_backlog(host.now.monotonic, size.destination, size.message_count);
-        self.ship_messages(shared, host, size.destination);
+        // Pending batches hold back messages too, and the sequencer restores their locks after the leader has started.
+        self.schedule(shared, host, Duration::ZERO, LeaderTimer::Reship(size.destination));
     }
 
     pub fn get_undelivered_count(&self) -> u64 {
@@ -148,7 +149,7 @@ impl Leader {
 
     pub(super) fn reship_messages(&mut self, shared: &mut Shared, host: &mut Host, destination: TimelineId) {
         let Some(channel) = self.channels.get_mut(&destination).filter(|channel| !channel.shipped.is_empty()) else {
-            return;
+            return self.ship_messages(shared, host, destination);
         };
         if host.now.monotonic < channel.shipped_at + get_reship_timeout(shared, channel) {
             return;

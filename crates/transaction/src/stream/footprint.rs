@@ -69,10 +69,10 @@ impl RowWork {
 }
 
 fn covers_addition(key: &Key, escrow: &Addition, addition: &Addition) -> bool {
-    // A prepare checks the bounds of a counter, and that the class of a new object is not being dropped.
-    let is_checked = addition.bounds.is_some() || key.is_in(KeySpace::ClassCount);
+    // A prepare checks the bounds of a counter, and that a class whose count it raises is not being dropped.
     escrow.bounds == addition.bounds
-        && (!is_checked || (escrow.lowest <= addition.lowest && addition.highest <= escrow.highest))
+        && (addition.bounds.is_none() || (escrow.lowest <= addition.lowest && addition.highest <= escrow.highest))
+        && (!key.is_in(KeySpace::ClassCount) || addition.delta <= 0 || escrow.delta > 0)
 }
 
 /// What the branches of a method lock beyond the cells of its predicted execution, because hot values decide them.
@@ -125,5 +125,19 @@ impl Widening {
                 self.counter_columns.extend((!has_same_range).then(|| column.clone()));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_branch_that_raises_a_class_count_covers_a_new_object() {
+        let (key, [creation, destruction]) =
+            (Key::new(KeySpace::ClassCount), [1, -1].map(|delta| Addition::new(delta, None)));
+        assert!(!covers_addition(&key, &creation.followed_by(destruction), &creation));
+        assert!(covers_addition(&key, &creation, &creation.followed_by(creation)));
+        assert!(covers_addition(&key, &creation, &destruction));
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use vatline_commit::{
     Gate,
-    stream::{Envelope, StreamId, Witness, WitnessEffect, WitnessMessage},
+    stream::{Envelope, Witness, WitnessEffect, WitnessMessage},
 };
 use vatline_model::{BatchNumber, Epoch, KeyRange, KeySpace, Row, Scan, TimelineId, Timestamp, Urgency};
 
@@ -16,15 +16,11 @@ use crate::{
 };
 
 const TIMELINE: TimelineId = TimelineId::DIRECTORY;
-/// How long the record of a released stream is kept. No root remembers a stream for that long without using it.
-const RECORD_RETENTION: Duration = Duration::from_secs(300);
 
 pub(crate) struct StreamWitness {
     pub epoch: Epoch,
     witness: Witness,
     gated: VecDeque<(BatchNumber, Envelope)>,
-    /// The released streams, each with the time at which its record expires.
-    expiry_queue: VecDeque<(Duration, StreamId)>,
     release_request_time: Duration,
     has_timer: bool,
 }
@@ -34,16 +30,8 @@ impl StreamWitness {
         shared.clock.observe(host.now, clock);
         let rows = host.timelines.scan_rows(TIMELINE, &Scan::forward(KeyRange::from_space(KeySpace::Stream), u32::MAX));
         let witness = Witness::new(rows.iter().filter_map(|(_, row)| decode_row(row)));
-        let released = witness.iter_records().filter(|record| record.is_released);
-        let expiry_time = host.now.monotonic + RECORD_RETENTION;
-        let mut this = Self {
-            epoch,
-            expiry_queue: released.map(|record| (expiry_time, record.closure.stream.id)).collect(),
-            witness,
-            gated: VecDeque::new(),
-            release_request_time: Duration::ZERO,
-            has_timer: false,
-        };
+        let mut this =
+            Self { epoch, witness, gated: VecDeque::new(), release_request_time: Duration::ZERO, has_timer: false };
         this.execute_effects(shared, host, Vec::new());
         this
     }
@@ -64,14 +52,11 @@ impl StreamWitness {
         let (now, mut effects) = (host.now.monotonic, Vec::new());
         self.has_timer = false;
         self.witness.abandon_fencings();
-        while let Some((_, stream)) = self.expiry_queue.pop_front_if(|(expiry_time, _)| *expiry_time <= now) {
-            self.witness.expire_record(stream, &mut effects);
-        }
         if now >= self.release_request_time {
             self.release_request_time = now + shared.settings.inquiry_timeout;
             self.witness.request_releases(&mut effects);
-            for record in self.witness.iter_records().filter(|record| !record.is_released) {
-                shared.probe_timeline(host, record.closure.stream.sequencer);
+            for stream in self.witness.iter_streams() {
+                shared.probe_timeline(host, stream.sequencer);
             }
         }
         self.execute_effects(shared, host, effects);
@@ -91,20 +76,15 @@ impl StreamWitness {
                     continue;
                 }
                 WitnessEffect::StoreRecord(record) => {
-                    let stream = record.closure.stream.id;
-                    if record.is_released {
-                        self.expiry_queue.push_back((host.now.monotonic + RECORD_RETENTION, stream));
-                    } else {
-                        shared.counters.closed_streams_total += 1;
-                    }
-                    (stream, encode_row(&record))
+                    shared.counters.closed_streams_total += u64::from(!record.is_released);
+                    (record.closure.stream.id, encode_row(&record))
                 }
                 WitnessEffect::DeleteRecord(stream) => (stream, Row::default()),
             };
             host.timelines.write_row(TIMELINE, get_attempt_key(KeySpace::Stream, stream), row);
             host.timelines.request_commit(TIMELINE, shared.clock.tick(host.now), Urgency::Deferred);
         }
-        if !self.has_timer && (self.witness.is_fencing() || self.witness.iter_records().next().is_some()) {
+        if !self.has_timer && !self.witness.is_idle() {
             self.has_timer = true;
             shared.schedule(host.now, shared.settings.recovery_timeout, Timer::Witness(self.epoch));
         }

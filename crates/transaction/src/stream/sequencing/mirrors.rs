@@ -1,29 +1,66 @@
-//! Chooses the mirrors of a stream: the first nodes that answer, among those that do not fail with its sequencer.
+//! Chooses the mirrors of a stream: the first nodes that answer, among those that fail neither with its sequencer nor with
+//! the witness.
 
 use rand::seq::SliceRandom;
-use vatline_commit::stream::Process;
+use vatline_commit::stream::{Process, Stream};
 use vatline_model::{NodeId, TimelineId};
 
 use crate::{Host, shared::Shared, wire::Body};
 
 const MIRROR_COUNT: usize = 3;
 const MAX_INVITATION_COUNT: usize = 5;
+/// Wherever they are, this many can accept a batch without three of them, and be fenced without two.
+const WIDE_MIRROR_COUNT: usize = 6;
 
-/// Returns the nodes to invite. The witness's nodes are among them only if there are too few others.
-fn list_candidates(shared: &mut Shared, host: &Host, sequencer: TimelineId) -> Vec<NodeId> {
+/// The greater is the better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    /// They can be fenced after the loss of any smallest majority of the sequencer's nodes.
+    survives_sequencer: bool,
+    /// They can accept a batch after the loss of any smallest majority of the witness's nodes.
+    survives_witness: bool,
+    /// Those without a replica of the sequencer, up to [`MIRROR_COUNT`].
+    remote_count: usize,
+}
+
+fn rank_mirrors(host: &Host, sequencer: TimelineId, nodes: impl Iterator<Item = NodeId> + Clone) -> Rank {
+    let [sequencer, witness] = [sequencer, TimelineId::DIRECTORY].map(|timeline| host.placement.get_replicas(timeline));
+    let count = nodes.clone().count();
+    let count_shared = |replicas: &[NodeId]| nodes.clone().filter(|node| replicas.contains(node)).count();
+    let count_survivors = |replicas: &[NodeId]| count - count_shared(replicas).min(replicas.len() / 2 + 1);
+    Rank {
+        survives_sequencer: count_survivors(sequencer) >= Stream::get_fence_quorum_size(count),
+        survives_witness: count_survivors(witness) >= Stream::get_append_quorum_size(count),
+        remote_count: (count - count_shared(sequencer)).min(MIRROR_COUNT),
+    }
+}
+
+/// With 0 or 2 other nodes, the sequencer's own is a mirror too.
+fn needs_own_node(other_count: usize) -> bool {
+    matches!(other_count, 0 | 2)
+}
+
+/// Returns the nodes to invite, how many of them are needed, and the rank of the result.
+fn plan_mirrors(shared: &mut Shared, host: &Host, sequencer: TimelineId) -> (Vec<NodeId>, usize, Rank) {
     let mut nodes = host.placement.list_nodes();
-    let replicas = host.placement.get_replicas(sequencer);
-    nodes.retain(|&node| node != shared.node && !replicas.contains(&node) && shared.router.is_usable(host, node));
+    nodes.retain(|&node| node == shared.node || shared.router.is_usable(host, node));
     nodes.shuffle(&mut shared.random);
+    let is_replica = |node: &NodeId| *node == shared.node || host.placement.get_replicas(sequencer).contains(node);
     let is_witness = |node: &NodeId| host.placement.get_replicas(TimelineId::DIRECTORY).contains(node);
-    nodes.sort_by_key(is_witness);
-    nodes.truncate(nodes.partition_point(|node| !is_witness(node)).clamp(MIRROR_COUNT, MAX_INVITATION_COUNT));
-    nodes
+    nodes.sort_by_key(|node| (is_replica(node), *node != shared.node, is_witness(node)));
+    let count = nodes.partition_point(|node| !is_replica(node)).min(MIRROR_COUNT);
+    let own_node = needs_own_node(count).then_some(shared.node);
+    let rank = rank_mirrors(host, sequencer, nodes[..count].iter().copied().chain(own_node));
+    let wide_rank = nodes.get(..WIDE_MIRROR_COUNT).map(|nodes| rank_mirrors(host, sequencer, nodes.iter().copied()));
+    let (count, rank) = wide_rank.filter(|&wide| wide > rank).map_or((count, rank), |wide| (WIDE_MIRROR_COUNT, wide));
+    let independent_count = nodes.partition_point(|node| !is_replica(node) && !is_witness(node));
+    nodes.truncate(independent_count.min(MAX_INVITATION_COUNT).max(count));
+    (nodes, count, rank)
 }
 
 #[derive(Debug)]
 pub(super) struct MirrorSearch {
-    current_count: Option<usize>,
+    current_rank: Option<Rank>,
     required_count: usize,
     offers: Vec<Process>,
     /// A timer has fired since the invitations, so the next one ends the search.
@@ -31,20 +68,16 @@ pub(super) struct MirrorSearch {
 }
 
 impl MirrorSearch {
-    /// Sends the invitations, unless they could find no more than `current_count` other nodes.
-    pub fn start(
-        shared: &mut Shared,
-        host: &Host,
-        sequencer: TimelineId,
-        current_count: Option<usize>,
-    ) -> Option<Self> {
-        (current_count < Some(MIRROR_COUNT)).then_some(())?;
-        let candidates = list_candidates(shared, host, sequencer);
-        let required_count = Some(candidates.len().min(MIRROR_COUNT)).filter(|&count| Some(count) > current_count)?;
+    /// Sends the invitations, unless they could find no better mirrors than those of the `current` stream.
+    pub fn start(shared: &mut Shared, host: &Host, sequencer: TimelineId, current: Option<&Stream>) -> Option<Self> {
+        let current_rank =
+            current.map(|stream| rank_mirrors(host, sequencer, stream.mirrors.iter().map(|mirror| mirror.node)));
+        let (candidates, required_count, rank) = plan_mirrors(shared, host, sequencer);
+        (Some(rank) > current_rank).then_some(())?;
         for node in candidates {
             shared.send(node, Body::MirrorInvitation { sequencer, leader: shared.node }, false);
         }
-        Some(Self { current_count, required_count, offers: Vec::new(), is_late: false })
+        Some(Self { current_rank, required_count, offers: Vec::new(), is_late: false })
     }
 
     pub fn add_offer(&mut self, process: Process) {
@@ -56,10 +89,12 @@ impl MirrorSearch {
         self.offers.len() >= self.required_count
     }
 
-    /// Returns `None` if the current mirrors are as many. With too few other nodes, the `own` process makes the number odd.
-    pub fn into_mirrors(mut self, own: Process) -> Option<Vec<Process>> {
-        (Some(self.offers.len()) > self.current_count).then_some(())?;
-        self.offers.extend(self.offers.len().is_multiple_of(2).then_some(own));
-        Some(self.offers)
+    /// Returns `None` if the current mirrors are as good.
+    pub fn into_mirrors(mut self, host: &Host, sequencer: TimelineId, own: Process) -> Option<Vec<Process>> {
+        if needs_own_node(self.offers.len()) {
+            self.add_offer(own);
+        }
+        let rank = rank_mirrors(host, sequencer, self.offers.iter().map(|offer| offer.node));
+        (Some(rank) > self.current_rank).then_some(self.offers)
     }
 }

@@ -60,6 +60,8 @@ struct OpenStream {
     /// The number of batches that every mirror should have at the next timer.
     expected_count: u64,
     lagging_timer_count: u32,
+    /// The time of the last batch, or else of the opening.
+    appended_at: Duration,
 }
 
 #[derive(Default)]
@@ -193,6 +195,10 @@ impl SequencingTimeline {
         self.finish_search(leader, shared, host, |search| search.is_late);
         self.search.iter_mut().for_each(|search| search.is_late = true);
 
+        // The mirrors fence a stream that is idle for `inquiry_timeout`. Only the witness could decide a later batch.
+        if host.now.monotonic > self.open.appended_at + shared.settings.inquiry_timeout / 2 {
+            self.sequencer.end_stream(&mut effects);
+        }
         let is_lagging = self.check_mirrors();
         if is_lagging || self.sequencer.has_undecided_stream() {
             self.sequencer.repeat_requests(&mut effects);
@@ -216,8 +222,7 @@ impl SequencingTimeline {
         if self.open.lagging_timer_count >= MAX_MIRROR_LAG {
             self.start_search(leader, shared, host, None);
         } else if self.timer_count.is_multiple_of(SEARCH_INTERVAL) {
-            let remote_count = stream.mirrors.iter().filter(|mirror| mirror.node != shared.node).count();
-            self.start_search(leader, shared, host, Some(remote_count));
+            self.start_search(leader, shared, host, Some(&stream.clone()));
         }
     }
 
@@ -259,6 +264,7 @@ impl SequencingTimeline {
         self.open.remote.overlay.trim(shared.compute_horizon(host.now), 16 * executed.len());
         let stored = self.sequencer.append_batch(timestamp, executed, effects);
         let (holder, row) = (get_holder_id(&stored), encode_row(&stored));
+        self.open.appended_at = host.now.monotonic;
         self.open.pending_count += 1;
         self.open.retained_bytes += row.get_byte_count();
         host.timelines.close_full_batch(timeline);
@@ -274,15 +280,9 @@ impl SequencingTimeline {
         }
     }
 
-    fn start_search(
-        &mut self,
-        leader: &mut Leader,
-        shared: &mut Shared,
-        host: &mut Host,
-        current_count: Option<usize>,
-    ) {
+    fn start_search(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host, current: Option<&Stream>) {
         if self.search.is_none() {
-            self.search = MirrorSearch::start(shared, host, leader.timeline, current_count);
+            self.search = MirrorSearch::start(shared, host, leader.timeline, current);
             self.finish_search(leader, shared, host, MirrorSearch::is_complete);
         }
     }
@@ -296,13 +296,15 @@ impl SequencingTimeline {
         is_finished: impl Fn(&MirrorSearch) -> bool,
     ) {
         let search = self.search.take_if(|search| is_finished(search));
-        let Some(mirrors) = search.and_then(|search| search.into_mirrors(shared.process)) else { return };
+        let Some(mirrors) = search.and_then(|search| search.into_mirrors(host, leader.timeline, shared.process)) else {
+            return;
+        };
         let id = shared.create_attempt_id(host.now);
         let first_opened_at = *self.first_opened_at.get_or_insert(id.start);
         let stream = Arc::new(Stream { id, sequencer: leader.timeline, mirrors, first_opened_at });
         tracing::debug!(?stream, "opened a stream");
         shared.counters.opened_streams_total += 1;
-        self.open = OpenStream::default();
+        self.open = OpenStream { appended_at: host.now.monotonic, ..OpenStream::default() };
         self.record_opening(leader.timeline, shared, host);
         self.call_sequencer(leader, shared, host, |sequencer, effects| sequencer.open_stream(stream, effects));
     }
