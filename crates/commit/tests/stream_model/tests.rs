@@ -1,0 +1,143 @@
+//! The configurations, and the property that each injected bug must violate.
+
+use vatline_model::{NodeId, TimelineId};
+
+use crate::{
+    progress::*,
+    safety::*,
+    search::*,
+    topology::{
+        Bug,
+        Fault::{self, *},
+        Role, Topology,
+    },
+};
+
+const PARTICIPANT: Role = Role::Participant(TimelineId(1));
+const MIRROR: Role = Role::Mirror(NodeId(1));
+const ONE_BRANCH: &[(usize, &[u32])] = &[(0, &[1])];
+const TWO_BRANCHES: &[(usize, &[u32])] = &[(0, &[1, 2])];
+const TWO_ATTEMPTS: &[(usize, &[u32])] = &[(0, &[1]), (0, &[1])];
+const TWO_STREAMS: &[(usize, &[u32])] = &[(0, &[1]), (1, &[])];
+
+#[test]
+fn mirrors_agree_with_the_witness() {
+    check_exhaustively(Topology::new(2, ONE_BRANCH));
+    check_exhaustively(Topology::new(3, ONE_BRANCH));
+}
+
+#[test]
+fn one_branch_survives_any_fault() {
+    check_exhaustively(Topology::new(1, ONE_BRANCH).with_any_faults(1));
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn one_branch_survives_any_two_faults() {
+    check_exhaustively(Topology::new(1, ONE_BRANCH).with_any_faults(2));
+}
+
+#[test]
+fn two_branches_survive_any_fault() {
+    check_exhaustively(Topology::new(1, TWO_BRANCHES).with_any_faults(1));
+}
+
+#[test]
+fn two_attempts_apply_in_order() {
+    check_exhaustively(Topology::new(1, TWO_ATTEMPTS));
+}
+
+#[test]
+fn two_streams_are_released_in_order() {
+    check_exhaustively(Topology::new(1, TWO_STREAMS));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn three_mirrors_survive_any_fault() {
+    check_exhaustively(Topology::new(3, ONE_BRANCH).with_any_faults(1));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_attempts_survive_any_fault() {
+    check_exhaustively(Topology::new(1, TWO_ATTEMPTS).with_any_faults(1));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_streams_survive_any_fault() {
+    check_exhaustively(Topology::new(1, TWO_STREAMS).with_any_faults(1));
+}
+
+fn check_large_walks(attempts: &[(usize, &[u32])]) {
+    let seed_count = std::env::var("WALK_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
+    for mirror_count in [3, 6] {
+        let topology = Topology::new(mirror_count, attempts).with_any_faults(6);
+        check_walks(Topology { clock_steps: vec![1, 5], ..topology }, 0..seed_count);
+    }
+}
+
+#[test]
+fn walks_with_a_long_stream_keep_every_invariant() {
+    check_large_walks(&[(0, &[1, 2]), (0, &[1]), (0, &[]), (0, &[2]), (0, &[1, 2])]);
+}
+
+#[test]
+fn walks_with_two_streams_keep_every_invariant() {
+    check_large_walks(&[(0, &[1, 2]), (0, &[1]), (1, &[1, 2]), (1, &[2])]);
+}
+
+fn check_bug(bug: Bug, invariant: Condition, topology: Topology, faults: &[(Role, Fault)]) {
+    assert_search_violates(
+        invariant,
+        Topology { bug: Some(bug), clock_steps: vec![1, 3], ..topology.with_faults(faults.len() as u8, faults) },
+    );
+}
+
+#[test]
+fn every_gate_is_necessary() {
+    for (role, invariant) in [(Role::Sequencer, VALIDITY), (PARTICIPANT, VALIDITY), (Role::Witness, AGREEMENT)] {
+        check_bug(Bug::IgnoresGates(role), invariant, Topology::new(1, ONE_BRANCH), &[(role, Deposal)]);
+    }
+}
+
+#[test]
+fn every_rule_of_the_mirrors_is_necessary() {
+    for bug in [Bug::AcceptsOneReceipt, Bug::AcceptsOneCopy, Bug::AppendsAfterFence, Bug::ReusesIncarnation] {
+        check_bug(bug, TRUE_RESOLUTION, Topology::new(3, ONE_BRANCH), &[(MIRROR, Restart)]);
+    }
+}
+
+#[test]
+fn every_rule_of_forgetting_is_necessary() {
+    for bug in [Bug::DropsRecords, Bug::ExpiresReleasedRecords, Bug::ForgetsUnappliedBatch] {
+        check_bug(bug, AGREEMENT, Topology::new(3, ONE_BRANCH), &[(Role::Witness, Restart)]);
+    }
+    check_bug(Bug::ReleasesOutOfOrder, AGREEMENT, Topology::new(1, TWO_STREAMS), &[(MIRROR, Timeout)]);
+    check_bug(Bug::ForgetsRefusal, AGREEMENT, Topology::new(1, ONE_BRANCH), &[]);
+}
+
+#[test]
+fn every_rule_of_the_participant_is_necessary() {
+    for (bug, invariant) in [
+        (Bug::IgnoresPredecessor, PREFIX_ORDER),
+        (Bug::OverstatesWatermark, EXACT_WATERMARK),
+        (Bug::IgnoresCommitTimestamp, EXACT_WATERMARK),
+        (Bug::OmitsClock, AT_MOST_ONCE),
+    ] {
+        check_bug(bug, invariant, Topology::new(1, TWO_ATTEMPTS), &[(PARTICIPANT, Restart)]);
+    }
+}
+
+#[test]
+fn every_repeated_request_is_necessary() {
+    for (bug, invariant) in [
+        (Bug::NeverOffersLog, WITHOUT_MIRRORS),
+        (Bug::NeverRepeatsAppend, WITHOUT_WITNESS),
+        (Bug::NeverFences, WITHOUT_SEQUENCER),
+        (Bug::NeverConfirms, FORGOTTEN),
+    ] {
+        check_bug(bug, invariant, Topology::new(3, ONE_BRANCH), &[]);
+    }
+}
