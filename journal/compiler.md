@@ -19,7 +19,8 @@ function can be created inside a call, and that a method's receiver must visibly
 The list is meant for mistakes. Code that is written to evade it can still run a `valueOf` method or an iterator while its
 module loads, and store a closure in a constant that is not yet frozen.
 
-The cost: `const CURRENCIES = new Set([...])` is refused, and so are npm packages with top-level state.
+The cost: `const CURRENCIES = new Set([...])` is refused, and so were npm packages with top-level state, until
+[libraries.md](libraries.md).
 
 ## Guards
 

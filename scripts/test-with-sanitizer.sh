@@ -8,6 +8,8 @@ cd "$(dirname "$0")/.."
 
 # The stack limit compares addresses of local variables, which the first check would move to the heap.
 export ASAN_OPTIONS=detect_stack_use_after_return=0:${ASAN_OPTIONS:-}
-# An explicit --target keeps the flag away from build scripts.
-RUSTFLAGS="${RUSTFLAGS:-} -Zsanitizer=address" cargo +nightly test --locked --package vatline-script --test engine \
-  --target "$(rustc --print host-tuple)" --target-dir "${CARGO_TARGET_DIR:-target}/sanitizer" -- "$@"
+# An explicit --target keeps the flag away from build scripts. The skipped tests assume stack frames of the usual size.
+RUSTFLAGS="${RUSTFLAGS:-} -Zsanitizer=address -Cforce-frame-pointers" \
+  cargo +nightly test --locked --package vatline-script --test engine \
+  --target "$(rustc --print host-tuple)" --target-dir "${CARGO_TARGET_DIR:-target}/sanitizer" -- \
+  --skip deep_recursion_fits --skip limits_of_the_inline_lane "$@"

@@ -5,7 +5,7 @@
 //!
 //! # Invariants
 //! - Every import specifier in [`Module::code`] is [`RUNTIME_MODULE`] or the exact [`Module::name`] of another module.
-//! - No module has mutable state, a top-level `await` or a dynamic import.
+//! - Unless [`Bundle::has_library_state`], no module has mutable state, a top-level `await` or a dynamic import.
 //! - The field `#x` of class `C` has the name `#C.x`, and a method with [`format_reader_name`]. The code of format 1
 //!   has none, and uses that name as an ordinary property.
 //! - Every name that the compiler generates starts with `#`.
@@ -56,6 +56,9 @@ pub struct Bundle {
     pub guards: Vec<Guard>,
     #[serde(skip)]
     pub schema: Schema,
+    /// Whether a package has module-level state, which the engine must reset after each execution.
+    #[serde(skip)]
+    pub has_library_state: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -141,7 +144,9 @@ fn split_header(encoded: &[u8]) -> Result<(u32, &[u8]), DecodeError> {
 impl Bundle {
     pub fn encode(&self) -> Bytes {
         let header = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
-        postcard::to_extend(&(self, &self.schema), header).expect("writing to a vector cannot fail").into()
+        postcard::to_extend(&(self, &self.schema, self.has_library_state), header)
+            .expect("writing to a vector cannot fail")
+            .into()
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
@@ -153,7 +158,7 @@ impl Bundle {
         bundle.check_indexes()?;
         match format_version {
             1 => bundle.schema.declarations = schema::format_1::derive_declarations(&bundle),
-            _ => bundle.schema = postcard::from_bytes(schema)?,
+            _ => (bundle.schema, bundle.has_library_state) = postcard::from_bytes(schema)?,
         }
         let declarations = &bundle.schema.declarations;
         if declarations.len() != bundle.classes.len() || !declarations.iter().all(Declaration::has_valid_indexes) {

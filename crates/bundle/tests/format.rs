@@ -46,6 +46,7 @@ fn create_bundle() -> Bundle {
             Guard::Reference { class_name: "Root".into(), classes: vec![id] },
         ],
         schema: create_schema(),
+        has_library_state: false,
     }
 }
 

@@ -51,7 +51,18 @@ pub(crate) struct Report {
     diagnostics: Vec<Diagnostic>,
 }
 
+impl From<CompileError> for Report {
+    fn from(CompileError { diagnostics }: CompileError) -> Self {
+        Self { diagnostics }
+    }
+}
+
 impl Report {
+    pub fn append(&mut self, other: Self) {
+        self.diagnostics.extend(other.diagnostics);
+        self.diagnostics.truncate(MAX_DIAGNOSTIC_COUNT);
+    }
+
     pub fn add_error(&mut self, file: &SourceFile, span: Span, message: impl Into<String>, help: impl Into<String>) {
         self.add_diagnostics(file, [OxcDiagnostic::error(message.into()).with_label(span).with_help(help.into())]);
     }

@@ -27,6 +27,7 @@ use crate::{
     corrections,
     diagnostics::Report,
     graph::{Definition, Graph, Meaning, SourceModule},
+    libraries::holds_library_value,
     migrations::{CallRemover, find_repeated_migrations},
     syntax::{SpanEraser, instantiate_template, list_fields, list_methods},
 };
@@ -35,13 +36,15 @@ use crate::{
 pub(crate) fn emit_modules<'a>(
     graph: &Graph<'a>,
     class_table: Option<&ClassTable<'a>>,
+    has_library_state: bool,
 ) -> Result<Vec<Module>, CompileError> {
     let mut report = Report::default();
     let mut modules = Vec::new();
     for source in graph.list_runtime_modules() {
         let mut module = emit_module(graph, source, class_table, &mut report);
-        if let Some(class_table) = class_table {
-            append_epilogue(&mut module.code, graph, source, class_table).expect("writing to a string cannot fail");
+        if let Some(class_table) = class_table.filter(|_| !(has_library_state && source.is_library)) {
+            append_epilogue(&mut module.code, graph, source, class_table, has_library_state)
+                .expect("writing to a string cannot fail");
         }
         modules.push(module);
     }
@@ -134,7 +137,7 @@ fn rewrite_imports<'a, 'b>(
             source.value = allocator.alloc_str(&dependency.file.name).into();
             source.raw = None;
             *with_clause = None;
-            if !dependency.has_code() {
+            if !dependency.has_code {
                 *kind = ImportOrExportKind::Type;
             }
         }
@@ -146,7 +149,9 @@ fn append_epilogue<'a>(
     graph: &Graph<'a>,
     module: &SourceModule<'a>,
     class_table: &ClassTable<'a>,
+    has_library_state: bool,
 ) -> std::fmt::Result {
+    let can_freeze = |definition| !(has_library_state && holds_library_value(graph, definition));
     for (name, definition) in module.list_definitions() {
         let has_value = match definition {
             Definition::Class(_, class) => match class_table.find_class(class) {
@@ -162,7 +167,7 @@ fn append_epilogue<'a>(
         let scoping = &module.scoping;
         let is_ambient =
             scoping.get_root_binding(name.into()).is_some_and(|symbol| scoping.symbol_flags(symbol).is_ambient());
-        if has_value && !is_ambient {
+        if has_value && !is_ambient && can_freeze(Some(definition)) {
             writeln!(code, "__harden({name});")?;
         }
     }
@@ -175,12 +180,12 @@ fn append_epilogue<'a>(
         },
         _ => false,
     });
-    if has_unnamed_default {
+    if has_unnamed_default && can_freeze(graph.resolve_export(module.index, "default", Meaning::Value)) {
         writeln!(code, "import __default from {:?};\n__harden(__default);", module.file.name)?;
     }
     if module.index == 0 {
         // An import that is only used for types has been removed, but the classes of that module must still load.
-        for other in graph.list_runtime_modules().skip(1) {
+        for other in graph.list_runtime_modules().skip(1).filter(|other| !other.is_library) {
             writeln!(code, "import {:?};", other.file.name)?;
         }
     }

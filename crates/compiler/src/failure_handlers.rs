@@ -23,7 +23,7 @@ const HELP: &str = "To undo only this call and continue, write `const outcome = 
 pub(crate) fn find_ineffective_handlers(graph: &Graph, classes: &[vatline_bundle::Class]) -> Vec<Diagnostic> {
     let method_names = &classes.iter().flat_map(|class| &class.methods).map(|method| method.name.as_str()).collect();
     let mut report = Report::default();
-    for module in graph.list_runtime_modules().filter(|module| !module.file.name.contains("node_modules/")) {
+    for module in graph.list_runtime_modules().filter(|module| !module.file.is_in_package()) {
         let report = &mut report;
         HandlerChecker { graph, module, report, method_names, class: None, is_in_try: false, handler: None }
             .visit_program(module.program);

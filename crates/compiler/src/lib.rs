@@ -17,6 +17,7 @@ mod emit;
 mod failure_handlers;
 mod graph;
 mod guards;
+mod libraries;
 mod migrations;
 mod module_state;
 mod persistence;
@@ -73,7 +74,7 @@ pub fn compile_sources(sources: &[(&str, &str)]) -> Result<Bundle, CompileError>
 pub fn compile_test_file(test_path: &Path) -> Result<Vec<Module>, CompileError> {
     let allocator = Allocator::default();
     let graph = Graph::load(&allocator, &mut DiskSources::new(test_path)?, &[RUNTIME_MODULE, TEST_MODULE])?;
-    emit::emit_modules(&graph, None)
+    emit::emit_modules(&graph, None, false)
 }
 
 fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>) -> Result<Bundle, CompileError> {
@@ -82,8 +83,8 @@ fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>
     let mut report = Report::default();
     let class_table = classes::ClassTable::collect(&graph, &mut report);
     let root_class = class_table.find_root_class(&graph, &mut report);
+    let has_library_state = module_state::check_modules(&graph, &mut report);
     for module in graph.list_runtime_modules() {
-        module_state::check_module(&graph, module, &mut report);
         persistence::check_module(&graph, module, &mut report);
     }
     let (classes, guards) = class_table.describe_classes(&graph, &mut report);
@@ -92,6 +93,13 @@ fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>
     *warnings = failure_handlers::find_ineffective_handlers(&graph, &classes);
     let declarations = class_table.classes.iter().map(|class| shapes::describe_class(&graph, &class_table, class));
     let schema = Schema { declarations: declarations.collect(), histories: Vec::new() };
-    let modules = emit::emit_modules(&graph, Some(&class_table))?;
-    Ok(Bundle { modules, classes, root_class: root_class.expect("a missing root class is reported"), guards, schema })
+    let modules = emit::emit_modules(&graph, Some(&class_table), has_library_state)?;
+    Ok(Bundle {
+        modules,
+        classes,
+        root_class: root_class.expect("a missing root class is reported"),
+        guards,
+        schema,
+        has_library_state,
+    })
 }

@@ -14,6 +14,7 @@ use oxc::{
 use crate::{
     diagnostics::Report,
     graph::{Definition, Graph, MAX_CHAIN_LENGTH, SourceModule},
+    libraries::uses_library,
 };
 
 const STATE_HELP: &str = "Module-level state cannot change. Store it in a field of a Persistent object.";
@@ -61,15 +62,30 @@ const MUTATING_OBJECT_FUNCTIONS: &[&str] = &["assign", "defineProperties", "defi
 const UNAVAILABLE_GLOBALS: &[&str] =
     &["Buffer", "eval", "fetch", "process", "require", "setImmediate", "setInterval", "setTimeout"];
 
-pub(crate) fn check_module<'a>(graph: &Graph<'a>, module: &SourceModule<'a>, report: &mut Report) {
+/// Checks the modules of the application itself. Returns whether a library has state; see [`crate::libraries`].
+pub(crate) fn check_modules(graph: &Graph, report: &mut Report) -> bool {
+    let has_state = |module| {
+        let mut report = Report::default();
+        check_module(graph, module, false, &mut report);
+        report.into_result().is_err()
+    };
+    let has_library_state =
+        graph.list_runtime_modules().any(|module| module.is_library) && graph.list_runtime_modules().any(has_state);
+    for module in graph.list_runtime_modules().filter(|module| !module.is_library) {
+        check_module(graph, module, has_library_state, report);
+    }
+    has_library_state
+}
+
+fn check_module<'a>(graph: &Graph<'a>, module: &SourceModule<'a>, allows_libraries: bool, report: &mut Report) {
     for statement in &module.program.body {
         if let Err(Violation { span, message, help }) =
-            (TopLevel { graph, index: module.index, call_depth: 0 }).check_statement(statement)
+            (TopLevel { graph, index: module.index, call_depth: 0, allows_libraries }).check_statement(statement)
         {
             report.add_error(&module.file, span, message, help);
         }
     }
-    WriteFinder { graph, module, report, is_static_context: false, is_local_class: false }
+    WriteFinder { graph, module, report, allows_libraries, is_static_context: false, is_local_class: false }
         .visit_program(module.program);
 }
 
@@ -90,6 +106,7 @@ struct TopLevel<'a, 'b> {
     index: usize,
     /// The number of calls in progress. Inside a call, a new function could capture variables.
     call_depth: usize,
+    allows_libraries: bool,
 }
 
 impl<'a> TopLevel<'a, '_> {
@@ -105,6 +122,7 @@ impl<'a> TopLevel<'a, '_> {
                 ExportDefaultDeclarationKind::ClassDeclaration(class) => self.check_class(class),
                 declaration => declaration.as_expression().map_or(Ok(()), |value| self.check_expression(value)),
             },
+            Statement::ExpressionStatement(statement) if self.is_library_operation(&statement.expression) => Ok(()),
             _ => match statement.as_declaration() {
                 Some(declaration) => self.check_declaration(declaration),
                 None => refuse(
@@ -192,7 +210,7 @@ impl<'a> TopLevel<'a, '_> {
                     "Write the regular expression inside the function that uses it.",
                 )
             }
-            _ if expression.is_literal() => Ok(()),
+            _ if expression.is_literal() || self.is_library_operation(expression) => Ok(()),
             Expression::Identifier(_) | Expression::ThisExpression(_) => Ok(()),
             Expression::ArrowFunctionExpression(_) | Expression::FunctionExpression(_) if self.call_depth == 0 => {
                 Ok(())
@@ -232,6 +250,21 @@ impl<'a> TopLevel<'a, '_> {
             }
             _ => refuse(expression.span(), "this expression could create module-level state", CONSTANT_HELP),
         }
+    }
+
+    /// Returns whether `expression` calls a library, or assigns one of its settings.
+    fn is_library_operation(self, expression: &'a Expression<'a>) -> bool {
+        let operand = match expression {
+            _ if !self.allows_libraries => return false,
+            Expression::CallExpression(_) | Expression::TaggedTemplateExpression(_) => Some(expression),
+            // A `Map` is the application's own state, whatever it contains.
+            Expression::NewExpression(new) => Some(&new.callee),
+            Expression::AssignmentExpression(assignment) => {
+                assignment.left.as_member_expression().map(MemberExpression::object)
+            }
+            _ => None,
+        };
+        operand.is_some_and(|operand| uses_library(self.graph, self.index, operand))
     }
 
     fn check_call(self, call: &'a CallExpression<'a>) -> Result<(), Violation> {
@@ -305,7 +338,7 @@ impl<'a> TopLevel<'a, '_> {
             },
             _ => return false,
         };
-        let inner = Self { graph: self.graph, index, call_depth: self.call_depth + 1 };
+        let inner = Self { index, call_depth: self.call_depth + 1, ..self };
         let are_parameters_pure = || {
             parameters.rest.iter().all(|rest| inner.check_pattern(&rest.rest.argument).is_ok())
                 && parameters.items.iter().all(|parameter| {
@@ -323,7 +356,7 @@ impl<'a> TopLevel<'a, '_> {
     /// Returns whether the methods of `value` are certain to be the standard ones.
     fn is_array_or_string(self, value: &'a Expression<'a>) -> bool {
         let (index, value) = self.graph.find_initializer(self.index, value);
-        let inner = Self { graph: self.graph, index, call_depth: self.call_depth + 1 };
+        let inner = Self { index, call_depth: self.call_depth + 1, ..self };
         match value {
             Expression::ArrayExpression(_) | Expression::StringLiteral(_) | Expression::TemplateLiteral(_) => true,
             Expression::CallExpression(call) if inner.call_depth < MAX_CHAIN_LENGTH => match &call.callee {
@@ -347,6 +380,7 @@ struct WriteFinder<'a, 'b> {
     graph: &'b Graph<'a>,
     module: &'b SourceModule<'a>,
     report: &'b mut Report,
+    allows_libraries: bool,
     /// Whether `this` is a module-level class.
     is_static_context: bool,
     /// Whether the innermost class is inside a function.
@@ -356,7 +390,15 @@ struct WriteFinder<'a, 'b> {
 impl<'a> WriteFinder<'a, '_> {
     /// Returns whether `expression` is a module-level name or a chain of properties of one.
     fn is_module_state(&self, expression: &Expression<'a>) -> bool {
+        let definition = self.graph.resolve_expression(self.module.index, expression);
         match expression.get_inner_expression() {
+            _ if self.allows_libraries
+                && definition
+                    .and_then(Definition::get_module_index)
+                    .is_some_and(|index| self.graph.modules[index].is_library) =>
+            {
+                false
+            }
             Expression::Identifier(identifier) => self.module.is_module_level(identifier),
             Expression::ThisExpression(_) => self.is_static_context,
             other => other.as_member_expression().is_some_and(|member| self.is_module_state(member.object())),

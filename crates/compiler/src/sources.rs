@@ -5,12 +5,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use oxc_resolver::{ResolveOptions, Resolver};
+use oxc_resolver::{Resolution, ResolveOptions, Resolver};
 
 use crate::{CompileError, graph::Meaning};
 
 const EXTENSIONS: [&str; 5] = [".ts", ".mts", ".js", ".mjs", ".d.ts"];
-const TYPE_EXTENSIONS: [&str; 6] = [".ts", ".mts", ".d.ts", ".d.mts", ".js", ".mjs"];
+const TYPE_EXTENSIONS: [&str; 5] = [".ts", ".mts", ".d.ts", ".d.mts", ".d.cts"];
 
 pub(crate) trait Sources {
     fn get_entry_name(&self) -> String;
@@ -46,6 +46,20 @@ impl DiskSources {
         self.read_paths
     }
 
+    /// Finds the declarations of a module: its own, those beside its JavaScript, or those in `@types`.
+    fn resolve_types(&self, directory: &Path, specifier: &str) -> Option<PathBuf> {
+        let unscoped_name =
+            specifier.strip_prefix('@').map_or(specifier.to_owned(), |name| name.replacen('/', "__", 1));
+        [specifier, &format!("@types/{unscoped_name}")].into_iter().find_map(|specifier| {
+            let path = resolve_path(&self.type_resolver, directory, specifier).ok()?;
+            let Some(prefix) = path.extension()?.to_str()?.strip_suffix("js") else { return Some(path) };
+            [format!("{prefix}ts"), format!("d.{prefix}ts")]
+                .into_iter()
+                .map(|extension| path.with_extension(extension))
+                .find(|path| path.is_file())
+        })
+    }
+
     fn get_module_name(&self, path: &Path) -> String {
         let relative_path = pathdiff::diff_paths(path, &self.base_directory).unwrap_or_else(|| path.to_owned());
         relative_path.to_string_lossy().replace(std::path::MAIN_SEPARATOR, "/")
@@ -60,9 +74,12 @@ impl Sources for DiskSources {
     fn resolve_import(&self, importer: &str, specifier: &str, meaning: Meaning) -> Result<String, String> {
         let importer_path = fs::canonicalize(self.base_directory.join(importer)).map_err(|error| error.to_string())?;
         let directory = importer_path.parent().unwrap_or(&importer_path);
-        let resolver = if meaning == Meaning::Type { &self.type_resolver } else { &self.value_resolver };
-        let resolution = resolver.resolve(directory, specifier).map_err(|error| error.to_string())?;
-        Ok(self.get_module_name(resolution.path()))
+        let path = match meaning {
+            Meaning::Type => self.resolve_types(directory, specifier),
+            Meaning::Value => None,
+        };
+        let path = path.map_or_else(|| resolve_path(&self.value_resolver, directory, specifier), Ok)?;
+        Ok(self.get_module_name(&path))
     }
 
     fn read_module(&mut self, name: &str) -> Result<String, String> {
@@ -72,17 +89,27 @@ impl Sources for DiskSources {
     }
 }
 
+/// Resolves as `tsc` does with `moduleResolution: "bundler"`, or else with the condition `node`, as for `"nodenext"`.
+fn resolve_path(resolver: &Resolver, directory: &Path, specifier: &str) -> Result<PathBuf, String> {
+    let resolution = resolver.resolve(directory, specifier).or_else(|_| {
+        let mut options = resolver.options().clone();
+        options.condition_names.push("node".into());
+        resolver.clone_with_options(options).resolve(directory, specifier)
+    });
+    resolution.map(Resolution::into_path_buf).map_err(|error| error.to_string())
+}
+
 fn create_resolver(extensions: &[&str], conditions: &[&str], main_fields: &[&str]) -> Resolver {
     let to_strings = |names: &[&str]| names.iter().map(ToString::to_string).collect::<Vec<_>>();
     // TypeScript files are imported by the name of their output.
-    let (module_extensions, plain_extensions): (Vec<&str>, Vec<&str>) =
-        extensions.iter().partition(|extension| extension.contains('m'));
+    let list_aliases = |output: &str| {
+        let source = output.replace("js", "ts");
+        let aliases = extensions.iter().filter(|extension| extension.ends_with(&source) || **extension == output);
+        (output.to_owned(), aliases.chain([&output]).map(ToString::to_string).collect())
+    };
     Resolver::new(ResolveOptions {
         extensions: to_strings(extensions),
-        extension_alias: vec![
-            (".js".into(), to_strings(&plain_extensions)),
-            (".mjs".into(), to_strings(&module_extensions)),
-        ],
+        extension_alias: [".js", ".mjs", ".cjs"].map(list_aliases).into(),
         condition_names: to_strings(conditions),
         main_fields: to_strings(main_fields),
         ..ResolveOptions::default()

@@ -109,7 +109,7 @@ fn reference_guards_include_subclasses_across_modules() {
          export interface Payee {{ account: Ref<Account> }} export type Handle<T> = Ref<T>;"
     );
     let entry = format!(
-        "{HEADER}import type {{ Payee, Handle }} from './lib/index.js'; import * as lib from './lib';
+        "{HEADER}import type {{ Payee, Handle }} from './lib/index.js'; import * as lib from './lib'; import './lib';
          export default class Root extends Persistent {{
            pay(payees: Payee[], savings: Handle<lib.Savings>, root: Ref<this>, any: Ref<Persistent>) {{}} }}"
     );
@@ -297,19 +297,15 @@ fn packages_supply_code_and_types_from_separate_files() {
         "{HEADER}import {{ round, type Money }} from 'money'; import type {{ Id }} from 'stateful';
          export default class Root extends Persistent {{ run(price: Money, id: Id) {{ return round(price); }} }}"
     );
-    let directory = tempfile::tempdir().unwrap();
-    for (name, text) in [
+    let bundle = compile_project(&[
         ("app.ts", entry.as_str()),
         ("node_modules/money/package.json", r#"{"exports": {"types": "./types.d.ts", "import": "./code.js"}}"#),
         ("node_modules/money/code.js", "export const round = (money) => money;"),
         ("node_modules/money/types.d.ts", "import 'node:fs'; export interface Money { cents: number }"),
         ("node_modules/stateful/index.js", "let count = 0;"),
         ("node_modules/stateful/index.d.ts", "export type Id = string;"),
-    ] {
-        let path = directory.path().join(name);
-        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap();
-    }
-    let bundle = compile_file(&directory.path().join("app.ts")).unwrap_or_else(|error| panic!("{error}"));
+    ])
+    .unwrap_or_else(|error| panic!("{error}"));
     assert_eq!(describe_parameters(&bundle, "run"), "{ cents: number }, string");
     let names: Vec<_> = bundle.modules.iter().map(|module| module.name.as_str()).collect();
     assert_eq!(names, ["app.ts", "node_modules/money/code.js"]);
@@ -320,4 +316,63 @@ fn a_migration_cannot_precede_that_of_its_base_class() {
     let classes = "class Base extends Persistent { static version = 2; migrate() {} } \
                    class Item extends Base { count = 0; migrate() { this.count++; super.migrate(); } }";
     check_refusal(classes, "", 2, "Item.migrate uses `this` before `super.migrate`");
+}
+
+fn compile_project(files: &[(&str, &str)]) -> Result<Bundle, vatline_compiler::CompileError> {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, text) in files {
+        let path = directory.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap();
+    }
+    compile_file(&directory.path().join("app.ts"))
+}
+
+#[test]
+fn types_resolve_as_in_tsc_and_add_no_code() {
+    let entry = format!(
+        "{HEADER}import type {{ A }} from './server'; import {{ type B }} from 'sibling'; import {{ C }} from 'sibling/parts/c';
+         import type {{ D }} from '@scope/untyped'; import type {{ E }} from 'conditional.js'; import type {{ F }} from '#own';
+         export default class Root extends Persistent {{ run(a: A, b: B, c: C, d: D, e: E, f: F) {{}} }}"
+    );
+    let bundle = compile_project(&[
+        ("app.ts", &entry),
+        ("package.json", r##"{"imports": {"#own": "./own.js"}}"##),
+        ("own.ts", "export type F = 6;"),
+        ("server.ts", "import { open } from 'node:fs'; import './style.css'; let file = open(); export type A = 1;"),
+        ("style.css", ""),
+        ("node_modules/sibling/package.json", r#"{"exports": {".": "./out/b.js", "./parts/*": "./out/*.mjs"}}"#),
+        ("node_modules/sibling/out/b.js", "let count;"),
+        ("node_modules/sibling/out/b.d.ts", "export type B = 2;"),
+        ("node_modules/sibling/out/c.mjs", "let count;"),
+        ("node_modules/sibling/out/c.d.mts", "export type C = 3;"),
+        ("node_modules/@scope/untyped/index.js", ""),
+        ("node_modules/@types/scope__untyped/index.d.ts", "export type D = 4;"),
+        ("node_modules/conditional.js/package.json", r#"{"exports": {"node": {"types": "./index.d.cts"}}}"#),
+        ("node_modules/conditional.js/index.d.cts", "export * from './e.cjs';"),
+        ("node_modules/conditional.js/e.d.cts", "export type E = 5;"),
+    ]);
+    let bundle = bundle.unwrap_or_else(|error| panic!("{error}"));
+    assert_eq!((describe_parameters(&bundle, "run").as_str(), bundle.modules.len()), ("1, 2, 3, 4, 5, 6", 1));
+}
+
+#[test]
+fn only_libraries_may_have_module_level_state() {
+    let compile = |library: &str, declarations: &str| {
+        let entry = format!(
+            "{HEADER}import {{ next }} from 'library'; {declarations}
+             export default class Root extends Persistent {{ run() {{ return next(); }} }}"
+        );
+        compile_project(&[("app.ts", &entry), ("node_modules/library/index.js", library)])
+    };
+    assert!(!compile("export const next = () => 1;", "const FIRST = next();").unwrap().has_library_state);
+    let stateful = "let count = 0; export const next = () => count++;";
+    assert!(compile(stateful, "const FIRST = next(); next();").unwrap().has_library_state);
+    for declarations in [
+        "let count = next();",
+        "const CACHE = new Set([next()]);",
+        "const OWN = { a: next() }; function f() { OWN.a++; }",
+    ] {
+        let error = compile(stateful, declarations).unwrap_err();
+        assert!(error.to_string().contains("state"), "{error}");
+    }
 }

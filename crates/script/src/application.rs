@@ -11,7 +11,7 @@ use crate::{
     layout::{self, Header},
     migrations::Generations,
     native::Native,
-    quickjs::{Atom, Context, Host, JsResult, Kind, OwnedAtom, Thrown, Value},
+    quickjs::{Atom, Context, Host, JsResult, Kind, OwnedAtom, Snapshot, Thrown, Value},
     stack_trace,
 };
 
@@ -28,6 +28,7 @@ const SANDBOX_MODULES: &[(&str, &str)] = &[
     ("vatline:migrations", include_str!("js/migrations.js")),
     ("vatline:restore", include_str!("js/restore.js")),
     ("vatline:sandbox", include_str!("js/sandbox.js")),
+    ("vatline:web", include_str!("js/web.js")),
 ];
 
 pub struct Application {
@@ -47,6 +48,8 @@ pub struct Application {
     /// Whether the source can create a `bigint`.
     pub has_bigints: bool,
     pub initial_heap_bytes: usize,
+    /// Restored after each execution. `None` if everything is frozen.
+    pub snapshot: Option<Snapshot>,
 }
 
 /// Property names that executions look up.
@@ -193,17 +196,19 @@ impl Application {
         // Both lanes must agree on whether a bundle loads, so both use the same limits.
         let limits = Limits::for_lane(Lane::Background);
         let limits = Limits { stack_bytes: LOADING_STACK_BYTES, ..limits };
-        let context = Context::new(&limits);
+        let context = Context::new(&limits, bundle.has_library_state);
         let mut application = context.enter(&LoadingHost(&context), &limits, Instant::now(), || {
             Self::evaluate(&context, deploy, &bundle).map_err(|Thrown| describe_load_failure(&context, &bundle))
         })?;
         application.initial_heap_bytes = context.collect_garbage();
+        drop(context);
+        application.snapshot = application.context.take_snapshot();
         Ok(application)
     }
 
     fn evaluate(context: &Context, deploy: DeployNumber, bundle: &Rc<Bundle>) -> JsResult<Self> {
         let mut async_natives = AsyncNatives::default();
-        let helpers = load_sandbox(context, &mut async_natives)?;
+        let helpers = load_sandbox(context, bundle, &mut async_natives)?;
         let classes = load_classes(context, &helpers, bundle, deploy)?;
         let prototypes = context.new_array(classes.iter().map(|class| class.prototype.clone()))?;
         Ok(Self {
@@ -223,6 +228,7 @@ impl Application {
             helpers,
             has_bigints: bundle.modules.iter().any(|module| mentions_bigints(&module.code)),
             initial_heap_bytes: 0,
+            snapshot: None,
         })
     }
 
@@ -256,14 +262,9 @@ struct LoadingHost<'a>(&'a Context);
 
 impl Host for LoadingHost<'_> {
     fn call_function(&self, function_id: u16, _data: &Value, _this: &Value, arguments: &[Value]) -> JsResult<Value> {
-        match (Native::from_id(function_id), arguments.first()) {
-            (Native::FreezePrivateMembers, Some(object)) => return object.freeze_private_members(),
-            (Native::HasConsole, _) => {}
-            _ => {
-                return Err(self
-                    .0
-                    .throw_type_error("time, randomness and the vatline API are available only in methods"));
-            }
+        match Native::from_id(function_id) {
+            Native::HasConsole => {}
+            native => return crate::pure_natives::call_pure_native(self.0, native, arguments),
         }
         self.0.check_interrupt().map(|()| self.0.new_undefined())
     }
@@ -291,11 +292,12 @@ fn describe_load_failure(context: &Context, bundle: &Bundle) -> Failure {
     }
 }
 
-fn load_sandbox(context: &Context, async_natives: &mut AsyncNatives) -> JsResult<Helpers> {
+fn load_sandbox(context: &Context, bundle: &Bundle, async_natives: &mut AsyncNatives) -> JsResult<Helpers> {
     let host = context.new_object()?;
     for &(native, name) in Native::ALL {
         host.define_named(name, async_natives.create_function(context, native, context.new_undefined())?)?;
     }
+    host.define_named("hasLibraryState", context.new_boolean(bundle.has_library_state))?;
     context.get_global().define_named("host", host)?;
     for &(name, source) in SANDBOX_MODULES {
         context.add_module(name, source.into());
@@ -312,7 +314,9 @@ fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: D
     }
     context.add_module("vatline:application", imports);
     let modules = context.evaluate_module(c"vatline:application")?;
-    helpers.harden.apply(std::slice::from_ref(&modules))?;
+    if !bundle.has_library_state {
+        helpers.harden.apply(std::slice::from_ref(&modules))?;
+    }
     let load_class = |(class, declaration): (&bundle::Class, _)| {
         let constructor = modules.get_named(&format!("module{}", class.module_index))?.get_named(&class.export_name)?;
         index_class(context, helpers, bundle, (class, declaration), constructor, deploy)

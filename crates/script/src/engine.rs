@@ -132,7 +132,9 @@ impl Engine for ScriptEngine {
             console_lines.into_iter().for_each(sink);
         }
         self.tables.clear();
-        if application.context.collect_garbage() > application.initial_heap_bytes + MAX_RETAINED_HEAP_BYTES {
+        if let Some(snapshot) = &application.snapshot {
+            snapshot.restore();
+        } else if application.context.collect_garbage() > application.initial_heap_bytes + MAX_RETAINED_HEAP_BYTES {
             self.reload_application();
         }
         self.busy_time += start.elapsed();

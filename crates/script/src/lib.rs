@@ -24,6 +24,7 @@ mod limits;
 pub mod memory;
 mod migrations;
 mod native;
+mod pure_natives;
 mod quickjs;
 mod random;
 mod stack_trace;

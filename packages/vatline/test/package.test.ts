@@ -11,6 +11,7 @@ import { ERROR_CODES } from "../dist/protocol.js";
 import { BINARY, findFreePorts } from "./local-cluster.js";
 
 const TSC = resolve("../../node_modules/.bin/tsc");
+const TSX = resolve("../../node_modules/.bin/tsx");
 
 test("a new project passes tsc, and runs the tutorial's client with the packed package", async () => {
   const directory = mkdtempSync(join(tmpdir(), "vatline projet é "));
@@ -18,7 +19,10 @@ test("a new project passes tsc, and runs the tutorial's client with the packed p
   const run = (command: string, ...args: string[]) =>
     execFileSync(command, args, { cwd: directory, env, encoding: "utf8", stdio: "pipe" });
   run(BINARY, "init");
+  const script = 'import Root from "./app.ts"; console.log(typeof Root, crypto.randomUUID().length.toString());';
+  writeFileSync(join(directory, "script.ts"), script);
   run(TSC, "--strict");
+  assert.equal(run(TSX, "script.ts"), "function 36\n");
 
   const archive = run("npm", "pack", "--silent", "--ignore-scripts", resolve(".")).trim();
   // The project's only other dependency is TypeScript, which this workspace provides.
@@ -27,6 +31,7 @@ test("a new project passes tsc, and runs the tutorial's client with the packed p
   symlinkSync(resolve("../../node_modules/@types"), join(directory, "node_modules/@types"));
   cpSync("../../examples/tutorial", directory, { recursive: true });
   run(TSC, "--noEmit", "false", "--rewriteRelativeImportExtensions", "--outDir", "build");
+  assert.equal(run(TSX, "script.ts"), "function 36\n");
 
   run(BINARY, "cluster", "start", "--nodes", "1", "--base-port", `${await findFreePorts(2)}`);
   try {

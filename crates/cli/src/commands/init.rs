@@ -10,6 +10,7 @@ const SOURCE_FILES: &[(&str, &str)] = &[
     ("app.ts", include_str!("../../templates/app.ts")),
     ("app.test.ts", include_str!("../../templates/app.test.ts")),
     ("tsconfig.json", include_str!("../../templates/tsconfig.template.json")),
+    ("types/vatline/application.ts", include_str!("../../templates/types/application.ts")),
     ("types/vatline/index.d.ts", include_str!("../../templates/types/index.d.ts")),
     ("types/vatline/test.d.ts", include_str!("../../templates/types/test.d.ts")),
 ];

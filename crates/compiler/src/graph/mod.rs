@@ -9,7 +9,7 @@ use vatline_bundle::{RUNTIME_EXPORTS, RUNTIME_MODULE};
 
 use self::module::Binding;
 pub(crate) use self::module::{Definition, Meaning, SourceFile, SourceModule};
-use crate::{CompileError, diagnostics::Report, sources::Sources, syntax::list_fields};
+use crate::{CompileError, TEST_MODULE, diagnostics::Report, sources::Sources, syntax::list_fields};
 
 /// The length of a chain of aliases, parent classes or re-exports beyond which it is taken to be a cycle.
 pub(crate) const MAX_CHAIN_LENGTH: usize = 100;
@@ -29,22 +29,30 @@ impl<'a> Graph<'a> {
         sources: &mut dyn Sources,
         runtime_specifiers: &[&str],
     ) -> Result<Self, CompileError> {
-        let mut report = Report::default();
+        // An error matters only in a module that has code, which is known once all are loaded.
+        let (mut reports, mut syntax_report) = (Vec::new(), Report::default());
         let mut names = vec![sources.get_entry_name()];
         let mut modules = Vec::new();
         while let Some(name) = names.get(modules.len()) {
-            let file = SourceFile::read(allocator, sources, name)?;
+            let mut report = Report::default();
+            let file = SourceFile::read(allocator, sources, name).unwrap_or_else(|error| {
+                report.append(error.into());
+                SourceFile::new_empty(name)
+            });
             let parsed = file.parse(allocator);
             let program = &*allocator.alloc(parsed.program);
             let analyzed =
                 SemanticBuilder::new_compiler().with_check_syntax_error(true).with_enum_eval(true).build(program);
-            // An error in a package's declaration file matters only if a guard needs that type, and is reported then.
             let has_code = !file.source_type.is_typescript_definition();
             if has_code {
                 report.add_diagnostics(
                     &file,
                     parsed.diagnostics.into_vec().into_iter().chain(analyzed.diagnostics.into_vec()),
                 );
+            }
+            if !file.is_in_package() && !program.source_text.is_empty() {
+                // A syntax error could hide a persistent class.
+                syntax_report.append(std::mem::take(&mut report));
             }
 
             let mut find_module_index = |name: String| {
@@ -85,6 +93,9 @@ impl<'a> Graph<'a> {
                 file,
                 program,
                 scoping: analyzed.semantic.into_scoping(),
+                has_code: false,
+                is_library: false,
+                destructurings: Vec::new(),
                 dependencies,
                 type_dependencies,
                 bindings: BTreeMap::new(),
@@ -94,15 +105,43 @@ impl<'a> Graph<'a> {
             };
             program.body.iter().for_each(|statement| module.bind_statement(statement));
             modules.push(module);
+            reports.push(report);
         }
+        let mut graph = Self { modules };
+        graph.mark_code();
+        let mut report = syntax_report;
+        reports
+            .into_iter()
+            .zip(&graph.modules)
+            .filter(|(_, module)| module.has_code)
+            .for_each(|(errors, _)| report.append(errors));
         report.into_result()?;
-        let graph = Self { modules };
         graph.check_imported_names()?;
         Ok(graph)
     }
 
+    /// Marks the entry module, those with persistent classes, and what they import as values. A class that is only
+    /// mentioned as a type can still have stored objects.
+    fn mark_code(&mut self) {
+        let has_class = |module: &&SourceModule<'a>| {
+            module.list_definitions().any(|(_, definition)| matches!(definition, Definition::Class(index, class) if self.is_persistent(index, class)))
+        };
+        let mut pending_indexes: Vec<usize> =
+            self.modules.iter().filter(has_class).map(|module| module.index).chain([0]).collect();
+        for module in &mut self.modules {
+            module.is_library = module.file.is_in_package() && !pending_indexes.contains(&module.index);
+        }
+        while let Some(index) = pending_indexes.pop() {
+            let module = &mut self.modules[index];
+            if !module.file.source_type.is_typescript_definition() && !std::mem::replace(&mut module.has_code, true) {
+                pending_indexes
+                    .extend(module.list_value_imports().filter_map(|specifier| module.dependencies.get(specifier)));
+            }
+        }
+    }
+
     pub fn list_runtime_modules(&self) -> impl Iterator<Item = &SourceModule<'a>> {
-        self.modules.iter().filter(|module| module.has_code())
+        self.modules.iter().filter(|module| module.has_code)
     }
 
     fn check_imported_names(&self) -> Result<(), CompileError> {
@@ -259,7 +298,7 @@ impl<'a> Graph<'a> {
                 None => Some(Definition::Global(name)),
             },
             Binding::Imported { specifier, name } => match (module.get_dependency(specifier, meaning), name) {
-                (None, _) if !module.has_code() && specifier != RUNTIME_MODULE => None,
+                (None, _) if ![RUNTIME_MODULE, TEST_MODULE].contains(&specifier) => None,
                 (dependency, None) => Some(Definition::Namespace(dependency)),
                 (Some(dependency), Some(name)) => self.search_exports(dependency, name, meaning, visited),
                 (None, Some(name)) => {

@@ -19,6 +19,11 @@ pub(crate) struct SourceFile<'a> {
 }
 
 impl<'a> SourceFile<'a> {
+    /// Stands for a file that cannot be read.
+    pub(super) fn new_empty(name: &str) -> Self {
+        Self { name: name.to_owned(), text: "", source_type: SourceType::mjs() }
+    }
+
     pub(super) fn read(allocator: &'a Allocator, sources: &mut dyn Sources, name: &str) -> Result<Self, CompileError> {
         let text = sources
             .read_module(name)
@@ -31,6 +36,10 @@ impl<'a> SourceFile<'a> {
         };
         let text = allocator.alloc_str(&format!("{prefix}{text}"));
         Ok(Self { name: name.to_owned(), text, source_type: source_type.with_module(true).with_jsx(false) })
+    }
+
+    pub fn is_in_package(&self) -> bool {
+        self.name.split('/').any(|segment| segment == "node_modules")
     }
 
     pub fn parse(&self, allocator: &'a Allocator) -> ParserReturn<'a> {
@@ -70,6 +79,15 @@ pub(crate) enum Meaning {
 }
 
 impl Definition<'_> {
+    pub fn get_module_index(self) -> Option<usize> {
+        match self {
+            Self::Class(index, _) | Self::Function(index, _) | Self::Constant(index, ..) => Some(index),
+            Self::Enum(index, _) | Self::Alias(index, _) | Self::Interface(index, _) => Some(index),
+            Self::Namespace(index) => index,
+            Self::Runtime(_) | Self::Global(_) => None,
+        }
+    }
+
     pub(super) fn has_meaning(&self, meaning: Meaning) -> bool {
         match self {
             Self::Function(..) | Self::Constant(..) => meaning == Meaning::Value,
@@ -96,6 +114,12 @@ pub(crate) struct SourceModule<'a> {
     pub file: SourceFile<'a>,
     pub program: &'a Program<'a>,
     pub scoping: Scoping,
+    /// False for a declaration file, and for a module that only supplies types.
+    pub has_code: bool,
+    /// Whether it is a module of a package, and declares no persistent class.
+    pub is_library: bool,
+    /// The top-level declarations with a pattern.
+    pub destructurings: Vec<&'a VariableDeclarator<'a>>,
     /// The index of the module that each specifier denotes. Modules that the runtime provides are absent.
     pub dependencies: BTreeMap<&'a str, usize>,
     /// The declaration files of those dependencies that are JavaScript.
@@ -108,9 +132,24 @@ pub(crate) struct SourceModule<'a> {
 }
 
 impl<'a> SourceModule<'a> {
-    /// Returns false for a declaration file, which generates no code.
-    pub fn has_code(&self) -> bool {
-        !self.file.source_type.is_typescript_definition()
+    /// Iterates over the specifiers of the imports that remain once the types are removed.
+    pub(super) fn list_value_imports(&self) -> impl Iterator<Item = &'a str> {
+        self.program.body.iter().filter_map(|statement| {
+            let (source, kind) = super::get_import_source(statement)?;
+            let is_used = match statement {
+                _ if !self.file.source_type.is_typescript() => true,
+                Statement::ImportDeclaration(import) => import.specifiers.as_ref().is_none_or(|items| {
+                    let mut references =
+                        items.iter().flat_map(|item| self.scoping.get_resolved_references(item.local().symbol_id()));
+                    items.is_empty() || references.any(|reference| reference.is_value())
+                }),
+                Statement::ExportFromDeclaration(export) => {
+                    export.specifiers.is_empty() || export.specifiers.iter().any(|item| item.export_kind.is_value())
+                }
+                _ => true,
+            };
+            (is_used && kind.is_value()).then_some(source.value.as_str())
+        })
     }
 
     /// Iterates over the top-level declarations with their names. An anonymous default export is absent.
@@ -149,6 +188,7 @@ impl<'a> SourceModule<'a> {
             Declaration::VariableDeclaration(variables) => {
                 for declarator in &variables.declarations {
                     let is_named = declarator.id.is_binding_identifier();
+                    self.destructurings.extend((!is_named).then_some(declarator));
                     let annotation = get_annotation(&declarator.type_annotation).filter(|_| is_named);
                     let initializer = declarator.init.as_ref().filter(|_| is_named);
                     for id in declarator.id.get_binding_identifiers() {

@@ -18,6 +18,7 @@ use crate::{
     layout::Descriptor,
     limits::MAX_CONSOLE_LINE_COUNT,
     native::Native,
+    pure_natives::call_pure_native,
     quickjs::{Atom, Host, JsResult, Kind, OwnedAtom, Value},
     random::Generator,
     stack_trace::sanitize_text,
@@ -72,7 +73,9 @@ impl Host for Runner<'_> {
                 Ok(context.new_boolean(self.settings.has_console && has_capacity))
             }
             Native::WriteConsole => self.write_console(first, second).map(return_undefined),
-            Native::FreezePrivateMembers => first.freeze_private_members(),
+            Native::DecodeText | Native::EncodeText | Native::FreezePrivateMembers | Native::ParseUrl => {
+                call_pure_native(context, Native::from_id(function_id), arguments)
+            }
             Native::AwaitAll => self.await_all(first),
             Native::AwaitCall => self.await_call(arguments),
             Native::AwaitValue => self.await_value(first),

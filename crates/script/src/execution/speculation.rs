@@ -9,7 +9,7 @@
 
 use std::time::Instant;
 
-use vatline_model::{CellValue, SavepointEnd};
+use vatline_model::{CellValue, Lane, SavepointEnd};
 
 use super::{
     Runner, Settings, Stop,
@@ -44,6 +44,10 @@ impl Runner<'_> {
         let budget = self.context.budget();
         // A call can diverge on state that lacks the effects of an abandoned one, so all speculations share one limit.
         if !self.has_startable_call(current_frame) || budget.get_credited_time() > budget.get_cpu_limit() / 2 {
+            return Ok(());
+        }
+        // In this lane the execution continues afterwards, and would see what the speculation did to a library.
+        if self.application.snapshot.is_some() && self.settings.lane == Lane::Background {
             return Ok(());
         }
         self.context.check_interrupt()?;

@@ -20,8 +20,13 @@ function freezeReachable(root) {
     if (hardenedPrototypes.size > 0 && (ArrayBuffer.isView(object) || STATEFUL_TYPES.some((type) => object instanceof type))) {
       throw new TypeError(`module-level state cannot change, so it cannot hold a ${object.constructor.name}`);
     }
-    // A module namespace is read-only already, and refuses to be frozen.
-    if (getOwnPropertyDescriptor(object, Symbol.toStringTag)?.value !== "Module") freeze(object);
+    if (object === globalThis && host.hasLibraryState) {
+      // Libraries may add globals, but replace none.
+      for (const key of Reflect.ownKeys(object)) defineProperty(object, key, { writable: false, configurable: false });
+    } else if (getOwnPropertyDescriptor(object, Symbol.toStringTag)?.value !== "Module") {
+      // A module namespace is read-only already, and refuses to be frozen.
+      freeze(object);
+    }
     add(getPrototypeOf(object));
     host.freezePrivateMembers(object).forEach(add);
     for (const key of Reflect.ownKeys(object)) {

@@ -6,6 +6,7 @@ import "vatline:builtins";
 import { referencePrototype } from "vatline:console";
 import { allowOverrides, harden, hardenIntrinsics } from "vatline:harden";
 import { host } from "vatline:host";
+import "vatline:web";
 
 export { findVariant, forwardSettlement, joinPromises, runScheduler, ticket } from "vatline:blocking";
 export { describeType, formatValue, referencePrototype } from "vatline:console";
@@ -106,6 +107,8 @@ const errorPrototypes = Reflect.ownKeys(globalThis)
 
 hardenIntrinsics([
   allowOverrides(Object.prototype, Reflect.ownKeys(Object.prototype)),
+  // lodash assigns them on its main function. An accessor slows each use, so other applications do without.
+  allowOverrides(functionPrototypes[0], host.hasLibraryState ? ["apply", "bind", "call", "constructor", "toString"] : []),
   errorPrototypes.map((prototype) => allowOverrides(prototype, ["name", "message", "toString"])),
   globalThis,
   api,

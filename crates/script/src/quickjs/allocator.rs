@@ -1,4 +1,4 @@
-//! The allocator of a QuickJS runtime: Rust's global allocator, subject to a [`Budget`].
+//! The allocator of a QuickJS runtime: Rust's global allocator or a [`ResettableHeap`], subject to a [`Budget`].
 //!
 //! QuickJS carves small objects out of 4 KiB arenas, so these functions see only arenas and larger blocks. Each block
 //! starts with a header that holds its size.
@@ -7,17 +7,23 @@ use std::{
     alloc::{self, Layout},
     ffi::c_void,
     ptr,
+    rc::Rc,
 };
 
 use rquickjs_sys as qjs;
 
-use super::Budget;
+use super::{Budget, snapshot::ResettableHeap};
 
 const HEADER_BYTES: usize = 16;
 /// Whatever the limits are, the size with its header must form a [`Layout`].
 const MAX_BLOCK_BYTES: usize = isize::MAX as usize / 2;
 
-/// The opaque pointer of these functions is a [`Budget`] that outlives the runtime.
+pub struct Allocator {
+    pub budget: Budget,
+    pub resettable_heap: Option<Rc<ResettableHeap>>,
+}
+
+/// The opaque pointer of these functions is an [`Allocator`] that outlives the runtime.
 pub const FUNCTIONS: qjs::JSMallocFunctions = qjs::JSMallocFunctions {
     js_calloc: Some(allocate_zeroed),
     js_malloc: Some(allocate),
@@ -30,16 +36,16 @@ fn get_layout(size: usize) -> Layout {
     Layout::from_size_align(size + HEADER_BYTES, HEADER_BYTES).expect("size is at most MAX_BLOCK_BYTES")
 }
 
-unsafe extern "C" fn allocate(budget: *mut c_void, size: qjs::size_t) -> *mut c_void {
+unsafe extern "C" fn allocate(allocator: *mut c_void, size: qjs::size_t) -> *mut c_void {
     // SAFETY: QuickJS passes the runtime's opaque pointer, and a null block is allowed.
-    unsafe { reallocate(budget, ptr::null_mut(), size) }
+    unsafe { reallocate(allocator, ptr::null_mut(), size) }
 }
 
-unsafe extern "C" fn allocate_zeroed(budget: *mut c_void, count: qjs::size_t, size: qjs::size_t) -> *mut c_void {
+unsafe extern "C" fn allocate_zeroed(allocator: *mut c_void, count: qjs::size_t, size: qjs::size_t) -> *mut c_void {
     let total_size = count.saturating_mul(size);
     // SAFETY: a block that `allocate` returns has `total_size` writable bytes.
     unsafe {
-        let block = allocate(budget, total_size);
+        let block = allocate(allocator, total_size);
         if !block.is_null() {
             block.write_bytes(0, total_size as usize);
         }
@@ -47,17 +53,24 @@ unsafe extern "C" fn allocate_zeroed(budget: *mut c_void, count: qjs::size_t, si
     }
 }
 
-unsafe extern "C" fn reallocate(budget: *mut c_void, block: *mut c_void, size: qjs::size_t) -> *mut c_void {
+unsafe extern "C" fn reallocate(allocator: *mut c_void, block: *mut c_void, size: qjs::size_t) -> *mut c_void {
     let size = size as usize;
-    // SAFETY: `budget` is the runtime's opaque pointer. `block` is null, or follows a header that this function wrote
+    // SAFETY: `allocator` is the runtime's opaque pointer. `block` is null, or follows a header that this function wrote
     // at the start of an allocation with `get_layout(old_size)`.
     unsafe {
-        let budget = &*budget.cast::<Budget>();
+        let Allocator { budget, resettable_heap } = &*allocator.cast();
         let old_size = get_size(block) as usize;
         if size > old_size && (!budget.admit_allocation(size, size - old_size) || size > MAX_BLOCK_BYTES) {
             return ptr::null_mut();
         }
-        let header = if block.is_null() {
+        let header = if let Some(heap) = resettable_heap {
+            let header = heap.allocate(get_layout(size));
+            if !header.is_null() && !block.is_null() {
+                header.add(HEADER_BYTES).copy_from_nonoverlapping(block.cast(), old_size.min(size));
+                heap.free(block.byte_sub(HEADER_BYTES).cast(), get_layout(old_size));
+            }
+            header
+        } else if block.is_null() {
             alloc::alloc(get_layout(size))
         } else {
             alloc::realloc(block.byte_sub(HEADER_BYTES).cast(), get_layout(old_size), get_layout(size).size())
@@ -71,15 +84,20 @@ unsafe extern "C" fn reallocate(budget: *mut c_void, block: *mut c_void, size: q
     }
 }
 
-unsafe extern "C" fn free(budget: *mut c_void, block: *mut c_void) {
+unsafe extern "C" fn free(allocator: *mut c_void, block: *mut c_void) {
     if block.is_null() {
         return;
     }
     // SAFETY: as in `reallocate`.
     unsafe {
         let size = get_size(block) as usize;
-        (*budget.cast::<Budget>()).record_resize(size, 0);
-        alloc::dealloc(block.byte_sub(HEADER_BYTES).cast(), get_layout(size));
+        let Allocator { budget, resettable_heap } = &*allocator.cast();
+        budget.record_resize(size, 0);
+        let header = block.byte_sub(HEADER_BYTES).cast();
+        match resettable_heap {
+            Some(heap) => heap.free(header, get_layout(size)),
+            None => alloc::dealloc(header, get_layout(size)),
+        }
     }
 }
 

@@ -13,7 +13,12 @@ use std::{
 use rquickjs_sys as qjs;
 use vatline_model::Lane;
 
-use super::{Budget, Host, JsResult, OwnedAtom, Settlement, Thrown, Value, allocator, callbacks};
+use super::{
+    Budget, Host, JsResult, OwnedAtom, Settlement, Thrown, Value,
+    allocator::{self, Allocator},
+    callbacks,
+    snapshot::ResettableHeap,
+};
 use crate::Limits;
 
 // Added by `patches/interrupts.patch`.
@@ -44,8 +49,8 @@ pub struct Context(Rc<Runtime>);
 struct Runtime {
     raw_runtime: *mut qjs::JSRuntime,
     raw_context: *mut qjs::JSContext,
-    /// The allocator points to it, so it has an allocation of its own.
-    budget: Rc<Budget>,
+    /// QuickJS points to it, so it has an allocation of its own.
+    allocator: Rc<Allocator>,
     host_class: qjs::JSClassID,
     plain_class: qjs::JSClassID,
     /// Set only while [`Context::enter`] runs.
@@ -57,13 +62,35 @@ struct Runtime {
     live_bytes_after_collection: Cell<usize>,
 }
 
+/// The state to which a resettable context returns.
+pub struct Snapshot {
+    context: Context,
+    heap: Rc<ResettableHeap>,
+    handle_count: usize,
+    allocated_bytes: usize,
+}
+
+impl Snapshot {
+    /// Requires that exactly the values and atoms exist that existed when it was taken, and panics if their count differs.
+    pub fn restore(&self) {
+        assert_eq!(Rc::strong_count(&self.context.0), self.handle_count, "a value has outlived its execution");
+        // SAFETY: each pointer into the heap holds a handle, and running code holds a value.
+        unsafe { self.heap.reset() };
+        let budget = self.context.budget();
+        budget.record_resize(budget.get_allocated_bytes(), self.allocated_bytes);
+    }
+}
+
 impl Context {
-    pub fn new(limits: &Limits) -> Self {
-        let budget = Rc::new(Budget::new(*limits));
-        // SAFETY: the budget outlives the runtime, and each pointer is checked before use. QuickJS only reads the
+    pub fn new(limits: &Limits, is_resettable: bool) -> Self {
+        let allocator = Rc::new(Allocator {
+            budget: Budget::new(*limits),
+            resettable_heap: is_resettable.then(ResettableHeap::new),
+        });
+        // SAFETY: the allocator outlives the runtime, and each pointer is checked before use. QuickJS only reads the
         // table of exotic methods. The context's opaque pointer is valid until `Runtime::drop` frees the context.
         unsafe {
-            let raw_runtime = qjs::JS_NewRuntime2(&allocator::FUNCTIONS, Rc::as_ptr(&budget).cast_mut().cast());
+            let raw_runtime = qjs::JS_NewRuntime2(&allocator::FUNCTIONS, Rc::as_ptr(&allocator).cast_mut().cast());
             assert!(!raw_runtime.is_null(), "cannot allocate a QuickJS runtime");
             let raw_context = qjs::JS_NewContext(raw_runtime);
             assert!(!raw_context.is_null(), "cannot allocate a QuickJS context");
@@ -80,7 +107,7 @@ impl Context {
             let plain_object = qjs::JS_NewObject(raw_context);
             let plain_class = qjs::JS_GetClassID(plain_object);
             qjs::JS_FreeValue(raw_context, plain_object);
-            budget.set_interrupt_counter(Some(JS_GetInterruptCounter(raw_context)));
+            allocator.budget.set_interrupt_counter(Some(JS_GetInterruptCounter(raw_context)));
             let uncatchable_error = qjs::JS_NewError(raw_context);
             assert!(!qjs::JS_IsException(uncatchable_error), "cannot allocate a QuickJS error");
             qjs::JS_SetUncatchableError(raw_context, uncatchable_error);
@@ -88,7 +115,7 @@ impl Context {
             let runtime = Rc::new(Runtime {
                 raw_runtime,
                 raw_context,
-                budget,
+                allocator,
                 host_class,
                 plain_class,
                 host: Cell::new(None),
@@ -129,7 +156,7 @@ impl Context {
     }
 
     pub fn budget(&self) -> &Budget {
-        &self.0.budget
+        &self.0.allocator.budget
     }
 
     /// Runs `action` with `host` and a budget that counts from `start`. What it leaves pending is discarded.
@@ -238,6 +265,18 @@ impl Context {
             self.0.live_bytes_after_collection.set(budget.get_allocated_bytes());
         }
         budget.get_allocated_bytes()
+    }
+
+    /// Returns `None` unless the context is resettable. It has at most one snapshot.
+    pub fn take_snapshot(&self) -> Option<Snapshot> {
+        let (heap, context) = (self.0.allocator.resettable_heap.clone()?, self.clone());
+        let allocated_bytes = self.budget().get_allocated_bytes();
+        // A collection writes to every object, and a restore frees the garbage anyway.
+        let threshold = allocated_bytes + Limits::for_lane(Lane::Inline).heap_bytes;
+        // SAFETY: the runtime is live.
+        unsafe { qjs::JS_SetGCThreshold(self.0.raw_runtime, threshold as qjs::size_t) };
+        heap.take_snapshot();
+        Some(Snapshot { handle_count: Rc::strong_count(&self.0), context, heap, allocated_bytes })
     }
 
     /// Makes a module available to `import` and to [`Self::evaluate_module`].
@@ -410,7 +449,7 @@ impl Drop for Runtime {
     fn drop(&mut self) {
         // SAFETY: no value is left, because each one holds a handle. Freeing runs no JavaScript.
         unsafe {
-            self.budget.set_interrupt_counter(None);
+            self.allocator.budget.set_interrupt_counter(None);
             qjs::JS_FreeValue(self.raw_context, self.uncatchable_error);
             qjs::JS_FreeContext(self.raw_context);
             qjs::JS_FreeRuntime(self.raw_runtime);

@@ -16,11 +16,12 @@ mod callbacks;
 mod context;
 pub mod heap_account;
 pub mod loader;
+mod snapshot;
 mod value;
 
 pub use budget::{Budget, Resource};
 pub use callbacks::Host;
-pub use context::Context;
+pub use context::{Context, Snapshot};
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};
 
 /// JavaScript is unwinding.

@@ -6,7 +6,7 @@ use std::{ffi::OsStr, process::Command};
 
 use crate::harness::*;
 
-const CASES_PER_SEED: &str = "2000";
+const CASES_PER_SEED: &str = "500";
 
 /// Runs Node.js in the time zone of the sandbox, and returns its standard output.
 pub fn run_node(arguments: &[impl AsRef<OsStr>]) -> String {
@@ -19,7 +19,7 @@ pub fn run_node(arguments: &[impl AsRef<OsStr>]) -> String {
 
 #[test]
 fn random_programs_behave_as_in_node() {
-    let seeds = std::env::var("VATLINE_DIFFERENTIAL_SEEDS").unwrap_or("0..4".into());
+    let seeds = std::env::var("VATLINE_DIFFERENTIAL_SEEDS").unwrap_or("0..16".into());
     let (first_seed, end_seed) = seeds.split_once("..").expect("expected a range such as 0..4");
     let mut differences = Vec::new();
     for seed in first_seed.parse::<u32>().unwrap()..end_seed.parse().unwrap() {

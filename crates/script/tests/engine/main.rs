@@ -11,6 +11,7 @@ mod fetches;
 mod fields;
 mod harness;
 mod identity;
+mod libraries;
 mod limits;
 mod misuse;
 mod model;

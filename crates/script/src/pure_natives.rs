@@ -1,0 +1,55 @@
+//! The native functions that need no transaction, and so also work while modules load.
+
+use url::{Url, quirks};
+
+use crate::{
+    native::Native,
+    quickjs::{Context, JsResult, Value},
+};
+
+/// In the order of `URL_PARTS` in `js/web.js`, after `origin`.
+const URL_PARTS: [fn(&Url) -> &str; 10] = [
+    quirks::href,
+    quirks::protocol,
+    quirks::username,
+    quirks::password,
+    quirks::host,
+    quirks::hostname,
+    quirks::port,
+    quirks::pathname,
+    quirks::search,
+    quirks::hash,
+];
+
+pub fn call_pure_native(context: &Context, native: Native, arguments: &[Value]) -> JsResult<Value> {
+    match (native, arguments) {
+        (Native::FreezePrivateMembers, [object]) => object.freeze_private_members(),
+        (Native::EncodeText, [text]) => text.with_text(|bytes| context.new_bytes(bytes))?,
+        (Native::DecodeText, [bytes]) => {
+            let bytes = bytes.to_bytes()?;
+            let text = String::from_utf8_lossy(&bytes);
+            context.new_array([context.new_string(&*text)?, context.new_boolean(text.as_bytes() == bytes)])
+        }
+        (Native::ParseUrl, [text, base]) => {
+            let text = text.to_text()?;
+            let url = if base.is_undefined() {
+                Url::parse(&text)
+            } else {
+                Url::parse(&base.to_text()?).and_then(|base| base.join(&text))
+            };
+            let Ok(url) = url else { return Ok(context.new_undefined()) };
+            let origin = quirks::origin(&url);
+            let parts = [origin.as_str()].into_iter().chain(URL_PARTS.map(|get_part| get_part(&url)));
+            context.new_array(parts.map(|part| context.new_string(part)).collect::<JsResult<Vec<_>>>()?)
+        }
+        // lodash reads the clock while it loads. Nodes load at different times, so there is no valid answer.
+        (Native::GetTime, _) if is_loading_library(context)? => Ok(context.new_number(f64::NAN)),
+        _ => Err(context.throw_type_error("time, randomness and the vatline API are available only in methods")),
+    }
+}
+
+/// Returns whether no code of the application itself is on the stack.
+fn is_loading_library(context: &Context) -> JsResult<bool> {
+    let stack = context.new_error()?.get_named("stack")?.to_text()?;
+    Ok(stack.lines().all(|frame| frame.contains("node_modules/") || frame.ends_with("(native)")))
+}

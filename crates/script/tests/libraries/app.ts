@@ -1,0 +1,36 @@
+import { v4 } from "uuid";
+import { Persistent } from "vatline";
+import { z } from "zod";
+
+import { CASES } from "./cases.js";
+
+const Price = z.object({ cents: z.number() });
+const LIMITS = { count: 1 };
+
+export default class Root extends Persistent {
+  price?: z.infer<typeof Price>;
+
+  async run(name: string) {
+    return JSON.stringify(await CASES[name]());
+  }
+
+  replacePrice(price: unknown) {
+    const previous = this.price;
+    this.price = Price.parse(price);
+    return previous;
+  }
+
+  generateId() {
+    return v4();
+  }
+
+  changeConstant() {
+    const alias = LIMITS;
+    alias.count++;
+  }
+
+  exhaustMemory() {
+    CASES.state();
+    return new Uint8Array(2 ** 30);
+  }
+}
