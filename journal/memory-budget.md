@@ -37,6 +37,7 @@ All with a budget of 1 GiB.
 | The same data as HTTP arguments | 1,040 MiB | A body is copied three more times after it is admitted. The check now counts the copies. |
 | 4 queries over 1.2 GB in one vat | `overloaded` forever | An execution's limit was half of the budget, which it could not reach beside 140 MiB of buffers. It is 3/8. |
 | The same over 1,200 vats | Over 3 GiB | The limit was checked where replies arrive, but leaders had built all replies before the first was sent. Not solved. |
+| 4 HTTP queries that return 14,400,000 numbers | 2,244 MiB | The result became a tree of values and then one of JSON. It is now serialized from its encoding. The results of calls, of at most 4 MiB, still use the trees. |
 | Idle after 5,000,000 entries | 265 MiB resident with 36 MiB live | Purges took only whole huge pages. Purging small ones gave 127 MiB. Threads now also give up their stacks of free blocks. |
 
 Ending every large execution at the threshold would let equal ones end each other repeatedly, so the first to meet

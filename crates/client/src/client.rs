@@ -105,6 +105,11 @@ impl Client {
 
     /// Runs `method` of `target` without writes, on one consistent and fresh snapshot.
     pub async fn query(&self, target: Token, method: &str, arguments: &[Value]) -> Result<Value, Error> {
+        decode_result(&self.query_encoded(target, method, arguments).await?)
+    }
+
+    /// Like [`Self::query`], without decoding the result.
+    pub async fn query_encoded(&self, target: Token, method: &str, arguments: &[Value]) -> Result<bytes::Bytes, Error> {
         let arguments = Value::encode_array(arguments)?;
         check_request_size(method.len() + arguments.len())?;
         let (timeline, timeout_ms) = (target.reference.timeline, encode_timeout(self.timeout));
@@ -113,7 +118,7 @@ impl Client {
         let answer = self.send_to_leader(timeline, &request).await;
         self.shared.retry_budget.record_answer(Instant::now().into(), timeline, method, &answer);
         match answer {
-            Ok(ResponseBody::QueryResult(result)) => decode_result(&result),
+            Ok(ResponseBody::QueryResult(result)) => Ok(result),
             Ok(response) => Err(Error::from_response(response)),
             // The node has the same timeout, and can notice it first.
             Err(Error::Refused(Failure { code: ErrorCode::Timeout, .. })) => {

@@ -115,8 +115,12 @@ fn convert_date(time_ms: f64) -> Json {
     }
 }
 
+pub(crate) fn is_plain_key(key: &str, entry_count: usize) -> bool {
+    entry_count > 1 || find_tag(key).is_none()
+}
+
 fn convert_object(entries: &[(Text, Value)]) -> Json {
-    let is_plain_key = |key: &str| entries.len() > 1 || find_tag(key).is_none();
+    let is_plain_key = |key: &str| is_plain_key(key, entries.len());
     if entries.iter().all(|(key, _)| key.as_str().is_some_and(is_plain_key)) {
         return entries.iter().map(|(key, value)| (key.to_string_lossy(), value.to_json())).collect();
     }

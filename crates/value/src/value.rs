@@ -101,7 +101,7 @@ impl Value {
         entries.iter().rfind(|(entry_key, _)| entry_key.as_wtf8() == key.as_bytes()).map(|(_, value)| value)
     }
 
-    fn read(reader: &mut Reader<'_>, depth: usize) -> Result<Self, ValueError> {
+    pub(crate) fn read(reader: &mut Reader<'_>, depth: usize) -> Result<Self, ValueError> {
         let read_child = |reader: &mut Reader<'_>| Self::read(reader, depth + 1);
         Ok(match reader.read_item()? {
             Item::Array(_) | Item::Object(_) | Item::Map(_) | Item::Set(_) if depth == MAX_DEPTH => {

@@ -136,3 +136,11 @@ fn a_bulk_load_of_small_rows_is_slowed() {
     run_concurrently(100, |index| drop(node.call(&node.root, "setEntries", json!([index * 20_000, 20_000, 50]))));
     assert_eq!(node.call(&node.root, "getEntryCount", json!([])), 2_000_000);
 }
+
+#[test]
+fn a_result_of_millions_of_elements_is_not_expanded_in_memory() {
+    let node = LimitedNode::start();
+    let body = json!({"ref": node.root, "method": "createNumbers", "args": [350_000], "timeout_ms": 120_000});
+    let (status, text) = node.cluster.send_http(1, "POST", "/v1/query", body.to_string().as_bytes()).unwrap();
+    assert_eq!((status, text.matches('0').count()), (200, 16 * 350_000));
+}

@@ -46,6 +46,10 @@ export default class Root extends Persistent {
     await Promise.all((await this.items.scan({ limit: itemCount })).map(([, item]) => item.increment()));
   }
 
+  createNumbers(length: number) {
+    return Array.from({ length: 16 }, () => Array.from(new Uint8Array(length)));
+  }
+
   createText(length: number) {
     return "x".repeat(length);
   }

@@ -1,6 +1,6 @@
 //! `/v1/call`, `/v1/query` and `/v1/outcome`: the mapping between JSON and the client's results.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
     Json,
@@ -12,7 +12,7 @@ use axum::{
 use serde_json::{Value as JsonValue, json};
 use vatline_client::{CallKind, CallOptions, Error, Outcome};
 use vatline_model::{ErrorCode, Failure, TransactionId};
-use vatline_value::Value;
+use vatline_value::{JsonStream, Value};
 
 use super::{
     Gateway,
@@ -128,11 +128,12 @@ pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Api
     }
 }
 
-pub async fn handle_query(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
+pub async fn handle_query(State(gateway): State<Arc<Gateway>>, body: Body) -> Result<Response, ApiError> {
     let (request, _permit) = read_request(body, &gateway).await?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
-    match gateway.client.with_timeout(request.timeout).query(request.target, &method, &request.arguments).await {
-        Ok(result) => Ok(Json(JsonValue::from_iter([("result", convert_result(&result))]))),
+    match gateway.client.with_timeout(request.timeout).query_encoded(request.target, &method, &request.arguments).await
+    {
+        Ok(result) => Ok(Json(BTreeMap::from([("result", JsonStream::new(&result))])).into_response()),
         Err(error) => Err(ApiError::from_client_error(error, || None)),
     }
 }

@@ -1,0 +1,117 @@
+//! Serializes an encoded value as [`Value::to_json`] would, without its trees, which take 100 bytes per small element.
+
+use std::cell::RefCell;
+
+use serde::{Serialize, Serializer, ser::Error};
+
+use crate::{Item, MAX_DEPTH, Reader, Value, ValueError};
+
+/// The JSON form of an encoded value. It can be serialized once.
+pub struct JsonStream<'a>(RefCell<Reader<'a>>);
+
+/// The next value of a stream, and its depth.
+#[derive(Clone, Copy)]
+struct NextValue<'a, 'b>(&'b RefCell<Reader<'a>>, usize);
+
+struct Repetition<T>(T, usize);
+
+impl<'a> JsonStream<'a> {
+    pub fn new(encoded: &'a [u8]) -> Self {
+        Self(RefCell::new(Reader::new(encoded)))
+    }
+}
+
+impl Serialize for JsonStream<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        NextValue(&self.0, 0).serialize(serializer)
+    }
+}
+
+impl<T: Serialize> Serialize for Repetition<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(std::iter::repeat_n(&self.0, self.1))
+    }
+}
+
+/// The next key of an object.
+struct NextKey<'a, 'b>(&'b RefCell<Reader<'a>>);
+
+impl Serialize for NextKey<'_, '_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let key = self.0.borrow_mut().read_key().map_err(S::Error::custom)?;
+        Value::String(crate::Text::from_valid_wtf8(key)).to_json().serialize(serializer)
+    }
+}
+
+impl Serialize for NextValue<'_, '_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (Self(reader, depth), start) = (*self, self.0.borrow().clone());
+        let (item, child) = (reader.borrow_mut().read_item(), Self(reader, depth + 1));
+        match item.ok().filter(|_| depth < MAX_DEPTH) {
+            Some(Item::Array(count)) => Repetition(child, count).serialize(serializer),
+            Some(Item::Set(count)) => serializer.collect_map([("$set", Repetition(child, count))]),
+            Some(Item::Map(count)) => serializer.collect_map([("$map", Repetition([child; 2], count))]),
+            Some(Item::Object(count)) => {
+                let is_plain = has_plain_keys(reader.borrow().clone(), count).map_err(S::Error::custom)?;
+                if is_plain {
+                    serializer.collect_map((0..count).map(|_| (NextKey(reader), child)))
+                } else {
+                    serializer.collect_map([("$object", Repetition((NextKey(reader), child), count))])
+                }
+            }
+            _ => {
+                reader.replace(start);
+                Value::read(&mut reader.borrow_mut(), depth).map_err(S::Error::custom)?.to_json().serialize(serializer)
+            }
+        }
+    }
+}
+
+/// Reads ahead through the `entry_count` entries of an object.
+fn has_plain_keys(mut reader: Reader<'_>, entry_count: usize) -> Result<bool, ValueError> {
+    for index in 0..entry_count {
+        if index > 0 {
+            skip_value(&mut reader, 0)?;
+        }
+        if !str::from_utf8(reader.read_key()?).is_ok_and(|key| crate::json::is_plain_key(key, entry_count)) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn skip_value(reader: &mut Reader<'_>, depth: usize) -> Result<(), ValueError> {
+    let (child_count, has_keys) = match reader.read_item()? {
+        _ if depth > MAX_DEPTH => return Err(ValueError::TooDeep),
+        Item::Array(count) | Item::Set(count) => (count, false),
+        Item::Map(count) => (2 * count, false),
+        Item::Object(count) => (count, true),
+        _ => (0, false),
+    };
+    (0..child_count).try_for_each(|_| {
+        if has_keys {
+            reader.read_key()?;
+        }
+        skip_value(reader, depth + 1)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_stream_equals_the_tree() {
+        let json = json!([
+            {"b": [1, 2.5, null, {"$undefined": true}], "a": {"$map": [[{"$set": [1]}, {}]]}, "$ref": "x"},
+            {"$object": [["$ref", {"$bytes": "AAE="}]]},
+            {"$object": [["a", [{"c": 1}]], [{"$utf16": [55357]}, {"$bigint": "-12"}]]},
+        ]);
+        let value = Value::from_json(&json).unwrap();
+        let encoded = value.encode().unwrap();
+        assert_eq!(serde_json::to_string(&JsonStream::new(&encoded)).unwrap(), value.to_json().to_string());
+        assert!(serde_json::to_string(&JsonStream::new(&encoded[..encoded.len() - 1])).is_err());
+    }
+}
