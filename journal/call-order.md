@@ -48,19 +48,24 @@ concurrent operations are legal, and this one loses no update.
 
 ## Cost
 
-Instructions per call of `measure_turns WORKLOAD 6 1000`, by the method of [script-engine.md](script-engine.md). The second
-row includes the checks of [silent-misuses.md](silent-misuses.md).
+The figures are from `measure_turns WORKLOAD 6 1000`, by the method of [script-engine.md](script-engine.md).
 
-| | Single | Purchase | Hot purchase |
+| Instructions per call: total (engine with its workspace) | Single | Purchase | Hot purchase |
 |---|---|---|---|
-| Before | 16,229 | 294,406 | 418,558 |
-| After | 16,494 | 300,087 | 426,611 |
+| 0.1.0 | 16,226 (6,795) | 294,304 (132,956) | 418,574 (240,947) |
+| Just before this change | 16,224 | 296,469 | 420,625 |
+| With it and the checks of [silent-misuses.md](silent-misuses.md) | 16,494 | 300,087 | 426,611 |
+| Also with `tryCall`, awaited lookups, and the check for properties of arrays | (7,108) | (139,719) | (252,231) |
 
-The second build also had the agreed wall time and segmented rows, which arrived at the same time, so the 1.6 to 1.9% are not
-this change's alone.
+Together that adds 1.9, 2.3 and 2.7% to a call. The last row has no totals, because the transaction layer changed meanwhile.
 
 ## Evidence
 
 `script/tests/engine/model` generates programs of concurrent, nested, re-entrant and tried calls, collections, counters,
 shared objects, facets, messages and deploys. It compares every result and error code with a synchronous interpreter, in all
-three fetch modes. Its first mismatch was the interpreter's own: it evaluated the targets of sequential calls too early.
+three fetch modes. 6,000 programs with 127,914 transactions agreed once; CI runs 256. Another 120, without messages and
+migrations, gave the model's 3,865 answers over HTTP on three nodes, half of them in the background lane.
+
+Both mismatches that it found were the interpreter's own: it evaluated the targets of sequential calls too early, and counted
+a lost write in an object that the transaction destroys. Of six bugs injected into the engine it caught five. It missed
+entry copies that a failed `tryCall` does not restore.

@@ -27,3 +27,16 @@ so it must be validated, and marking the counter as read would conflict with eve
 
 It is a warning. The compiler has no types, so it goes by method names, and a `try` can be meant for its other statements.
 A refusal would reject documented programs whose results are right.
+
+## The name and the data
+
+A failure is stored in outcomes and dead letters, and sent to clients, in postcard, which cannot add a field.
+
+| Option | Result |
+|---|---|
+| Append them to the message or the stack | Released clients would show them, and programs compare messages. Not built |
+| New variants of every enum that holds a failure | Each stored type needs its own migration. Not built |
+| **A third variant in place of the stack's `Option`** | Stored rows decode unchanged. A node omits it for a client of protocol version 1 |
+
+Only `data` is sent, not every property of the error, because existing programs did not write their errors for clients to
+read. It cannot hold a reference, since errors are logged and shown to operators.

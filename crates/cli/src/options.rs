@@ -82,11 +82,13 @@ pub fn explain_error(error: Error) -> anyhow::Error {
         (_, ErrorCode::InvalidReference) => "\nCheck that the token is complete, and that --cluster names its cluster.",
         _ => "",
     };
-    let stack = match &error {
-        Error::Aborted(failure) => failure.stack.as_ref().map(|stack| format!("\n{}", stack.trim_end())),
-        _ => None,
-    };
-    anyhow!(escape_control_characters(&format!("{error}{}{hint}", stack.unwrap_or_default())))
+    let mut details = String::new();
+    if let Error::Aborted(failure) = &error {
+        details.extend(failure.thrown.iter().map(|thrown| format!("\n    name: {}", thrown.name)));
+        details.extend(vatline_value::decode_error_data(failure).map(|data| format!("\n    data: {}", data.to_json())));
+        details.extend(failure.stack.iter().map(|stack| format!("\n{}", stack.trim_end())));
+    }
+    anyhow!(escape_control_characters(&format!("{error}{details}{hint}")))
 }
 
 pub async fn ask_directory<Reply: DeserializeOwned>(

@@ -42,5 +42,7 @@ pub use error::Error;
 /// For the simulator's client.
 #[doc(hidden)]
 pub use retry_budget::RetryBudget;
-pub use vatline_model::{ErrorCode, Failure, NodeId, TimelineId, Token, TransactionId, client::CallKind};
-pub use vatline_value::{Value, format_token, format_transaction_id, parse_token, parse_transaction_id};
+pub use vatline_model::{ErrorCode, Failure, NodeId, ThrownError, TimelineId, Token, TransactionId, client::CallKind};
+pub use vatline_value::{
+    Value, decode_error_data, format_token, format_transaction_id, parse_token, parse_transaction_id,
+};

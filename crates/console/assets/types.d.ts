@@ -100,7 +100,7 @@ export interface DeadLetter extends ObjectName {
   id: string;
   source: number;
   method: string;
-  failure: { code: string; message: string; stack: string | null };
+  failure: { code: string; message: string; stack: string | null; name?: string; data?: unknown };
   wall_time_ms: number;
 }
 

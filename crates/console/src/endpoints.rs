@@ -131,7 +131,7 @@ async fn list_dead_letters(session: SharedSession) -> ApiResult {
     let (mut letters, unreachable_nodes) = collect_lists::<DeadLetter>(&session.cluster, request).await?;
     DeadLetter::sort_and_deduplicate(&mut letters);
     let describe_letter = |letter: &DeadLetter| {
-        let mut description = json!(letter);
+        let mut description = vatline_value::describe_dead_letter(letter);
         description["object"] = letter.object.to_string().into();
         description
     };

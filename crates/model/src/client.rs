@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{Failure, NodeId, SessionId, TimelineId, Token, TransactionId, append_encoded};
 
-/// Version 2 adds [`RequestBody::TimedCall`].
+/// Version 2 adds [`RequestBody::TimedCall`] and [`Failure::thrown`].
 pub const PROTOCOL_VERSION: u32 = 2;
 pub const MIN_PROTOCOL_VERSION: u32 = 1;
 /// The maximum length of a frame's body, in bytes.

@@ -2,7 +2,8 @@
 
 use std::{fmt::Write, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Precedes the retry hint, which ends a message so that the layout of [`Failure`] stays that of stored data.
 const RETRY_DELAY_PREFIX: &str = "; retry_after_ms=";
@@ -42,19 +43,70 @@ impl std::fmt::Display for ErrorCode {
     }
 }
 
-/// An error with its cause. `message` and `stack` never contain a token.
+/// An error with its cause. No part of it contains a token.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[error("{code}: {message}")]
+#[serde(remote = "Self")]
 pub struct Failure {
     pub code: ErrorCode,
     pub message: String,
     /// The TypeScript stack trace of an error that arose in application code.
     pub stack: Option<String>,
+    /// Present if the application threw an error.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub thrown: Option<Box<ThrownError>>,
+}
+
+/// What tells one `application_error` from another.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ThrownError {
+    /// Such as `SoldOutError` or `TypeError`.
+    pub name: String,
+    /// The error's `data` property, as an encoded value.
+    pub data: Option<Bytes>,
+}
+
+/// What follows the code and the message in postcard. The first two variants have the layout of `Option<String>`, which
+/// is what version 1 of the client protocol and of the stored rows has here.
+#[derive(Serialize, Deserialize)]
+enum Details<Text, Thrown> {
+    None,
+    Stack(Text),
+    Thrown(Option<Text>, Thrown),
+}
+
+impl Serialize for Failure {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let details = match (self.stack.as_ref(), &self.thrown) {
+            (None, None) => Details::None,
+            (Some(stack), None) => Details::Stack(stack),
+            (stack, Some(thrown)) => Details::Thrown(stack, thrown),
+        };
+        (self.code, &self.message, details).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Failure {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (code, message, details) = Deserialize::deserialize(deserializer)?;
+        let (stack, thrown) = match details {
+            Details::None => (None, None),
+            Details::Stack(stack) => (Some(stack), None),
+            Details::Thrown(stack, thrown) => (stack, Some(thrown)),
+        };
+        Ok(Self { code, message, stack, thrown })
+    }
 }
 
 impl Failure {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), stack: None }
+        Self { code, message: message.into(), stack: None, thrown: None }
     }
 
     /// Adds a hint of how long the client should wait before it sends the request again.
@@ -79,5 +131,26 @@ impl Failure {
         let (_, delay_ms) =
             self.message.rsplit_once(RETRY_DELAY_PREFIX).filter(|_| self.code == ErrorCode::Overloaded)?;
         delay_ms.parse::<u32>().ok().map(|delay_ms| Duration::from_millis(delay_ms.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_match_fixtures() {
+        let plain = Failure::new(ErrorCode::ApplicationError, "m");
+        let traced = Failure { stack: Some("s".into()), ..plain.clone() };
+        let error = ThrownError { name: "n".into(), data: Some(Bytes::from_static(b"\x81")) };
+        let thrown = Failure { thrown: Some(error.into()), ..traced.clone() };
+        for (failure, encoded) in [
+            (plain, &b"\0\x01m\0"[..]),
+            (traced, b"\0\x01m\x01\x01s"),
+            (thrown, b"\0\x01m\x02\x01\x01s\x01n\x01\x01\x81"),
+        ] {
+            assert_eq!(postcard::to_stdvec(&failure).unwrap(), encoded);
+            assert_eq!(postcard::from_bytes(encoded), Ok(failure));
+        }
     }
 }

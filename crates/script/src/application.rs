@@ -117,6 +117,7 @@ define_helpers! {
     format_bigint = "formatBigInt",
     parse_bigint = "parseBigInt",
     describe_type = "describeType",
+    get_error_name = "getErrorName",
     format_value = "formatValue",
     find_variant = "findVariant",
     forward_settlement = "forwardSettlement",
@@ -289,6 +290,7 @@ fn describe_load_failure(context: &Context, bundle: &Bundle) -> Failure {
         code: ErrorCode::ApplicationError,
         message: stack_trace::sanitize_text(format!("loading the application failed: {message}")),
         stack: stack_trace::map_stack_trace(bundle, &stack),
+        thrown: None,
     }
 }
 

@@ -26,6 +26,8 @@ pub(crate) const MAX_FACET_DEPTH: usize = 256;
 pub(crate) const MAX_DELAY_MS: f64 = 100.0 * 365.25 * 86_400_000.0;
 /// Longer error messages and console lines are truncated.
 pub(crate) const MAX_TEXT_BYTES: usize = 4096;
+/// The encoded `data` of a thrown error.
+pub(crate) const MAX_ERROR_DATA_BYTES: usize = 16 << 10;
 /// Further console lines of one execution are dropped.
 pub(crate) const MAX_CONSOLE_LINE_COUNT: usize = 1000;
 

@@ -8,7 +8,7 @@ use crate::{
     quickjs::{JsResult, Value},
 };
 
-const TOKEN_PREFIX: &str = "vt1_";
+pub const TOKEN_PREFIX: &str = "vt1_";
 /// The frames beneath it belong to a blocking variant that waits, which is another call.
 const SCHEDULER_FRAME: &str = "at #scheduler (native)";
 /// The messages with which QuickJS reports limits of its own.
@@ -38,6 +38,7 @@ pub fn describe_exception(bundle: &Bundle, exception: &Value, format_value: &Val
         code: if is_limit { ErrorCode::LimitExceeded } else { ErrorCode::ApplicationError },
         message: sanitize_text(message),
         stack: map_stack_trace(bundle, &exception.get_named("stack")?.to_text()?),
+        thrown: None,
     })
 }
 

@@ -156,6 +156,11 @@ export function test(name, body, { nodeCount = 3, entryPath } = {}) {
   tests.push({ name: `${name}`, body, nodeCount, entryPath });
 }
 
+/** `assertEqual` ignores `name` and `data`, so a test need not spell them out. */
+function convertDeadLetter({ method, failure: { code, message, name, data } }) {
+  return Object.defineProperties({ method, code, message }, { name: { value: name }, data: { value: data } });
+}
+
 function createCluster(rootToken, timeMs) {
   const run = async (type, fields) => void (await sendCommand({ type, ...fields }));
   return {
@@ -170,7 +175,7 @@ function createCluster(rootToken, timeMs) {
       timeMs += durationMs;
     },
     drainMessages: () => run("drainMessages"),
-    listDeadLetters: () => sendCommand({ type: "listDeadLetters" }),
+    listDeadLetters: async () => (await sendCommand({ type: "listDeadLetters" })).map(convertDeadLetter),
     locate: async (target) => sendCommand({ type: "locate", token: requireToken(target) }),
     crashNode: (nodeId) => run("crashNode", { nodeId }),
     restartNode: (nodeId) => run("restartNode", { nodeId }),
@@ -213,9 +218,8 @@ globalThis.__driver = {
     const waiter = state.waiters.get(id);
     state.waiters.delete(id);
     if (failure === undefined) return void waiter?.resolve(fromJson(value));
-    const { code, message, stack: applicationStack } = failure;
-    waiter?.reject(
-      Object.assign(waiter.error, { code, message: code ? `${code}: ${message}` : message, applicationStack }),
-    );
+    const { code, message, stack: applicationStack, name: applicationName, data } = failure;
+    const properties = { code, applicationStack, applicationName, data: fromJson(data) };
+    waiter?.reject(Object.assign(waiter.error, properties, { message: code ? `${code}: ${message}` : message }));
   },
 };

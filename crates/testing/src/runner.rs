@@ -123,7 +123,7 @@ impl TestFile {
             for (id, result) in results {
                 let reply: Json = match result.map_err(anyhow::Error::downcast::<Failure>) {
                     Ok(value) => json!({"value": value}),
-                    Err(Ok(failure)) => json!({"error": failure}),
+                    Err(Ok(failure)) => json!({"error": vatline_value::describe_failure(&failure)}),
                     Err(Err(error)) => json!({"error": {"message": format!("{error:#}")}}),
                 };
                 self.call_driver::<(), _>("completeCommand", (id, reply.to_string()))?;

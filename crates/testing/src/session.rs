@@ -110,10 +110,7 @@ impl<'a, 'b> Session<'a, 'b> {
             Command::DrainMessages => self.drain_messages()?,
             Command::ListDeadLetters => {
                 self.has_listed_dead_letters = true;
-                let letters = self.list_dead_letters()?.into_iter().map(|DeadLetter { method, failure, .. }| {
-                    json!({"method": method, "code": failure.code, "message": failure.message})
-                });
-                return Ok(Some(letters.collect()));
+                return Ok(Some(self.list_dead_letters()?.iter().map(vatline_value::describe_dead_letter).collect()));
             }
             Command::Locate { token } => {
                 let timeline = parse_token(&token)?.reference.timeline;

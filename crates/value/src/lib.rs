@@ -26,6 +26,7 @@
 mod annotation;
 mod comparison;
 mod error;
+mod failure;
 mod json;
 mod json_stream;
 mod literals;
@@ -40,6 +41,7 @@ mod writer;
 pub use annotation::{prepend_annotation, split_annotation};
 pub use comparison::build_comparison_key;
 pub use error::ValueError;
+pub use failure::{decode_error_data, describe_dead_letter, describe_failure};
 pub use json_stream::JsonStream;
 pub use literals::check_number_literals;
 pub use num_bigint::{BigInt, Sign};

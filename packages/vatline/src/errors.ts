@@ -1,10 +1,8 @@
 // Errors of requests, grouped by what the caller does next.
 
-import type { ErrorCode } from "../types/index.js";
+import type { CallFailure, ErrorCode } from "../types/index.js";
 
-export interface Failure {
-  code: ErrorCode;
-  message: string;
+export interface Failure extends CallFailure {
   /** The TypeScript stack trace of an error that arose in application code. */
   stack?: string;
 }
@@ -37,10 +35,16 @@ export class AbortedError extends VatlineError {
   readonly isRetryable = false;
   /** The stack trace inside the application, if the error arose there. */
   readonly applicationStack: string | undefined;
+  /** The name of the error that the application threw, such as `SoldOutError`. */
+  readonly applicationName: string | undefined;
+  /** The `data` property of that error. */
+  readonly data: unknown;
 
   constructor(failure: Failure) {
     super(failure);
     this.applicationStack = failure.stack;
+    this.applicationName = failure.name;
+    this.data = failure.data;
   }
 }
 

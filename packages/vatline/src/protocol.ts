@@ -5,6 +5,7 @@ import { ByteReader, ByteWriter } from "./bytes.js";
 import type { Failure } from "./errors.js";
 import type { Token } from "./token.js";
 import type { TransactionId } from "./transaction-id.js";
+import { decodeValue } from "./value.js";
 
 const PROTOCOL_VERSION = 2;
 export const MAX_FRAME_BYTES = 32 << 20;
@@ -172,5 +173,20 @@ function readFailure(reader: ByteReader): Failure {
   const index = reader.readVarint();
   const code = ERROR_CODES[index];
   if (code === undefined) throw new RangeError(`response has the unknown error code=${index}`);
-  return { code, message: reader.readString(), stack: reader.readOption(() => reader.readString()) };
+  const message = reader.readString();
+  const variant = reader.readVarint();
+  switch (variant) {
+    case 0:
+      return { code, message };
+    case 1:
+      return { code, message, stack: reader.readString() };
+    case 2: {
+      const [stack, name] = [reader.readOption(() => reader.readString()), reader.readString()];
+      // The data of an error has no references.
+      const data = reader.readOption(() => decodeValue(reader.readSizedBytes(), () => undefined));
+      return { code, message, stack, name, data };
+    }
+    default:
+      throw new RangeError(`failure has the unknown variant=${variant}`);
+  }
 }

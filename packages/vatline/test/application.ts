@@ -1,6 +1,12 @@
 // The application that the client's tests deploy. Compiling it also checks the types of the application API.
 
-import { Counter, Persistent, create, facet, getRef, isSameObject, revoke, send, type Ref } from "vatline";
+import { Counter, Persistent, create, facet, getRef, isSameObject, revoke, send, tryCall, type Ref } from "vatline";
+
+class SelfPaymentError extends Error {
+  constructor(readonly data: { owner: string; amount: bigint }) {
+    super(`${data.owner} cannot pay itself`);
+  }
+}
 
 export class Account extends Persistent {
   balance = new Counter(0, { min: 0 });
@@ -16,7 +22,7 @@ export class Account extends Persistent {
   }
 
   async transfer(payee: Ref<Account>, amount: number) {
-    if (isSameObject(payee, this)) throw new Error(`${this.owner} cannot pay itself`);
+    if (isSameObject(payee, this)) throw new SelfPaymentError({ owner: this.owner, amount: BigInt(amount) });
     this.balance.add(-amount);
     await payee.deposit(amount);
     return amount;
@@ -80,6 +86,10 @@ export async function checkTypes(bank: Ref<Bank>, savings: Ref<Savings>, object:
   await create(Account, []);
   // @ts-expect-error The class has no such method.
   await facet(account, ["withdraw"]);
+  const outcome = await tryCall(account).getBalance();
+  if (outcome.ok) await account.deposit(outcome.value);
+  // @ts-expect-error Only a successful outcome has a value.
+  await account.deposit(outcome.value);
   // @ts-expect-error A message has no result.
   return send(account).getBalance().then;
 }

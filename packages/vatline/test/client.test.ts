@@ -104,6 +104,8 @@ test("errors name their cause", async () => {
   const applicationError = {
     code: "application_error",
     message: /ada cannot pay/,
+    applicationName: "SelfPaymentError",
+    data: { owner: "ada", amount: 1n },
     applicationStack: /application\.ts:\d+/,
   };
   await assert.rejects(account.transfer(account, 1), applicationError);

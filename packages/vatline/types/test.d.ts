@@ -1,6 +1,6 @@
 // The API of the tests that `vatline test` runs.
 
-import type { ErrorCode, Ref } from "./index.js";
+import type { CallFailure, ErrorCode, Ref } from "./index.js";
 
 /** A new cluster on which the application has just been deployed. Its time is virtual. */
 export interface TestCluster {
@@ -34,10 +34,8 @@ export interface TestCluster {
   deploy(entryPath: string): Promise<void>;
 }
 
-export interface DeadLetter {
+export interface DeadLetter extends CallFailure {
   method: string;
-  code: ErrorCode;
-  message: string;
 }
 
 export interface TestOptions {
@@ -53,6 +51,10 @@ export function test(name: string, body: (cluster: TestCluster) => void | Promis
 /** The error of a call that did not commit. */
 export class CallError extends Error {
   readonly code: ErrorCode;
+  /** The name of the error that the application threw. */
+  readonly applicationName: string | undefined;
+  /** The `data` property of that error. */
+  readonly data: unknown;
 }
 
 export function assert(condition: unknown, message?: string): asserts condition;

@@ -88,7 +88,7 @@ async fn list_dead_letters(ListArguments { timeline, limit, cluster }: ListArgum
     letters.truncate(limit as usize);
 
     if cluster.is_json {
-        return print_json(&letters);
+        return print_json(&Vec::from_iter(letters.iter().map(vatline_value::describe_dead_letter)));
     }
     if letters.is_empty() {
         return print_line("There are no dead letters.");

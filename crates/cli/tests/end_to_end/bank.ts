@@ -28,7 +28,7 @@ export class Account extends Persistent {
   }
 
   addNote(note: string) {
-    if (this.isFrozen) throw new Error("the account is frozen");
+    if (this.isFrozen) throw Object.assign(new Error("the account is frozen"), { name: "FrozenError", data: [1n] });
     console.log("note:", note);
     return this.notes.push(note);
   }

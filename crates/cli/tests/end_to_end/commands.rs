@@ -86,6 +86,8 @@ fn dead_letters_are_listed_retried_and_discarded() {
     cluster.run(&["call", &receiver, "setFrozen", "false"]);
     let letters = cluster.run_json(&["dead-letters", "list"]);
     for (verb, letter) in ["retry", "discard"].into_iter().zip(letters.as_array().unwrap()) {
+        assert_eq!(letter["failure"]["name"], "FrozenError");
+        assert_eq!(letter["failure"]["data"], json!([{"$bigint": "1"}]));
         cluster.run(&["dead-letters", verb, &letter["timeline"].to_string(), letter["id"].as_str().unwrap()]);
     }
     wait_until(|| cluster.run_json(&["query", &receiver, "getNotes"])["result"] == json!(["retried"]));

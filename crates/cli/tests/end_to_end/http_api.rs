@@ -166,3 +166,19 @@ fn member_order_does_not_distinguish_repeats_and_no_integer_is_rounded() {
     assert_error(cluster.call(1, &root, "echo", json!([{"id": 9007199254740993_u64}])), 400, "invalid_request");
     cluster.assert_failure(&["call", "root", "echo", "{id: 9007199254740993}"], "cannot be kept exactly");
 }
+
+#[test]
+fn a_thrown_error_has_its_name_and_data_also_in_a_repeat() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let account = cluster.open_account(0);
+    cluster.call(1, &account, "setFrozen", json!([true]));
+    for _ in 0..2 {
+        let (_, body) =
+            cluster.post(1, "/v1/call", json!({"ref": account, "method": "addNote", "args": ["a"], "id": "a"}));
+        assert_eq!(
+            (&body["error"]["name"], &body["error"]["data"]),
+            (&json!("FrozenError"), &json!([{"$bigint": "1"}]))
+        );
+    }
+}

@@ -19,9 +19,11 @@ const CONFIRMATIONS = {
 };
 
 /** @param {DeadLetter} letter */
-function renderFailure({ id, failure: { code, message, stack } }) {
+function renderFailure({ id, failure: { code, message, stack, name, data } }) {
+  const details = data === undefined ? null : h("pre", {}, JSON.stringify(data, null, 2));
   const trace = stack && h("details", { key: id }, h("summary", {}, "Stack trace"), h("pre", {}, stack));
-  return h("div.failure", {}, renderBadge("warning", code), " ", h("bdi", {}, message), trace);
+  const text = h("bdi", {}, name === undefined || name === "Error" ? message : `${name}: ${message}`);
+  return h("div.failure", {}, renderBadge("warning", code), " ", text, details, trace);
 }
 
 /** @type {RenderPage} */

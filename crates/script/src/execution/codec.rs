@@ -100,9 +100,17 @@ impl Runner<'_> {
 
     /// Returns the encoding of `value` if it has one. Unlike the other methods, it does not end the execution otherwise.
     pub(super) fn encode_if_valid(&self, value: &Value) -> Option<CellValue> {
+        self.try_encode(value, MAX_VALUE_BYTES).ok()?.ok()
+    }
+
+    /// Returns the encoding of `value`, or the reason why it has none.
+    pub(super) fn try_encode(&self, value: &Value, max_bytes: usize) -> JsResult<Result<CellValue, String>> {
         let mut writer = Writer::new();
-        encode_root(self, &mut writer, value, MAX_VALUE_BYTES, None).ok()?;
-        Some(CellValue::copy_from_slice(writer.as_slice()))
+        match encode_root(self, &mut writer, value, max_bytes, None) {
+            Ok(()) => Ok(Ok(CellValue::copy_from_slice(writer.as_slice()))),
+            Err(EncodeError::Thrown) => Err(Thrown),
+            Err(EncodeError::Invalid { cause, .. } | EncodeError::Limit(cause)) => Ok(Err(cause)),
+        }
     }
 
     pub(super) fn encode_value(&self, value: &Value, max_bytes: usize, describe_root: DescribeRoot) -> JsResult<Bytes> {

@@ -25,6 +25,7 @@ mod queue;
 mod scheduler;
 mod speculation;
 mod tables;
+mod thrown;
 mod try_call;
 mod unawaited;
 mod upgrades;
@@ -190,9 +191,11 @@ impl<'a> Runner<'a> {
         let exception = self.context.take_exception();
         if let Some(exception) = exception.as_ref().filter(|_| !self.context.budget().is_interrupted()) {
             let (bundle, format_value) = (&self.application.bundle, &self.application.helpers.format_value);
-            let failure = stack_trace::describe_exception(bundle, exception, format_value).unwrap_or_else(|Thrown| {
-                Failure::new(ErrorCode::ApplicationError, "the method threw a value that cannot be printed")
-            });
+            let failure = stack_trace::describe_exception(bundle, exception, format_value)
+                .and_then(|failure| self.add_thrown_error(failure, exception))
+                .unwrap_or_else(|Thrown| {
+                    Failure::new(ErrorCode::ApplicationError, "the method threw a value that cannot be printed")
+                });
             self.end_early(match (failure.code, self.settings.lane) {
                 (ErrorCode::LimitExceeded, Lane::Inline) => Execution::OverBudget,
                 _ => Execution::Failed(self.add_call_trace(failure)),
@@ -242,7 +245,7 @@ impl<'a> Runner<'a> {
     fn create_failure(&self, code: ErrorCode, message: String) -> Failure {
         let stack = self.context.new_error().and_then(|error| error.get_named("stack")?.to_text()).unwrap_or_default();
         let stack = stack_trace::map_stack_trace(&self.application.bundle, &stack);
-        self.add_call_trace(Failure { code, message: stack_trace::sanitize_text(message), stack })
+        self.add_call_trace(Failure { code, message: stack_trace::sanitize_text(message), stack, thrown: None })
     }
 
     /// Appends the calls through references, which are not on the JavaScript stack.

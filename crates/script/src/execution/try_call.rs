@@ -104,6 +104,10 @@ impl Runner<'_> {
         let error = self.context.new_object()?;
         error.define_named("code", self.context.new_string(failure.code.to_string())?)?;
         error.define_named("message", self.context.new_string(&failure.message)?)?;
+        if let Some(thrown) = &failure.thrown {
+            error.define_named("name", self.context.new_string(&thrown.name)?)?;
+            thrown.data.iter().try_for_each(|data| error.define_named("data", self.decode_value(data)?))?;
+        }
         Ok(error)
     }
 }

@@ -65,6 +65,13 @@ export function createMap(contents) {
   return map;
 }
 
+/** A subclass of `Error` that sets no `name` is known by its own name, not by the one that it inherits. */
+export function getErrorName(error) {
+  const { name } = error;
+  const isInherited = !Object.hasOwn(error, "name") && Object.hasOwn(globalThis, name);
+  return (isInherited && error.constructor?.name) || name;
+}
+
 export const createSet = (contents) => new Set(contents);
 export const { deleteProperty } = Reflect;
 export const { isFrozen } = Object;

@@ -60,3 +60,33 @@ fn only_failures_of_the_call_itself_are_returned() {
     expect_failure(try_method("recurse"), ErrorCode::LimitExceeded, "");
     assert_eq!(harness.store.messages.len(), 0);
 }
+
+#[test]
+fn thrown_error_keeps_its_name_and_data() {
+    let mut harness = Harness::new(
+        "class SoldOutError extends Error { data = { remaining: 0n }; }
+         const withData = (data: unknown) => Object.assign(new Error('text'), { name: 'Custom', data });
+         export default class Root extends Persistent {
+           fail(index: number) {
+             const unsendable = [getRef(this), 'vt1_secret', () => 1, 'x'.repeat(20_000)].map(withData);
+             throw [new SoldOutError(), new TypeError(), withData([1]), { name: 'Plain', data: 2 }, 'text', ...unsendable][index];
+           }
+           tryToFail(index: number) { return tryCall(getRef(this)).fail(index); }
+         }",
+    );
+    let sent = [
+        r#"["SoldOutError",{"remaining":{"$bigint":"0"}}]"#,
+        r#"["TypeError",null]"#,
+        r#"["Custom",[1]]"#,
+        r#"["Plain",2]"#,
+        "[null,null]",
+    ];
+    for (index, expected) in (0..).zip(sent.into_iter().chain([r#"["Custom",null]"#; 4])) {
+        let direct = vatline_value::describe_failure(&harness.call("fail", &[index.into()]).unwrap_err());
+        let tried = harness.call("tryToFail", &[index.into()]).unwrap()["error"].to_json();
+        for error in [direct, tried] {
+            assert_eq!(serde_json::json!([error["name"], error["data"]]).to_string(), expected);
+            assert_eq!(error["message"].to_string().contains("data is omitted"), index >= sent.len() as i32);
+        }
+    }
+}

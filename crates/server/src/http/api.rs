@@ -56,10 +56,7 @@ impl ApiError {
         if let Some(id) = self.id {
             document["id"] = id.into();
         }
-        document["error"] = json!({"code": self.failure.code, "message": self.failure.message});
-        if let Some(stack) = self.failure.stack {
-            document["error"]["stack"] = stack.into();
-        }
+        document["error"] = vatline_value::describe_failure(&self.failure);
         document
     }
 }

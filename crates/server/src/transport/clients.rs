@@ -34,7 +34,15 @@ impl Transport {
     /// Queues `response`, or drops it if the connection is closed.
     pub fn send_response(&mut self, id: ConnectionId, response: &Response) {
         let Some(connection) = self.find_connection(id) else { return };
-        connection.stream.output.push_message(response);
+        if let Role::Client { protocol_version: MIN_PROTOCOL_VERSION, .. } = connection.role {
+            let mut response = response.clone();
+            if let ResponseBody::Aborted { failure, .. } | ResponseBody::Refused(failure) = &mut response.body {
+                failure.thrown = None;
+            }
+            connection.stream.output.push_message(&response);
+        } else {
+            connection.stream.output.push_message(response);
+        }
         let output_bytes = connection.stream.output.len();
         if output_bytes > MAX_OUTPUT_BYTES {
             let message = format!("unread_response_bytes={output_bytes} exceeds max_bytes={MAX_OUTPUT_BYTES}");
@@ -66,16 +74,14 @@ impl Transport {
         };
         let connection = &mut self.connections[get_index(id)];
         connection.stream.output.push_message::<Welcome>(&result.clone().map(|_| self.node));
-        let is_operator = result.map_err(|failure| StreamError::Protocol(failure.message))?;
+        connection.role = result.map_err(|failure| StreamError::Protocol(failure.message))?;
         connection.stream.consume_frame();
-        connection.role = Role::Client { is_operator };
         self.report.client_connection_count += 1;
         self.report.connections_established_total += 1;
         Ok(())
     }
 
-    /// Returns whether the client is an operator.
-    fn check_hello(&self, frame: &[u8]) -> Result<bool, Failure> {
+    fn check_hello(&self, frame: &[u8]) -> Result<Role, Failure> {
         let build_failure = |error| Failure::new(ErrorCode::InvalidRequest, format!("malformed hello: {error}"));
         // The version comes first, because another version may lay out the rest differently.
         let (protocol_version, _) =
@@ -89,12 +95,14 @@ impl Transport {
         let hello: Hello = decode_message(frame).map_err(build_failure)?;
         let max_count = self.config.max_client_connections;
         match hello.operator_credential {
-            Some(credential) if self.operator_digest.is_digest_of(&credential) => Ok(true),
+            Some(credential) if self.operator_digest.is_digest_of(&credential) => {
+                Ok(Role::Client { is_operator: true, protocol_version })
+            }
             Some(_) => Err(Failure::new(ErrorCode::PermissionDenied, "operator_credential is not this cluster's")),
             None if self.report.client_connection_count >= max_count => {
                 Err(Failure::new(ErrorCode::Overloaded, format!("the node has max_client_connections={max_count}")))
             }
-            None => Ok(false),
+            None => Ok(Role::Client { is_operator: false, protocol_version }),
         }
     }
 

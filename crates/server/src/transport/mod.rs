@@ -92,6 +92,7 @@ enum Role {
     Peer(NodeId),
     Client {
         is_operator: bool,
+        protocol_version: u32,
     },
 }
 
@@ -452,7 +453,7 @@ impl Transport {
         }
         match connection.role {
             Role::Peer(peer) => self.dispatch_peer_frames(id, peer, is_reading_socket, handler),
-            Role::Client { is_operator } => self.dispatch_requests(id, is_operator, handler),
+            Role::Client { is_operator, .. } => self.dispatch_requests(id, is_operator, handler),
             Role::Accepted | Role::Dialing(_) if connection.stream.tls.is_handshaking() => Ok(()),
             Role::Accepted if connection.stream.tls.peer_certificates().is_none() => {
                 self.receive_client_hello(id).map(|()| self.offer_datagrams(id))
