@@ -214,6 +214,7 @@ impl Directory {
                 self.context.wake_now();
             }
             TimelineEvent::Committed { timeline, batch } => self.answerer.retirement.handle_commit(timeline, batch),
+            TimelineEvent::Confirmed { .. } => {}
             TimelineEvent::LeadershipGained { timeline, .. } => {
                 self.handle_leadership(now, timeline, true);
                 self.answerer.retirement.handle_leadership_gain(&self.context, replicator, timeline);

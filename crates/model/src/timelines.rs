@@ -41,20 +41,23 @@ pub struct TurnRecord {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimelineEvent {
-    /// This node has applied every entry of earlier epochs, and now serves `timeline`. `clock` is the maximum that was
-    /// passed to [`Timelines::request_commit`] for any committed batch.
+    /// This node has applied every entry of earlier epochs, and now serves `timeline`. `clock` is at least that of every
+    /// committed batch, and at least every fence that an earlier leader has confirmed or will confirm.
     LeadershipGained { timeline: TimelineId, epoch: Epoch, clock: Timestamp },
     /// Batches that were not reported as committed may or may not commit. Their writes are no longer visible.
     LeadershipLost { timeline: TimelineId },
     /// Every batch of the current epoch up to and including `batch` is durable on a majority.
     Committed { timeline: TimelineId, batch: BatchNumber },
+    /// Every call of [`Timelines::request_confirmation`] in the current epoch with at most `fence` has succeeded.
+    Confirmed { timeline: TimelineId, fence: Timestamp },
 }
 
 impl TimelineEvent {
     pub fn get_timeline(&self) -> TimelineId {
         let (Self::LeadershipGained { timeline, .. }
         | Self::LeadershipLost { timeline }
-        | Self::Committed { timeline, .. }) = self;
+        | Self::Committed { timeline, .. }
+        | Self::Confirmed { timeline, .. }) = self;
         *timeline
     }
 }
@@ -102,6 +105,13 @@ pub trait Timelines {
     /// Returns the number of the open batch, and opens an empty one if there is none. Because the batch is proposed
     /// after this call, its commit also proves that this node was still the leader at the time of the call.
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> BatchNumber;
+
+    /// Makes `batch`, which was requested with [`Urgency::Deferred`], commit as soon as it can. It opens no batch.
+    fn expedite_commit(&mut self, _timeline: TimelineId, _batch: BatchNumber) {}
+
+    /// Asks for a proof that this node still leads `timeline` at the time of the call, and that the clock of every later
+    /// leader starts at or above `fence`. It writes no entry. `fence` must be above that of the previous call in the epoch.
+    fn request_confirmation(&mut self, timeline: TimelineId, fence: Timestamp);
 
     /// Ends the open batch if it is full and no write has followed the last [`Self::request_commit`]. The earlier writes
     /// can then commit without the later ones. A call before each transaction bounds the size of a log entry.

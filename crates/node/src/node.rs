@@ -283,7 +283,7 @@ impl Node {
                 self.transactions.prefetch_commits(events.map(TimelineEvent::get_timeline));
             }
             let Some(event) = self.replicator.poll_event() else { return };
-            if !matches!(event, TimelineEvent::Committed { .. }) {
+            if !matches!(event, TimelineEvent::Committed { .. } | TimelineEvent::Confirmed { .. }) {
                 tracing::debug!(?event, "leadership changed");
             }
             self.directory.handle_timeline_event(now, &mut self.replicator, event);

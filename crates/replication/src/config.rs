@@ -25,6 +25,9 @@ pub struct Config {
     pub disk_stall_timeout: Duration,
     /// How long a batch with `Urgency::Deferred` stays open. Default 400 ms.
     pub deferred_batch_delay: Duration,
+    /// A leader waits for a follower that a majority does not need if it has not waited for that node for this long. With
+    /// zero it always asks all followers at once, which takes twice the packets. Default 250 ms.
+    pub follower_sample_interval: Duration,
     /// The longest pause of commits for a leadership transfer, after which it is abandoned. Default 150 ms.
     pub transfer_timeout: Duration,
     /// A checkpoint starts at 75 to 100% of this many bytes of log records. Default 80 MiB.
@@ -73,6 +76,7 @@ impl Config {
             election_delay: Duration::from_millis(120),
             disk_stall_timeout: Duration::from_millis(1250),
             deferred_batch_delay: Duration::from_millis(400),
+            follower_sample_interval: Duration::from_millis(250),
             transfer_timeout: Duration::from_millis(150),
             checkpoint_bytes: 80 << 20,
             checkpoint_row_count: 400_000,

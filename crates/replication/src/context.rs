@@ -14,8 +14,15 @@ use vatline_model::{MemoryPressure, TimelineEvent, TimelineId, admin::replicatio
 use vatline_storage::{LogSequence, StateStore};
 
 use crate::{
-    Config, Member, Membership, ReplicaId, entry::Batch, message::LogPosition, outbox::Outbox, peers::Peers,
-    replica::Leader, row_cache::CacheAccount,
+    Config, Member, Membership, ReplicaId,
+    entry::Batch,
+    fence_ceiling::FenceCeiling,
+    followers::Followers,
+    message::{Delivery, LogPosition},
+    outbox::Outbox,
+    peers::Peers,
+    replica::Leader,
+    row_cache::CacheAccount,
 };
 
 /// A tick with fewer row reads and log records is idle. The directory and the expiry of results cause a few.
@@ -34,6 +41,10 @@ pub(crate) struct Context {
     pub logger: slog::Logger,
     pub outbox: Outbox,
     pub peers: Peers,
+    pub followers: Followers,
+    pub fence_ceiling: FenceCeiling,
+    /// The delivery of the message that is being handled, which its acceptance takes too.
+    pub reply_delivery: Delivery,
     pub events: VecDeque<TimelineEvent>,
     pub counters: ReplicationReport,
     pub cache_account: CacheAccount,
@@ -67,6 +78,10 @@ pub(crate) struct Queues {
     pub deferred_batches: VecDeque<(Duration, TimelineId, u64)>,
     /// Entries that a leader has appended, with the record that makes each durable.
     pub unsynced_proposals: VecDeque<(LogSequence, TimelineId, LogPosition)>,
+    /// Leaders whose requested fence is sent at the next flush.
+    pub confirming_leaders: Vec<TimelineId>,
+    /// Leaders whose requested fence is above the durable ceiling.
+    pub uncovered_leaders: Vec<TimelineId>,
     /// Deadlines of elections and of leadership transfers.
     pub timers: BinaryHeap<Reverse<(Duration, TimelineId)>>,
     /// Leaders whose `write_count` is not zero.
@@ -84,7 +99,14 @@ pub(crate) struct Queues {
 }
 
 impl Context {
-    pub fn new(now: Duration, config: Config, store: Arc<dyn StateStore>, outbox: Outbox, peers: Peers) -> Self {
+    pub fn new(
+        now: Duration,
+        config: Config,
+        store: Arc<dyn StateStore>,
+        outbox: Outbox,
+        peers: Peers,
+        fence_ceiling: FenceCeiling,
+    ) -> Self {
         let mut rng = SmallRng::seed_from_u64(config.seed);
         Self {
             now,
@@ -94,6 +116,9 @@ impl Context {
             logger: slog::Logger::root(slog::Discard, slog::o!()),
             outbox,
             peers,
+            followers: Followers::default(),
+            fence_ceiling,
+            reply_delivery: Delivery::Immediate,
             events: VecDeque::new(),
             counters: ReplicationReport::default(),
             cache_account: CacheAccount { max_bytes: config.cache_bytes, ..CacheAccount::default() },

@@ -20,7 +20,9 @@ const MEMBER: Member =
     Member { id: ReplicaId { node: NodeId(2), serial: 3 }, incarnation: Incarnation(4), is_voter: true, generation: 5 };
 const BOOT: Boot = Boot { incarnation: Incarnation(4), number: 2, id: 9 };
 const WITNESS: Witness = Witness { boot: BOOT, record_count: 70 };
-const ROUTE: Route = Route { timeline: TIMELINE, sender_serial: 1, recipient_serial: 3 };
+const FENCE: Timestamp = Timestamp(11);
+const ROUTE: Route =
+    Route { timeline: TIMELINE, sender_serial: 1, recipient_serial: 3, delivery: Delivery::Awaited { number: 2 } };
 
 fn build_membership() -> Arc<Membership> {
     Arc::new(Membership {
@@ -59,7 +61,7 @@ fn build_replica_messages<'a>() -> Vec<ReplicaMessage<'a>> {
         AppendAccepted { term: 5, index: 7, commit_index: 6 },
         AppendRejected { term: 5, index: 7, commit_index: 6, hint: first },
         VoteRequest { is_pre_vote: true, term: 5, last: first, commit: second },
-        VoteReply { is_pre_vote: false, term: 5, is_granted: true, commit: second },
+        VoteReply { is_pre_vote: false, term: 5, is_granted: true, commit: second, fence: FENCE },
         TimeoutNow { term: 5 },
         Resigned { term: 5 },
         Inquiry { term: 5, is_leaderless: true },
@@ -67,7 +69,10 @@ fn build_replica_messages<'a>() -> Vec<ReplicaMessage<'a>> {
         Removed(build_membership()),
         Acknowledged { term: 5, entry: first },
         SurveyRequest { boot_id: 9 },
-        SurveyReply { boot_id: 9, last: first },
+        SurveyReply { boot_id: 9, last: first, fence: FENCE },
+        FenceRequest { term: 5, fence: FENCE },
+        FenceAccepted { term: 5, fence: FENCE },
+        FenceRejected { term: 5 },
     ]
 }
 
@@ -190,7 +195,10 @@ fn raft_messages_survive_conversion() {
             message
         {
             let converted = message.clone().into_raft(1).unwrap();
-            assert_eq!(postcard::to_stdvec(&ReplicaMessage::from_raft(&converted)), postcard::to_stdvec(&message));
+            assert_eq!(
+                postcard::to_stdvec(&ReplicaMessage::from_raft(&converted, FENCE)),
+                postcard::to_stdvec(&message)
+            );
             converted_count += 1;
         }
     }

@@ -21,6 +21,8 @@ mod context;
 mod entry;
 mod entry_log;
 mod export;
+mod fence_ceiling;
+mod followers;
 #[cfg(test)]
 mod format_tests;
 mod history;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vatline_model::{TimelineId, append_encoded};
+use vatline_model::{TimelineId, Timestamp, append_encoded};
 
 use crate::{
     Incarnation, Member, Membership,
@@ -105,11 +105,29 @@ pub(crate) struct Route {
     pub timeline: TimelineId,
     pub sender_serial: u32,
     pub recipient_serial: u32,
+    pub delivery: Delivery,
+}
+
+/// How soon a message is needed. An acceptance has the delivery of its request.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Delivery {
+    Immediate,
+    /// Like `Immediate`, for a request that [`crate::followers`] has registered.
+    Awaited {
+        number: u16,
+    },
+    /// Nobody waits for it.
+    Deferrable,
 }
 
 impl Route {
     pub fn reverse(self) -> Self {
-        Self { sender_serial: self.recipient_serial, recipient_serial: self.sender_serial, ..self }
+        Self {
+            sender_serial: self.recipient_serial,
+            recipient_serial: self.sender_serial,
+            delivery: Delivery::Immediate,
+            ..self
+        }
     }
 }
 
@@ -157,6 +175,7 @@ pub(crate) enum ReplicaMessage<'a> {
         term: u64,
         is_granted: bool,
         commit: LogPosition,
+        fence: Timestamp,
     },
     /// The leader has stepped down in favor of the recipient, which has all entries.
     TimeoutNow {
@@ -190,13 +209,29 @@ pub(crate) enum ReplicaMessage<'a> {
     SurveyReply {
         boot_id: u64,
         last: LogPosition,
+        fence: Timestamp,
     },
     /// From a replica without a leader. A learner can be the only one to know that a change of the voters is committed.
     Committed(LogPosition),
+    /// See `replica/confirmation.rs`.
+    FenceRequest {
+        term: u64,
+        fence: Timestamp,
+    },
+    /// Repeats the fields of the request.
+    FenceAccepted {
+        term: u64,
+        fence: Timestamp,
+    },
+    /// The sender has the later `term`.
+    FenceRejected {
+        term: u64,
+    },
 }
 
 impl<'a> ReplicaMessage<'a> {
-    pub fn from_raft(message: &'a eraftpb::Message) -> Self {
+    /// `fence` is that of the sender.
+    pub fn from_raft(message: &'a eraftpb::Message, fence: Timestamp) -> Self {
         let (term, index, commit_index) = (message.term, message.index, message.commit);
         let position = LogPosition { term: message.log_term, index };
         let commit = LogPosition { term: message.commit_term, index: commit_index };
@@ -218,7 +253,7 @@ impl<'a> ReplicaMessage<'a> {
             }
             kind @ (MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse) => {
                 let is_pre_vote = kind == MessageType::MsgRequestPreVoteResponse;
-                Self::VoteReply { is_pre_vote, term, is_granted: !message.reject, commit }
+                Self::VoteReply { is_pre_vote, term, is_granted: !message.reject, commit, fence }
             }
             kind => unreachable!("raft sent a message of type={kind:?}, which this wrapper never causes"),
         }
@@ -253,7 +288,7 @@ impl<'a> ReplicaMessage<'a> {
                 (message.commit_term, message.commit) = (commit.term, commit.index);
                 (if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }, term)
             }
-            Self::VoteReply { is_pre_vote, term, is_granted, commit } => {
+            Self::VoteReply { is_pre_vote, term, is_granted, commit, .. } => {
                 (message.commit_term, message.commit, message.reject) = (commit.term, commit.index, !is_granted);
                 (
                     if is_pre_vote {

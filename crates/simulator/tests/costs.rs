@@ -137,6 +137,10 @@ fn create_purchase(sale: Sale) -> Request {
     Request::call(sale.right, "purchase", [sale.buyer.into(), false.into()])
 }
 
+fn create_query(sale: Sale) -> Request {
+    Request::query(sale.right, "auditSale", [sale.buyer.into()])
+}
+
 /// A cost far below its bound fails too: either the measurement is broken, or the bound no longer protects a gain.
 #[track_caller]
 fn assert_within_bounds(actual: Cost, max: Cost) {
@@ -160,8 +164,29 @@ fn ordinary_purchase_has_bounded_cost() {
 
 #[test]
 fn query_has_bounded_cost() {
-    let cost = measure_isolated_cost(|sale| Request::query(sale.right, "auditSale", [sale.buyer.into()]));
-    assert_within_bounds(cost, Cost { trip_count: 8.0, frame_count: 22.0, entry_count: 4.0 });
+    let cost = measure_isolated_cost(create_query);
+    assert_within_bounds(cost, Cost { trip_count: 6.0, frame_count: 22.0, entry_count: 0.0 });
+}
+
+#[test]
+fn query_of_a_hot_row_has_bounded_trips() {
+    let Marketplace { mut runner, sales } = Marketplace::new(9, true);
+    let is_query = |index: u32| index.is_multiple_of(4);
+    let mut requests = (0..3600).zip(sales.iter().cycle()).map(|(index, &sale)| ScheduledRequest {
+        send_time: HOT_INTERVAL * index,
+        retry_timeout: Duration::ZERO,
+        request: if is_query(index) { create_query(sale) } else { create_purchase(sale) },
+    });
+    let replies = runner.run_schedule(&mut requests).unwrap();
+    assert!(replies.iter().all(|reply| reply.result.is_ok()));
+    let [[median, p99], [_, purchase_p99]] = [true, false].map(|selects_queries| {
+        let selected = (0..).zip(&replies).filter(|(index, _)| is_query(*index) == selects_queries);
+        let mut latencies: Vec<_> = selected.map(|(index, reply)| reply.time - HOT_INTERVAL * index).collect();
+        latencies.sort_unstable();
+        [50, 99].map(|percent| latencies[latencies.len() * percent / 100].div_duration_f64(TRIP_TIME).round())
+    });
+    println!("median={median} p99={p99} purchase_p99={purchase_p99}");
+    assert!(median <= 9.0 && p99 <= purchase_p99);
 }
 
 #[test]

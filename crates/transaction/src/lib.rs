@@ -26,6 +26,7 @@ mod prefetch;
 mod relay;
 mod router;
 mod shared;
+mod snapshot;
 mod stream;
 mod timers;
 mod wire;
@@ -139,6 +140,11 @@ impl Transactions {
                     leader.handle_commit(&mut self.shared, host, batch);
                 }
             }
+            TimelineEvent::Confirmed { timeline, fence } => {
+                if let Some(leader) = self.leaders.get_mut(&timeline) {
+                    leader.handle_confirmation(&mut self.shared, fence);
+                }
+            }
         }
     }
 
@@ -149,6 +155,7 @@ impl Transactions {
                 self.shared.announce_leadership(host, timeline);
             }
             TimelineEvent::LeadershipLost { .. } => self.witness = None,
+            TimelineEvent::Confirmed { .. } => {}
             TimelineEvent::Committed { batch, .. } => {
                 self.witness.iter_mut().for_each(|witness| witness.handle_commit(&mut self.shared, host, batch));
             }

@@ -13,6 +13,7 @@ use crate::{
     cells::Work,
     outcomes::Verdict,
     relay::Packet,
+    snapshot::{SnapshotRequest, Validity},
     stream::{BranchReply, BranchRequest, Submission},
 };
 
@@ -181,6 +182,12 @@ pub(crate) struct Fetch {
     pub mode: FetchMode,
 }
 
+impl Fetch {
+    pub fn contains_key(&self, key: &Key) -> bool {
+        self.keys.binary_search(key).is_ok() || self.scans.iter().any(|scan| scan.range.contains(key))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FetchMode {
     /// The leader's latest state, without locks.
@@ -188,8 +195,8 @@ pub(crate) enum FetchMode {
     /// Like `Latest`, once the locks of `footprint` are free, and keeping them from younger transactions for a time.
     /// Hot rows are left out unless `is_alone`, because the transaction will join their stream.
     Reserve { priority: Priority, footprint: Arc<Work>, duration_ms: u32, is_alone: bool },
-    /// The committed state at `timestamp`. `first_contact` is the clock of a node when the query first reached it.
-    Snapshot { timestamp: Timestamp, first_contact: Option<(NodeId, Timestamp)>, is_long: bool },
+    /// The committed state at one timestamp.
+    Snapshot(Box<SnapshotRequest>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,11 +206,8 @@ pub(crate) enum FetchResult {
         rows: Vec<Row>,
         scans: Vec<Vec<(Key, Row)>>,
         hot_rows: Vec<HotRow>,
-        first_contact: Option<(NodeId, Timestamp)>,
-    },
-    /// The query needs a later timestamp.
-    Restart {
-        first_contact: (NodeId, Timestamp),
+        /// Present for a snapshot.
+        validity: Option<Box<Validity>>,
     },
     /// The cells are locked by an attempt that cannot be resolved until one of these acceptors returns.
     InDoubt {

@@ -14,7 +14,7 @@ use vatline_model::{
     BatchNumber, Epoch, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency, prefetch::prefetch_value,
 };
 
-use super::{Replica, reconfiguration::Change, steady_state::Progress, step_raft};
+use super::{Replica, confirmation::Confirmation, reconfiguration::Change, steady_state::Progress, step_raft};
 use crate::{
     Member, ReplicaId,
     context::Context,
@@ -41,6 +41,7 @@ pub(crate) struct Leader {
     /// Whether the first entry of the term is applied, and `LeadershipGained` was raised.
     pub is_serving: bool,
     pub(super) change: Change,
+    pub(super) confirmation: Confirmation,
     term: u64,
     pub(super) first_index: u64,
     /// The highest index that was reported as committed.
@@ -136,7 +137,7 @@ impl Replica {
                 for (index, (_, data)) in (first_index..).zip(log.entries(first_index..=log.applied.index)) {
                     leader.rows.replay_entry(&mut context.cache_account, index, data);
                 }
-                let (epoch, clock) = (Epoch(leader.first_index), log.applied.clock);
+                let (epoch, clock) = (Epoch(leader.first_index), log.applied.clock.max(self.fence));
                 context.events.push_back(TimelineEvent::LeadershipGained { timeline, epoch, clock });
                 self.request_change_step(context);
                 return;
@@ -158,6 +159,7 @@ impl Replica {
             write_count: 0,
             is_serving: false,
             change: Change::default(),
+            confirmation: Confirmation::default(),
             term: self.raft.term,
             first_index,
             reported_index: first_index - 1,
@@ -327,6 +329,25 @@ impl Replica {
         }
     }
 
+    /// Repeats the requests that a majority has not answered, to the available voters other than `late_node`.
+    pub fn hedge_requests(&mut self, context: &mut Context, late_node: Option<NodeId>) {
+        if self.leader.as_ref().is_some_and(|leader| leader.confirmation.is_pending()) {
+            for voter in self.list_available_voters(context).into_iter().filter(|voter| Some(voter.node) != late_node) {
+                self.repeat_fence(context, voter);
+            }
+            self.activate_leader(context);
+        }
+    }
+
+    /// Proposes `batch` at the next flush, if it is the open one.
+    pub fn expedite_commit(&mut self, context: &mut Context, batch: BatchNumber) {
+        if let Some(leader) =
+            self.leader.as_deref_mut().filter(|leader| leader.is_serving && leader.next_index == batch.0)
+        {
+            leader.request_commit(context, self.timeline, Timestamp::default(), Urgency::Immediate);
+        }
+    }
+
     pub fn activate_leader(&mut self, context: &mut Context) {
         if let Some(leader) = &mut self.leader
             && !mem::replace(&mut leader.is_active, true)
@@ -361,6 +382,7 @@ impl Replica {
             }
             self.activate_leader(context);
         }
+        self.hedge_requests(context, None);
         if is_changing || commit_index < last_index {
             self.activate_leader(context);
             self.request_change_step(context);

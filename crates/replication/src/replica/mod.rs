@@ -7,6 +7,7 @@
 //! - The commit index is logged with each entry, so a replica never holds two membership changes that it does not
 //!   know to be committed, also after a restart.
 
+mod confirmation;
 mod election;
 mod leader;
 mod reconfiguration;
@@ -22,14 +23,15 @@ use raft::{
     Raft, StateRole,
     eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2},
 };
-use vatline_model::{LeaderStatus, NodeId, TimelineId, prefetch::prefetch_value};
+use smallvec::SmallVec;
+use vatline_model::{LeaderStatus, NodeId, TimelineId, Timestamp, prefetch::prefetch_value};
 use vatline_storage::LogSequence;
 
 use crate::{
     Member, Membership, ReplicaId,
     context::Context,
     entry_log::EntryLog,
-    message::{LogPosition, NodeMessage, ReplicaMessage, Route},
+    message::{Delivery, LogPosition, NodeMessage, ReplicaMessage, Route},
     record::{HardState, Record, ReplicaImage, StoredReplica},
 };
 
@@ -77,6 +79,8 @@ pub(crate) struct Replica {
     logged_term_and_vote: (u64, u64),
     /// A Raft id that the applied membership is known not to have removed, which saves two cache misses per message.
     unremoved_leader_id: Cell<u64>,
+    /// The highest fence that this replica has accepted or heard of.
+    fence: Timestamp,
     stream: steady_state::Stream,
     election: ElectionTimer,
     survey: Option<Box<survey::Survey>>,
@@ -118,6 +122,7 @@ impl Replica {
             vote_sequence: LogSequence::default(),
             logged_term_and_vote: (term, vote),
             unremoved_leader_id: Cell::new(raft::INVALID_ID),
+            fence: context.fence_ceiling.highest_fence,
             stream: Default::default(),
             election: ElectionTimer::default(),
             survey: None,
@@ -223,17 +228,28 @@ impl Replica {
                 (!is_pre_vote || self.admit_pre_vote(context, sender, term, last))
                     && (term < self.raft.term || self.can_support_log(context, last))
             }
-            ReplicaMessage::VoteReply { .. } => true,
+            &ReplicaMessage::VoteReply { fence, .. } => {
+                self.fence = self.fence.max(fence);
+                true
+            }
+            &ReplicaMessage::FenceRequest { term, fence } => {
+                return self.handle_fence_request(context, sender, term, fence);
+            }
+            &ReplicaMessage::FenceAccepted { term, fence } => {
+                return self.handle_fence_acceptance(context, sender, term, fence);
+            }
+            &ReplicaMessage::FenceRejected { term } => return self.step_down_below_term(context, term),
             ReplicaMessage::Acknowledged { .. } => false,
             &ReplicaMessage::SurveyRequest { boot_id } => {
                 self.send_message(
                     context,
                     sender,
-                    ReplicaMessage::SurveyReply { boot_id, last: self.get_last_position() },
+                    ReplicaMessage::SurveyReply { boot_id, last: self.get_last_position(), fence: self.fence },
                 );
                 false
             }
-            &ReplicaMessage::SurveyReply { boot_id, last } => {
+            &ReplicaMessage::SurveyReply { boot_id, last, fence } => {
+                self.fence = self.fence.max(fence);
                 if boot_id == context.outbox.boot_id {
                     self.handle_survey_reply(context, sender, last);
                 }
@@ -329,7 +345,11 @@ impl Replica {
 
         let mut messages = mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
-            self.send_message(context, ReplicaId::from_raft_id(message.to), ReplicaMessage::from_raft(&message));
+            self.send_message(
+                context,
+                ReplicaId::from_raft_id(message.to),
+                ReplicaMessage::from_raft(&message, self.fence),
+            );
         }
         self.raft.msgs = messages;
     }
@@ -423,17 +443,40 @@ impl Replica {
         }
     }
 
-    pub fn get_route(&self, recipient: ReplicaId) -> Route {
-        Route { timeline: self.timeline, sender_serial: self.member.id.serial, recipient_serial: recipient.serial }
+    pub fn get_route(&self, recipient: ReplicaId, delivery: Delivery) -> Route {
+        Route {
+            timeline: self.timeline,
+            sender_serial: self.member.id.serial,
+            recipient_serial: recipient.serial,
+            delivery,
+        }
     }
 
     fn send_message(&self, context: &mut Context, recipient: ReplicaId, message: ReplicaMessage) {
+        let is_acceptance = matches!(message, ReplicaMessage::AppendAccepted { .. });
+        let delivery = if is_acceptance { context.reply_delivery } else { Delivery::Immediate };
+        self.send_with_delivery(context, recipient, delivery, &message);
+    }
+
+    fn send_with_delivery(
+        &self,
+        context: &mut Context,
+        recipient: ReplicaId,
+        delivery: Delivery,
+        message: &ReplicaMessage,
+    ) {
         let sequence = if self.leader.is_some() { self.vote_sequence } else { self.last_sequence };
-        context.outbox.send_replica_message(sequence, recipient.node, self.get_route(recipient), &message);
+        context.outbox.send_replica_message(sequence, recipient.node, self.get_route(recipient, delivery), message);
     }
 
     fn other_members(&self) -> impl Iterator<Item = &Member> {
         self.membership().members.iter().filter(|member| member.id.node != self.member.id.node)
+    }
+
+    /// Returns the other voters that are available.
+    fn list_available_voters(&self, context: &Context) -> SmallVec<[ReplicaId; 4]> {
+        let voters = self.other_members().filter(|member| member.is_voter && context.is_available(member));
+        voters.map(|member| member.id).collect()
     }
 
     /// Reacts to a change in the health of `node`, which may be this node.

@@ -36,7 +36,7 @@ pub(super) struct Change {
     step_index: u64,
     /// The pending step leads to two voters. Until it is applied, later entries would commit under the old voters, and
     /// one of the two could lack them. The recovery in `survivor` relies on both having every committed entry.
-    is_forming_pair: bool,
+    pub is_forming_pair: bool,
     requested_target: Option<(u64, Vec<NodeId>)>,
     /// Removed members are told only when the others know the removal to be committed. Until then, the others could
     /// need their votes.
@@ -139,6 +139,7 @@ impl Replica {
         if leader.change.step_index <= self.raft.store().applied.index && mem::take(&mut leader.change.is_forming_pair)
         {
             self.propose_batch(context);
+            self.hedge_requests(context, None);
         }
         if !self.has_quorum(context) {
             // The membership has changed to one whose majority is suspected.
@@ -203,6 +204,7 @@ impl Replica {
             None => self.plan_member_change(context, &membership),
         };
         if let Some(next) = next {
+            self.log_fence(context);
             self.propose_batch(context);
             self.get_change().step_index = self.log().last_index() + 1;
             self.get_change().is_forming_pair = next.voters().count() == 2 && membership.voters().count() != 2;

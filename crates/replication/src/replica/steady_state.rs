@@ -16,7 +16,7 @@ use super::Replica;
 use crate::{
     ReplicaId,
     context::Context,
-    message::{LogPosition, ReplicaMessage, WireEntry},
+    message::{Delivery, LogPosition, ReplicaMessage, WireEntry},
     record::Record,
 };
 
@@ -126,12 +126,7 @@ impl Replica {
         let (commit_index, entries) = (self.raft.raft_log.committed, smallvec![WireEntry { term, data }]);
         let append = ReplicaMessage::Append { term, previous, commit_index, entries };
         for follower in self.stream.0.iter().filter(|member| member.id != self.member.id) {
-            context.outbox.send_replica_message(
-                self.vote_sequence,
-                follower.id.node,
-                self.get_route(follower.id),
-                &append,
-            );
+            self.send_with_delivery(context, follower.id, Delivery::Immediate, &append);
         }
         true
     }

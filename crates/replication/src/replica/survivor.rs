@@ -73,7 +73,7 @@ impl Replica {
             self.step_message(
                 context,
                 partner,
-                ReplicaMessage::VoteReply { is_pre_vote, term, is_granted: true, commit },
+                ReplicaMessage::VoteReply { is_pre_vote, term, is_granted: true, commit, fence: self.fence },
             );
         }
         self.acknowledge_for_lost_partner(context);

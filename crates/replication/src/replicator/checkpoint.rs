@@ -18,6 +18,7 @@ use vatline_storage::{Checkpoint, LogSequence};
 use super::{Pin, Replicator};
 use crate::{
     CheckpointJob,
+    fence_ceiling::FenceCeiling,
     record::{NODE_VALUE_TIMELINE, StoredNode, StoredReplica, encode_metadata},
     replica::Access,
 };
@@ -187,7 +188,8 @@ impl Replicator {
             |replicator, timeline| replicator.capture_replica(timeline, job),
         );
         let context = &mut self.context;
-        for (key, row) in mem::take(&mut self.checkpoints.node_values) {
+        let ceiling = context.fence_ceiling.to_row().map(|row| (FenceCeiling::get_key(), row));
+        for (key, row) in mem::take(&mut self.checkpoints.node_values).into_iter().chain(ceiling) {
             job.checkpoint.write_row(NODE_VALUE_TIMELINE, key, row);
         }
         job.checkpoint.set_node_metadata(encode_metadata(&StoredNode {

@@ -188,6 +188,8 @@ impl Replicator {
             self.unwatch_unrelated_peers();
         }
         self.context.outbox.handle_tick();
+        let suspicion_timeout = self.context.config.tick_interval * self.context.config.suspicion_tick_count;
+        self.context.followers.expire_requests(self.context.now, suspicion_timeout);
         self.liveness.clock.expire_samples(self.context.config.suspicion_tick_count);
         self.liveness.clock.count_votes(self.context.config.max_clock_error);
         self.update_own_health();

@@ -30,7 +30,7 @@ use crate::{
     Membership, Message, ReplicaId, ReplicaStatus,
     context::Context,
     identity::BootHistory,
-    message::{Bundle, NodeMessage, ReplicaMessage, Route},
+    message::{Bundle, Delivery, NodeMessage, ReplicaMessage, Route},
     record::{Record, StoredReplica, Tombstone},
     replica::{Access, Replica},
 };
@@ -124,6 +124,7 @@ impl Replicator {
             },
             |replicator, (sender, (route, message))| replicator.route_message(sender, route, message),
         );
+        self.context.reply_delivery = Delivery::Immediate;
         inbox.clear();
         self.inbox = inbox;
     }
@@ -171,6 +172,12 @@ impl Replicator {
     }
 
     fn route_message(&mut self, sender: NodeId, route: Route, message: ReplicaMessage) {
+        self.context.reply_delivery = route.delivery;
+        if let Delivery::Awaited { number } = route.delivery
+            && matches!(message, ReplicaMessage::AppendAccepted { .. } | ReplicaMessage::FenceAccepted { .. })
+        {
+            self.context.followers.record_reply(self.context.now, sender, number);
+        }
         let replica = self.replicas.get_mut(&route.timeline);
         match (replica.filter(|replica| replica.member.id.serial == route.recipient_serial), message) {
             (Some(replica), ReplicaMessage::Removed(membership)) if membership.has_removed(replica.member.id) => {
@@ -189,7 +196,8 @@ impl Replicator {
             }
             (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed(_)) => {}
             (None, ReplicaMessage::SurveyRequest { boot_id }) => {
-                let reply = ReplicaMessage::SurveyReply { boot_id, last: Default::default() };
+                let reply =
+                    ReplicaMessage::SurveyReply { boot_id, last: Default::default(), fence: Default::default() };
                 self.context.outbox.send_replica_message(LogSequence::default(), sender, route.reverse(), &reply);
             }
             (None, _) => self.report_missing_replica(sender, route),
@@ -211,6 +219,10 @@ impl Replicator {
     pub fn handle_log_sync(&mut self, now: Now, durable: LogSequence) {
         self.begin_input(now);
         self.context.outbox.handle_sync(durable);
+        if self.context.fence_ceiling.handle_sync(durable) {
+            let mut timelines = mem::take(&mut self.context.queues.uncovered_leaders);
+            self.visit_replicas(&mut timelines, Access::Status, Replica::handle_ceiling_sync);
+        }
         let proposals = &mut self.context.queues.unsynced_proposals;
         let synced: Vec<_> = proposals.drain(..proposals.partition_point(|item| item.0 <= durable)).collect();
         self.visit_with_prefetch(
@@ -235,7 +247,13 @@ impl Replicator {
             self.context.queues.timers.pop();
             self.with_replica(timeline, Replica::handle_timer);
         }
+        for (timeline, node) in self.context.followers.take_late_requests(now) {
+            self.with_replica(timeline, |replica, context| replica.hedge_requests(context, Some(node)));
+        }
         self.propose_batches();
+        while let Some(timeline) = self.context.queues.confirming_leaders.pop() {
+            self.with_replica(timeline, Replica::start_confirmation);
+        }
         while let Some(timeline) = self.context.queues.changing_leaders.pop() {
             self.with_replica(timeline, Replica::take_change_step);
         }
@@ -272,6 +290,7 @@ impl Replicator {
         let Context { queues, peers, outbox, .. } = &self.context;
         let has_work = !self.inbox.is_empty()
             || !queues.immediate_batches.is_empty()
+            || !queues.confirming_leaders.is_empty()
             || !queues.changing_leaders.is_empty()
             || !peers.newly_watched.is_empty()
             || outbox.has_open_batch()
@@ -279,6 +298,7 @@ impl Replicator {
         let deadlines = [
             has_work.then_some(self.context.now),
             self.get_eviction_timeout(),
+            self.context.followers.get_hedge_deadline(),
             queues.deferred_batches.front().map(|batch| batch.0),
             queues.timers.peek().map(|timer| timer.0.0),
             self.snapshots.outgoing.get_next_timeout(),

@@ -15,6 +15,7 @@ use super::{Replicator, checkpoint::Checkpoints, snapshot::get_full_range};
 use crate::{
     Config,
     context::Context,
+    fence_ceiling::FenceCeiling,
     identity::BootHistory,
     outbox::Outbox,
     peers::Peers,
@@ -136,18 +137,20 @@ impl Replicator {
             peers,
             replicas,
             discarded,
-            node_values,
+            mut node_values,
             is_disk_copied,
             replayed_bytes,
             ..
         } = Recovered::load(&*store, log)?;
         let stored_values = store.scan_rows(NODE_VALUE_TIMELINE, &Scan::forward(get_full_range(), u32::MAX))?;
-        let all_values: BTreeMap<_, _> = stored_values.into_iter().chain(node_values.clone()).collect();
+        let mut all_values: BTreeMap<_, _> = stored_values.into_iter().chain(node_values.clone()).collect();
+        let fence_ceiling = FenceCeiling::from_row(&all_values.remove(&FenceCeiling::get_key()).unwrap_or_default())?;
+        node_values.remove(&FenceCeiling::get_key());
         let checkpoints = Checkpoints::new(store.get_log_start()?, node_values);
 
         let outbox = Outbox::new(log.get_durable_sequence(), record_count, replayed_bytes);
         let peers = Peers::new(config.node, config.suspicion_tick_count, peers);
-        let mut context = Context::new(now.monotonic, config, store, outbox, peers);
+        let mut context = Context::new(now.monotonic, config, store, outbox, peers, fence_ceiling);
         context.queues.dirty_replicas.extend(discarded);
         let mut replicator = Self {
             boot_history: match history {

@@ -92,6 +92,14 @@ impl Timelines for Replicator {
         self.with_leader(timeline, |leader, context| leader.request_commit(context, timeline, clock, urgency))
     }
 
+    fn expedite_commit(&mut self, timeline: TimelineId, batch: BatchNumber) {
+        self.with_replica(timeline, |replica, context| replica.expedite_commit(context, batch));
+    }
+
+    fn request_confirmation(&mut self, timeline: TimelineId, fence: Timestamp) {
+        self.with_replica(timeline, |replica, context| replica.request_confirmation(context, fence));
+    }
+
     fn close_full_batch(&mut self, timeline: TimelineId) {
         self.with_leader(timeline, |leader, context| leader.close_full_batch(context, timeline));
     }

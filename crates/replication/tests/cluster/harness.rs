@@ -1,5 +1,5 @@
 //! Replicators on a simulated network, disk and clock. Every `LeadershipGained` is checked against the model and
-//! against the acknowledged steps.
+//! against the acknowledged steps and confirmed fences. Every `Confirmed` is checked against the later leaders.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,6 +41,9 @@ struct Leadership {
     model: Model,
     /// The step count of each batch that is not yet committed.
     pending: BTreeMap<BatchNumber, u64>,
+    epoch: Epoch,
+    /// The first fence that it has requested after a later leader began to serve.
+    stale_fence: Option<Timestamp>,
 }
 
 struct Process {
@@ -68,8 +71,10 @@ pub struct History {
     pub acknowledged_step_count: u64,
     pub last_commit_time: Duration,
     pub longest_commit_gap: Duration,
+    pub confirmed_fence: Timestamp,
     initial_nodes: Vec<NodeId>,
     epoch: Epoch,
+    election_clocks: BTreeMap<Epoch, Timestamp>,
 }
 
 pub struct Cluster {
@@ -83,6 +88,8 @@ pub struct Cluster {
     pub message_fault_probability: f64,
     /// The probability that a leader takes a step in a millisecond.
     pub step_probability: f64,
+    /// The probability that a leader requests a confirmation in a millisecond.
+    pub confirmation_probability: f64,
     /// If present, it collects every message as `(sender, recipient, bytes)`.
     pub recorded_messages: Option<Vec<(NodeId, NodeId, Vec<u8>)>>,
     /// Whether the state store shows a checkpoint for a while before its job has finished, as a real one does.
@@ -92,6 +99,7 @@ pub struct Cluster {
     config: Config,
     in_flight: BTreeMap<(Duration, u64), (NodeId, NodeId, Vec<u8>)>,
     message_count: u64,
+    last_fence: Timestamp,
 }
 
 impl Cluster {
@@ -106,6 +114,7 @@ impl Cluster {
             cut_links: BTreeSet::new(),
             message_fault_probability: 0.0,
             step_probability: 0.05,
+            confirmation_probability: 0.0,
             recorded_messages: None,
             is_checkpoint_visible_early: false,
             frame_count: 0,
@@ -113,6 +122,7 @@ impl Cluster {
             config,
             in_flight: BTreeMap::new(),
             message_count: 0,
+            last_fence: Timestamp::default(),
         };
         for node in (1..=node_count).map(NodeId) {
             let disk = Disk::new(cluster.rng.random());
@@ -229,15 +239,30 @@ impl Cluster {
                 TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
                     let model = Model::from_leader(&mut process.replicator, timeline);
                     let history = self.timelines.get_mut(&timeline).unwrap();
-                    assert_eq!(clock, Timestamp(model.step_count));
+                    assert!(clock.0 == model.step_count || (self.last_fence.0 > 0 && clock.0 > model.step_count));
+                    history.election_clocks.insert(epoch, clock);
                     // A leader can learn of its first commit after a later leader has begun to serve.
                     if epoch > history.epoch {
                         history.epoch = epoch;
+                        assert!(clock >= history.confirmed_fence, "lost a fence: timeline={timeline}");
                         assert!(model.step_count >= history.acknowledged_step_count, "lost steps: timeline={timeline}");
                     }
+                    let leadership = Leadership { model, pending: BTreeMap::new(), epoch, stale_fence: None };
+                    assert!(process.leaderships.insert(timeline, leadership).is_none());
+                }
+                TimelineEvent::Confirmed { timeline, fence } => {
+                    let Leadership { epoch, stale_fence, .. } = process.leaderships[&timeline];
+                    let history = self.timelines.get_mut(&timeline).unwrap();
                     assert!(
-                        process.leaderships.insert(timeline, Leadership { model, pending: BTreeMap::new() }).is_none()
+                        stale_fence.is_none_or(|stale| fence < stale),
+                        "confirmed a deposed leader: timeline={timeline}"
                     );
+                    let mut later_clocks = history.election_clocks.range(Epoch(epoch.0 + 1)..);
+                    assert!(
+                        later_clocks.all(|(_, clock)| *clock >= fence),
+                        "confirmed a lost fence: timeline={timeline}"
+                    );
+                    history.confirmed_fence = history.confirmed_fence.max(fence);
                 }
                 TimelineEvent::LeadershipLost { timeline } => drop(process.leaderships.remove(&timeline).unwrap()),
                 TimelineEvent::Committed { timeline, batch } => {
@@ -306,12 +331,33 @@ impl Cluster {
                 let urgency = if self.rng.random_bool(0.2) { Urgency::Deferred } else { Urgency::Immediate };
                 self.run_step(node, timeline, urgency);
             }
+            if self.confirmation_probability > 0.0 && self.rng.random_bool(self.confirmation_probability) {
+                self.request_confirmation(node, timeline);
+            }
         }
+    }
+
+    /// Returns the fence, which is far above the clock of any step.
+    pub fn request_confirmation(&mut self, node: NodeId, timeline: TimelineId) -> Timestamp {
+        let Process { replicator, leaderships, .. } = self.machines.get_mut(&node).unwrap().process.as_mut().unwrap();
+        let leadership = leaderships.get_mut(&timeline).unwrap();
+        self.last_fence = Timestamp((self.last_fence.0 + 1).max(self.now.as_nanos() as u64));
+        if leadership.epoch < self.timelines[&timeline].epoch {
+            leadership.stale_fence.get_or_insert(self.last_fence);
+        }
+        replicator.request_confirmation(timeline, self.last_fence);
+        self.last_fence
+    }
+
+    #[track_caller]
+    pub fn wait_for_confirmation(&mut self, node: NodeId, timeline: TimelineId, timeout: Duration) {
+        let fence = self.request_confirmation(node, timeline);
+        self.run_until(timeout, |cluster| cluster.timelines[&timeline].confirmed_fence >= fence);
     }
 
     pub fn run_step(&mut self, node: NodeId, timeline: TimelineId, urgency: Urgency) {
         let Process { replicator, leaderships, .. } = self.machines.get_mut(&node).unwrap().process.as_mut().unwrap();
-        let Leadership { model, pending } = leaderships.get_mut(&timeline).unwrap();
+        let Leadership { model, pending, .. } = leaderships.get_mut(&timeline).unwrap();
         model.run_step(replicator, timeline, &mut self.rng);
         pending.insert(replicator.request_commit(timeline, Timestamp(model.step_count), urgency), model.step_count);
     }

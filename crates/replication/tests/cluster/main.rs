@@ -2,6 +2,7 @@
 
 mod backups;
 mod checkpoints;
+mod confirmations;
 mod disks;
 mod failover;
 mod harness;
@@ -40,6 +41,14 @@ fn start_cluster(node_count: u32, timeline_count: u32, configure: impl FnOnce(&m
     cluster.run_for(ms(500));
     assert!(cluster.timelines.keys().all(|timeline| cluster.find_leader(*timeline) == Some(NODE_1)));
     cluster.timelines.values_mut().for_each(|history| history.longest_commit_gap = ms(0));
+    cluster
+}
+
+/// Like [`start_cluster`], without a workload, and with every entry committed everywhere.
+fn start_idle_cluster(node_count: u32, timeline_count: u32, configure: impl FnOnce(&mut Config)) -> Cluster {
+    let mut cluster = start_cluster(node_count, timeline_count, configure);
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(2_000));
     cluster
 }
 

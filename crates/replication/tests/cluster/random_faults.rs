@@ -42,7 +42,7 @@ fn run_seed(seed: u64) -> u64 {
         use_small_limits(config);
         config.catch_up_bytes = [0, 20_000, 1 << 20][seed as usize % 3];
     });
-    cluster.step_probability = 0.02;
+    (cluster.step_probability, cluster.confirmation_probability) = (0.02, 0.02);
     for _ in 0..TIMELINE_COUNT {
         let nodes = draw_nodes(&mut cluster);
         cluster.create_timelines(1, &nodes);

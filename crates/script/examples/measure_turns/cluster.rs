@@ -66,6 +66,10 @@ impl Timelines for Store {
         BatchNumber(self.open_batch)
     }
 
+    fn request_confirmation(&mut self, _: TimelineId, _: Timestamp) {
+        unreachable!("no query runs on this store");
+    }
+
     fn get_leader_status(&self, timeline: TimelineId) -> LeaderStatus {
         LeaderStatus::Known(NODES[get_leader_index(timeline)])
     }

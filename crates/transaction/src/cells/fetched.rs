@@ -37,6 +37,28 @@ impl Fetched {
         self.vats.extend(newer.vats);
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.scans.is_empty()
+    }
+
+    /// Returns true if it has every row and scan of `other`, with the same contents.
+    pub(crate) fn contains_all(&self, other: &Self) -> bool {
+        other.rows.iter().all(|(address, row)| self.rows.get(address) == Some(row))
+            && other.scans.iter().all(|(scan, rows)| self.scans.get(scan) == Some(rows))
+    }
+
+    /// Moves out the scans of the selected timelines, and their rows that are not part of a scan.
+    pub(crate) fn remove_timelines(&mut self, is_selected: impl Fn(TimelineId) -> bool) -> Self {
+        let scans: BTreeMap<_, _> = self.scans.extract_if(.., |(timeline, _), _| is_selected(*timeline)).collect();
+        let mut rows: BTreeMap<_, _> = self.rows.extract_if(.., |address, _| is_selected(address.timeline)).collect();
+        for (&(timeline, _), scanned) in &scans {
+            scanned.iter().for_each(|(key, _)| _ = rows.remove(&RowAddress { timeline, key: key.clone() }));
+        }
+        let scanned_rows = scans.values().flatten().map(|(_, row)| row);
+        self.account.remove_bytes(rows.values().chain(scanned_rows).map(Row::get_byte_count).sum());
+        Self { rows, scans, ..Self::default() }
+    }
+
     /// Discards the rows and keeps the spare vats.
     pub(crate) fn invalidate(&mut self) {
         self.rows.clear();
@@ -67,4 +89,12 @@ pub struct Needs {
     pub(crate) scans: BTreeSet<(TimelineId, Scan)>,
     /// The replica count of each missing vat.
     pub(crate) vats: Vec<Option<u8>>,
+}
+
+impl Needs {
+    /// Asks for the rows and scans of `fetched` again.
+    pub(crate) fn add_contents(&mut self, fetched: &Fetched, is_needed: bool) {
+        self.rows.extend(fetched.rows.keys().map(|address| (address.clone(), is_needed)));
+        self.scans.extend(fetched.scans.keys().cloned());
+    }
 }

@@ -14,6 +14,10 @@ pub(crate) struct FetchAccount {
 }
 
 impl FetchAccount {
+    pub fn remove_bytes(&mut self, removed_bytes: usize) {
+        self.byte_count = self.byte_count.saturating_sub(removed_bytes);
+    }
+
     /// Fails with `limit_exceeded` above the limit, and with `overloaded` if other work holds too much memory.
     pub fn add_bytes(
         &mut self,

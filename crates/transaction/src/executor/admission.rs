@@ -9,7 +9,7 @@ use vatline_model::{
     client::{CallKind, MAX_ACKNOWLEDGED_COUNT, ResponseBody},
 };
 
-use super::{Origin, Phase, Snapshot, Transaction};
+use super::{Origin, Phase, Transaction};
 use crate::{
     ClientRequest, Host, Requester, Transactions,
     cells::Fetched,
@@ -109,15 +109,9 @@ impl Transactions {
 
     pub(crate) fn start_query(&mut self, host: &mut Host, requester: Requester, target: Target, timeout: Duration) {
         let Some(epoch) = self.require_leadership(host, requester, target.reference.timeline) else { return };
-        let snapshot = self.start_snapshot(host);
-        let transaction = self.create_transaction(host, epoch, target, Origin::Query { requester, snapshot }, timeout);
+        let query = self.create_query(host);
+        let transaction = self.create_transaction(host, epoch, target, Origin::Query { requester, query }, timeout);
         self.admit_transaction(host, transaction);
-    }
-
-    /// The snapshot includes every transaction that has been answered.
-    pub(super) fn start_snapshot(&mut self, host: &Host) -> Box<Snapshot> {
-        let timestamp = self.shared.clock.tick(host.now);
-        Box::new(Snapshot { timestamp, first_contacts: [(self.shared.node, timestamp)].into() })
     }
 
     /// Messages are never refused: each channel has only one running.

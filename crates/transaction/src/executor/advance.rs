@@ -54,15 +54,15 @@ impl Transactions {
             return self.refuse(host, transaction, failure);
         }
         if transaction.is_restarting {
-            return self.restart_query(host, transaction);
+            return self.refresh_snapshot(host, transaction);
         }
         if transaction.lane == Lane::Background {
             return self.start_job(host, transaction);
         }
-        self.shared.counters.executions_total += 1;
         let Transaction { invocation, cache, sequenced_rows, .. } = &mut *transaction;
         let freshness = if sequenced_rows.is_empty() { Freshness::Current } else { Freshness::Unknown };
         let (execution, workspace) = if claim.is_some() {
+            self.shared.counters.executions_total += 1;
             let mut source = LocalSource {
                 leaders: &self.leaders,
                 timelines: host.timelines,
@@ -73,7 +73,7 @@ impl Transactions {
             };
             execute_turn(host.engine, invocation, claim.as_ref(), &mut source)
         } else {
-            execute_turn(host.engine, invocation, None, cache)
+            self.execute_query(host, &mut transaction)
         };
         self.handle_execution(host, transaction, execution, workspace, freshness);
     }

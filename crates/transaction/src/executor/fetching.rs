@@ -63,14 +63,11 @@ impl Transactions {
         if fetches.is_empty() && needs.vats.is_empty() {
             return self.suspend(host, transaction, Phase::Sleeping);
         }
+        if let Origin::Query { query, .. } = &mut transaction.origin {
+            self.plan_snapshot_reads(host, query, transaction.lane, &mut fetches, create_fetch);
+        }
         let mut round = Round::new(host);
-        for (timeline, (mut fetch, is_needed)) in fetches {
-            if let Origin::Query { snapshot, .. } = &transaction.origin {
-                let node = self.shared.router.choose_node(host, timeline);
-                let first_contact = node.and_then(|node| Some((node, *snapshot.first_contacts.get(&node)?)));
-                let is_long = transaction.lane == Lane::Background;
-                fetch.mode = FetchMode::Snapshot { timestamp: snapshot.timestamp, first_contact, is_long };
-            }
+        for (timeline, (fetch, is_needed)) in fetches {
             round.send(&mut self.shared, host, timeline, fetch, is_needed);
         }
         round.missing_vats = needs.vats;
@@ -132,14 +129,8 @@ impl Transactions {
         let Some(pending) = round.take_pending(timeline, round_number) else { return };
         let mut transaction = self.executor.waiting.remove(&task).expect("the transaction was just found");
         let Phase::Fetching(round) = std::mem::replace(&mut transaction.phase, Phase::Ready) else { unreachable!() };
-        if let Origin::Query { snapshot, .. } = &mut transaction.origin
-            && let FetchResult::Rows { first_contact: Some((node, time)), .. }
-            | FetchResult::Restart { first_contact: (node, time) } = result
-        {
-            snapshot.first_contacts.entry(node).and_modify(|earliest| *earliest = time.min(*earliest)).or_insert(time);
-        }
         match result {
-            FetchResult::Rows { rows, scans, hot_rows, .. } => {
+            FetchResult::Rows { rows, scans, hot_rows, validity } => {
                 let scanned_rows = scans.iter().flatten().map(|(_, row)| row);
                 let byte_count = rows.iter().chain(scanned_rows).map(Row::get_byte_count).sum();
                 let memory = &self.shared.settings.memory;
@@ -157,11 +148,13 @@ impl Transactions {
                     Err(failure) => return self.refuse(host, transaction, failure),
                 }
                 pending.store_reply(timeline, rows, scans, &mut transaction.cache);
-                if transaction.get_claim().is_some() {
+                if let (Origin::Query { query, .. }, Some(validity)) = (&mut transaction.origin, validity) {
+                    query.snapshot.record_read(timeline, *validity);
+                    transaction.is_restarting = !query.snapshot.is_consistent();
+                } else {
                     self.executor.hot_hints.update_rows(host.now, timeline, &pending.fetch.keys, hot_rows);
                 }
             }
-            FetchResult::Restart { .. } => transaction.is_restarting = true,
             FetchResult::InDoubt { acceptors } => {
                 let is_snapshot = matches!(pending.fetch.mode, FetchMode::Snapshot { .. });
                 if !(is_snapshot && transaction.is_prefetching) {
@@ -211,21 +204,6 @@ impl Transactions {
             }
             _ => self.resume(host, transaction),
         }
-    }
-
-    /// Moves a query to a later timestamp. Its round has ended, so it knows the first contact of every node in it.
-    pub(super) fn restart_query(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
-        self.shared.counters.query_restarts_total += 1;
-        transaction.is_restarting = false;
-        if let Origin::Query { snapshot, .. } = &mut transaction.origin {
-            snapshot.timestamp = self.shared.clock.tick(host.now);
-        }
-        let rows: BTreeMap<_, _> = transaction.cache.rows.keys().map(|address| (address.clone(), false)).collect();
-        transaction.invalidate_cache();
-        if rows.is_empty() || !transaction.is_prefetching || transaction.lane == Lane::Background {
-            return self.resume(host, transaction);
-        }
-        self.fetch(host, transaction, Needs { rows, ..Needs::default() });
     }
 }
 

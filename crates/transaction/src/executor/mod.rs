@@ -13,6 +13,7 @@ mod background;
 mod backlog;
 mod fetching;
 mod job_queue;
+mod queries;
 mod repeats;
 mod retries;
 mod round;
@@ -33,8 +34,7 @@ pub use background::{BackgroundJob, JobId, JobResult};
 use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
 use vatline_model::{
-    Epoch, Failure, Invocation, Lane, NodeId, Reference, Row, RowAddress, TimelineId, Timestamp,
-    prefetch::PREFETCH_GROUP_SIZE,
+    Epoch, Failure, Invocation, Lane, Reference, Row, RowAddress, TimelineId, prefetch::PREFETCH_GROUP_SIZE,
 };
 
 use self::{
@@ -73,19 +73,13 @@ enum Origin {
     },
     Query {
         requester: Requester,
-        snapshot: Box<Snapshot>,
+        query: Box<queries::Query>,
     },
     /// The upgrade of an object that `query` needs.
     Upgrade {
         query: TaskId,
         claim: Claim,
     },
-}
-
-#[derive(Debug)]
-struct Snapshot {
-    timestamp: Timestamp,
-    first_contacts: BTreeMap<NodeId, Timestamp>,
 }
 
 #[derive(Debug)]
@@ -156,7 +150,7 @@ struct Transaction {
     first_conflict_at: Option<Duration>,
     /// An attempt that included it may still commit.
     is_in_doubt: bool,
-    /// It is a query that needs a later timestamp.
+    /// It is a query whose rows do not form a snapshot.
     is_restarting: bool,
     is_prefetching: bool,
     has_checked_deploy: bool,
@@ -184,6 +178,9 @@ impl Transaction {
 
     fn invalidate_cache(&mut self) {
         self.cache.invalidate();
+        if let Origin::Query { query, .. } = &mut self.origin {
+            query.clear_reads();
+        }
         self.sequenced_rows.clear();
         self.incomplete_count = 0;
         if let Some(job) = &mut self.job {

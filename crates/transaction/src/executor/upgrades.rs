@@ -69,8 +69,8 @@ impl Transactions {
         }
         upgrades.running_count += transactions.len();
         if upgrades.running_count == 0 {
-            if let Origin::Query { snapshot, .. } = &mut query.origin {
-                *snapshot = self.start_snapshot(host);
+            if let Origin::Query { query: state, .. } = &mut query.origin {
+                *state = self.create_query(host);
             }
             return self.resume(host, query);
         }

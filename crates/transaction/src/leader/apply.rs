@@ -8,7 +8,7 @@ use vatline_model::{KeySpace, Row, Timestamp, TurnRecord, Urgency};
 use super::{
     Leader,
     history::{Change, Difference},
-    locks::Owner,
+    locks::{Holder, Owner},
 };
 use crate::{
     Host,
@@ -22,7 +22,7 @@ impl Leader {
     pub fn commit_directly(&mut self, shared: &mut Shared, host: &mut Host, work: &Work) {
         host.timelines.close_full_batch(self.timeline);
         let timestamp = shared.clock.tick(host.now);
-        self.apply_work(shared, host, work, timestamp, timestamp, None);
+        self.apply_work(shared, host, work, None, timestamp, None);
         self.request_paced_commit(shared, host);
         self.ship_released_messages(shared, host, work);
     }
@@ -44,24 +44,27 @@ impl Leader {
         if let Some(committed_at) = committed_at {
             let mut work = holder.work.clone();
             let send_position = amend(&mut work);
-            self.apply_work(shared, host, &work, holder.timestamp, committed_at, send_position);
+            self.apply_work(shared, host, &work, Some(&holder), committed_at, send_position);
         }
+        self.snapshot_reads.record_decision(&holder, committed_at, shared.clock.get_latest());
         self.request_commit(shared, host, Urgency::Deferred);
         self.ship_released_messages(shared, host, &holder.work);
         self.wake_waiters(shared, host, holder.waiters);
     }
 
-    /// `logged_at` is the timestamp at which this timeline first logged the work. The caller requests the commit.
+    /// `holder` had the locks of `work`, if it was prepared. The caller requests the commit.
     pub(super) fn apply_work(
         &mut self,
         shared: &mut Shared,
         host: &mut Host,
         work: &Work,
-        logged_at: Timestamp,
+        holder: Option<&Holder>,
         committed_at: Timestamp,
         send_position: Option<Position>,
     ) {
         shared.clock.observe(host.now, committed_at);
+        let logged_at = holder.map_or(committed_at, |holder| holder.timestamp);
+        let sequencer = holder.and_then(Holder::get_sequencer);
         for (key, row) in work.rows.iter().filter(|(_, row)| row.is_changed()) {
             let is_new = row.base == RowBase::New;
             let before = if is_new { Row::default() } else { host.timelines.read_row(self.timeline, key) };
@@ -69,7 +72,7 @@ impl Leader {
             if key[0] >= KeySpace::Object as u8 {
                 let added_columns = row.iter_additions().map(|(column, _)| column.clone()).collect();
                 let difference = Difference::new(before, &after, added_columns);
-                let change = Change { key: key.clone(), difference, logged_at, committed_at };
+                let change = Change { key: key.clone(), difference, logged_at, committed_at, sequencer };
                 self.record_change(shared, host, change);
             } else if key.is_in(KeySpace::Purge) {
                 self.schedule_purge(shared, host);

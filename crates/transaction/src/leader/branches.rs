@@ -170,6 +170,7 @@ impl Leader {
             host.timelines.write_row(self.timeline, get_branch_key(attempt), Row::default());
             self.release_prepared(shared, host, attempt, timestamp, |work| Amendment::apply(&amendment?, work));
         }
+        self.wake_overtaken_reads(shared, host);
     }
 
     /// Asks the sequencer for the decision of a branch, and also the witness if the sequencer does not answer.

@@ -1,18 +1,12 @@
 //! Serves rows to executors: the latest, the latest under a reservation, or those of a snapshot.
-//!
-//! # Snapshots
-//! A query must see every transaction that was acknowledged before it began, although clocks differ. Such a transaction
-//! was in this timeline's log when the query first reached this node, or else when this leader was elected. If one that
-//! was logged by then has committed above the query's timestamp, the query restarts with a later timestamp. It keeps
-//! the times of its first contacts, so the set of such transactions is finite.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use vatline_commit::AttemptId;
-use vatline_model::{Key, NodeId, Row, Scan, Timestamp};
+use vatline_model::{Key, NodeId, Row, Scan};
 
 use super::{
-    Gated, Leader, LockRequest,
+    Leader, LockRequest,
     history::Change,
     locks::{Holder, Owner, Waiter},
 };
@@ -20,6 +14,7 @@ use crate::{
     Host,
     cells::{Work, overlay_scan},
     shared::Shared,
+    snapshot::Validity,
     timers::LeaderTimer,
     wire::{Body, Fetch, FetchMode, FetchResult, Priority, Reply, Request, Routed},
 };
@@ -27,11 +22,9 @@ use crate::{
 /// A reply takes no further row or scan beyond this size.
 const TARGET_REPLY_BYTES: usize = 2 << 20;
 pub(crate) const MAX_SCAN_BYTES: usize = 20 << 20;
-/// For how long one fetch of a long query extends the retention of history.
-const LONG_QUERY_LEASE: Duration = Duration::from_secs(10);
 
 /// For each changed key, its changes to undo in order.
-type Undo<'a> = BTreeMap<&'a Key, Vec<&'a Change>>;
+pub(super) type Undo<'a> = BTreeMap<&'a Key, Vec<&'a Change>>;
 
 /// Orders the requests of one reservation, which can take different routes. A fetch that followed its release would lock
 /// its rows until `reservation_timeout`, and a release that followed the next fetch would leave that without an answer.
@@ -64,13 +57,9 @@ impl Leader {
                 self.resume_fetch(shared, host, origin, fetch);
                 self.wake_waiters(shared, host, waiters);
             }
-            FetchMode::Snapshot { timestamp, first_contact, is_long } => {
-                if is_long {
-                    shared.long_query_deadline = host.now.monotonic + LONG_QUERY_LEASE;
-                }
-                if first_contact.is_none_or(|(node, _)| node != shared.node) {
-                    let first_contact = Some((shared.node, shared.clock.tick(host.now)));
-                    Arc::make_mut(&mut fetch).mode = FetchMode::Snapshot { timestamp, first_contact, is_long };
+            FetchMode::Snapshot(_) => {
+                if let FetchMode::Snapshot(request) = &mut Arc::make_mut(&mut fetch).mode {
+                    self.admit_snapshot_read(shared, host, request);
                 }
                 self.resume_fetch(shared, host, origin, fetch);
             }
@@ -143,7 +132,7 @@ impl Leader {
         while let Some(Waiter { origin, request }) = waiters.pop_front() {
             if let Request::Fetch(fetch) = request {
                 waiters.extend(self.exclude_hot_rows(host, &fetch));
-                self.serve_fetch(shared, host, origin, &fetch);
+                self.serve_fetch(shared, host, origin, fetch);
             } else {
                 shared.loopback.push_back(Body::Request(Routed {
                     timeline: self.timeline,
@@ -170,20 +159,12 @@ impl Leader {
         holder.waiters
     }
 
-    fn serve_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, fetch: &Arc<Fetch>) {
+    fn serve_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
         let blocker = match fetch.mode {
-            FetchMode::Snapshot { timestamp, first_contact: Some(first_contact), .. } => {
-                let horizon = first_contact.1.max(self.election_clock);
-                let blocker = self.locks.find_prepared_writer(
-                    &fetch.keys,
-                    fetch.scans.iter().map(|scan| &scan.range),
-                    timestamp.max(horizon),
-                );
-                if blocker.is_none() {
-                    return self.reply_snapshot(shared, host, origin, fetch, timestamp, first_contact);
-                }
-                blocker
-            }
+            FetchMode::Snapshot(_) => match self.serve_snapshot_read(shared, host, origin, &mut fetch) {
+                Ok(()) => return,
+                Err(blocker) => Some(blocker),
+            },
             FetchMode::Reserve { priority, ref footprint, .. } => {
                 // If the reservation has expired or was released, its executor repeats the fetch or needs it no more.
                 let Some(holder) = self.locks.get_holder(Owner::Reserved(priority)) else { return };
@@ -198,13 +179,13 @@ impl Leader {
                 }
                 conflicts.first().map(|conflict| conflict.owner)
             }
-            _ => None,
+            FetchMode::Latest => None,
         };
-        let Some(blocker) = blocker else { return self.reply_latest(shared, host, origin, fetch) };
+        let Some(blocker) = blocker else { return self.reply_latest(shared, host, origin, &fetch) };
         if let Some(acceptors) = self.find_lost_acceptors(shared, host.now, blocker) {
-            return shared.reply(origin, self.create_reply(fetch, FetchResult::InDoubt { acceptors }));
+            return shared.reply(origin, self.create_reply(&fetch, FetchResult::InDoubt { acceptors }));
         }
-        let waiter = Waiter { origin, request: Request::Fetch(fetch.clone()) };
+        let waiter = Waiter { origin, request: Request::Fetch(fetch) };
         self.locks.get_holder(blocker).expect("a blocker holds locks").waiters.push(waiter);
     }
 
@@ -213,45 +194,12 @@ impl Leader {
         shared.reply(origin, self.create_reply(fetch, result));
     }
 
-    fn reply_snapshot(
-        &mut self,
-        shared: &mut Shared,
-        host: &mut Host,
-        origin: NodeId,
-        fetch: &Fetch,
-        timestamp: Timestamp,
-        first_contact: (NodeId, Timestamp),
-    ) {
-        let Some(undo) = self.collect_undo(fetch, timestamp, first_contact.1.max(self.election_clock)) else {
-            return shared.reply(origin, self.create_reply(fetch, FetchResult::Restart { first_contact }));
-        };
-        let reply = self.create_reply(fetch, self.read_rows(host, fetch, &undo, Some(first_contact)));
-        // A committed entry with such a clock proves that this node led after the query began, and keeps every later
-        // leader from committing at or below `timestamp`.
-        self.after_clock_commit(shared, host, timestamp.max(first_contact.1), Gated::Reply(origin, reply));
-    }
-
-    /// Returns `None` if the query must restart.
-    fn collect_undo(&self, fetch: &Fetch, timestamp: Timestamp, uncertain_until: Timestamp) -> Option<Undo<'_>> {
-        let is_requested = |key: &Key| {
-            fetch.keys.binary_search(key).is_ok() || fetch.scans.iter().any(|scan| scan.range.contains(key))
-        };
-        let mut undo = Undo::new();
-        for change in self.history.iter_changes_after(timestamp)?.filter(|change| is_requested(&change.key)) {
-            if change.logged_at <= uncertain_until {
-                return None;
-            }
-            undo.entry(&change.key).or_default().push(change);
-        }
-        Some(undo)
-    }
-
-    fn read_rows(
+    pub(super) fn read_rows(
         &self,
         host: &mut Host,
         fetch: &Fetch,
         undo: &Undo,
-        first_contact: Option<(NodeId, Timestamp)>,
+        validity: Option<Box<Validity>>,
     ) -> FetchResult {
         let view = |key: &Key, row: Row| undo.get(key).into_iter().flatten().fold(row, |row, change| change.undo(&row));
         let (mut rows, mut scans, mut hot_rows, mut byte_count) = (Vec::new(), Vec::new(), Vec::new(), 0);
@@ -280,10 +228,10 @@ impl Leader {
             hot_rows.extend(self.contention.describe_hot_row(host.now, key, &row));
             rows.push(row);
         }
-        FetchResult::Rows { rows, scans, hot_rows, first_contact }
+        FetchResult::Rows { rows, scans, hot_rows, validity }
     }
 
-    fn create_reply(&self, fetch: &Fetch, result: FetchResult) -> Reply {
+    pub(super) fn create_reply(&self, fetch: &Fetch, result: FetchResult) -> Reply {
         Reply::Fetched { task: fetch.task, round: fetch.round, timeline: self.timeline, result }
     }
 }

@@ -16,7 +16,7 @@ use vatline_commit::{
     AttemptId, PreparedVote,
     stream::{Stream, StreamId},
 };
-use vatline_model::{Key, KeyRange, KeySpace, NodeId, Timestamp};
+use vatline_model::{Key, KeyRange, KeySpace, NodeId, Scan, TimelineId, Timestamp};
 
 use crate::{
     cells::{RowWork, Work},
@@ -59,6 +59,14 @@ pub(super) struct Holder {
 impl Holder {
     pub fn new(work: Arc<Work>, timestamp: Timestamp, time: Duration) -> Self {
         Self { work, timestamp, time, waiters: Vec::new(), stream: None }
+    }
+
+    pub fn is_branch(&self) -> bool {
+        self.stream.as_ref().is_some_and(|lock| lock.priority.is_some())
+    }
+
+    pub fn get_sequencer(&self) -> Option<TimelineId> {
+        self.stream.as_ref().map(|lock| lock.stream.sequencer)
     }
 
     pub fn get_written_ranges(&self) -> &[KeyRange] {
@@ -129,6 +137,10 @@ impl Locks {
         self.holders.get_mut(&owner)
     }
 
+    pub fn get_prepared(&self, id: AttemptId) -> Option<&Holder> {
+        self.holders.get(&Owner::Prepared(id))
+    }
+
     pub fn get_work(&self, owner: Owner) -> Option<&Work> {
         self.holders.get(&owner).map(|holder| &*holder.work)
     }
@@ -147,7 +159,7 @@ impl Locks {
 
     pub fn insert(&mut self, owner: Owner, holder: Holder) {
         let stream = holder.stream.as_ref().map(|lock| lock.stream.id);
-        let is_branch = holder.stream.as_ref().is_some_and(|lock| lock.priority.is_some());
+        let is_branch = holder.is_branch();
         for (row_index, (key, _)) in holder.work.rows.iter().enumerate() {
             self.rows.entry(key.clone()).or_default().push(RowLock {
                 owner,
@@ -208,30 +220,30 @@ impl Locks {
         self.iter_keys(range).flat_map(|key| &self.rows[key])
     }
 
-    /// Returns a prepared holder that could change any of `keys` or `ranges` at or below `timestamp`.
-    pub fn find_prepared_writer<'a>(
-        &self,
-        keys: &[Key],
-        ranges: impl Iterator<Item = &'a KeyRange> + Clone,
-        timestamp: Timestamp,
-    ) -> Option<Owner> {
-        let is_early =
-            |owner: &Owner| matches!(owner, Owner::Prepared(_)) && self.holders[owner].timestamp <= timestamp;
+    /// Iterates over the prepared holders that could change any of `keys` or the range of any of `scans`, with repetitions.
+    pub fn iter_prepared_writers<'a>(
+        &'a self,
+        keys: &'a [Key],
+        scans: &'a [Scan],
+    ) -> impl Iterator<Item = (AttemptId, &'a Holder)> {
         // The latest is usually decided last, so that a waiter is woken once.
         let row_locks = keys.iter().filter_map(|key| self.rows.get(key)).flat_map(|locks| locks.iter().rev());
-        let locks = row_locks.chain(ranges.clone().flat_map(|range| self.iter_range(range)));
+        let locks = row_locks.chain(scans.iter().flat_map(|scan| self.iter_range(&scan.range)));
         // An amendment can turn any exclusive lock of a branch into a write.
         let writers =
             locks.filter(|lock| lock.get_row().is_changed() || (lock.is_branch && lock.get_row().is_written()));
-        let is_read = |written: &KeyRange| {
-            keys.iter().any(|key| written.contains(key)) || ranges.clone().any(|range| overlaps(range, written))
+        let is_read = move |written: &KeyRange| {
+            keys.iter().any(|key| written.contains(key)) || scans.iter().any(|scan| overlaps(&scan.range, written))
         };
         let range_writers = self
             .range_holders
             .iter()
             .map(|&(owner, _)| owner)
-            .filter(|owner| self.holders[owner].get_written_ranges().iter().any(is_read));
-        writers.map(|lock| lock.owner).chain(range_writers).find(is_early)
+            .filter(move |owner| self.holders[owner].get_written_ranges().iter().any(is_read));
+        writers.map(|lock| lock.owner).chain(range_writers).filter_map(|owner| match owner {
+            Owner::Prepared(id) => Some((id, &self.holders[&owner])),
+            Owner::Reserved(_) => None,
+        })
     }
 
     /// Returns one conflict for each row or range that `request` cannot lock.

@@ -2,7 +2,8 @@
 //! the locks, the acceptor and the channels from rows.
 //!
 //! # Invariants
-//! - Only a fetch reply without a snapshot reveals uncommitted rows. Every other answer waits in `gated`.
+//! - Only a fetch reply without a snapshot reveals uncommitted rows. Every other answer waits in `gated` or
+//!   `snapshot_reads`.
 //! - Work is checked against the locks and applied in one step.
 
 mod apply;
@@ -20,6 +21,7 @@ mod participant;
 mod prefetch;
 mod purge;
 mod ranges;
+mod snapshot_reads;
 mod validate;
 
 use std::{
@@ -32,6 +34,7 @@ pub(crate) use dead_letters::StoredDeadLetter;
 pub(crate) use fetch::MAX_SCAN_BYTES;
 pub(crate) use locks::LockRequest;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 pub(crate) use validate::{Freshness, Obstacle};
 use vatline_commit::{
     AttemptId, Gate, Site,
@@ -64,7 +67,7 @@ pub(crate) enum Gated {
     Send { timeline: TimelineId, request: Request, is_deferrable: bool },
 }
 
-/// The latest call of `request_commit`.
+/// The latest call of `request_commit` for one batch.
 #[derive(Clone, Copy, Debug)]
 struct CommitRequest {
     batch: BatchNumber,
@@ -86,7 +89,11 @@ pub(crate) struct Leader {
     history: History,
     pub contention: Contention,
     gated: VecDeque<(BatchNumber, Gated)>,
-    latest_request: Option<CommitRequest>,
+    snapshot_reads: snapshot_reads::SnapshotReads,
+    /// For each batch that is not committed, in order.
+    commit_requests: SmallVec<[CommitRequest; 2]>,
+    /// The clock of the committed log. No uncommitted work was logged below it.
+    committed_clock: Timestamp,
     committed_batch: Option<BatchNumber>,
     pacing: pacing::Pacing,
     /// By destination, those with undelivered messages.
@@ -127,7 +134,9 @@ impl Leader {
             history: History::new(clock),
             contention: Contention::default(),
             gated: VecDeque::new(),
-            latest_request: None,
+            snapshot_reads: Default::default(),
+            commit_requests: SmallVec::new(),
+            committed_clock: clock,
             committed_batch: None,
             pacing: Default::default(),
             channels: BTreeMap::new(),
@@ -173,11 +182,14 @@ impl Leader {
     pub fn is_busy(&self) -> bool {
         // A deferred message only lets an acceptor forget, and the acceptor inquires if it is lost.
         let is_awaited = |(_, gated): &(_, Gated)| !matches!(gated, Gated::Send { is_deferrable: true, .. });
-        !self.locks.is_empty() || self.gated.iter().any(is_awaited)
+        !self.locks.is_empty() || self.snapshot_reads.has_pending_reply() || self.gated.iter().any(is_awaited)
     }
 
     pub fn handle_commit(&mut self, shared: &mut Shared, host: &mut Host, batch: BatchNumber) {
         self.committed_batch = Some(batch);
+        let committed_count = self.commit_requests.partition_point(|request| request.batch <= batch);
+        self.commit_requests.drain(..committed_count).for_each(|request| self.committed_clock = request.clock);
+        self.release_snapshot_replies(shared);
         self.release_held_batch(shared, host);
         while let Some((_, gated)) = self.gated.pop_front_if(|(required, _)| *required <= batch) {
             gated.release(shared, host);
@@ -207,9 +219,13 @@ impl Leader {
     pub fn request_commit(&mut self, shared: &mut Shared, host: &mut Host, urgency: Urgency) -> BatchNumber {
         let clock = shared.clock.tick(host.now);
         let batch = host.timelines.request_commit(self.timeline, clock, urgency);
-        self.latest_request = Some(CommitRequest { batch, clock });
+        match self.commit_requests.last_mut().filter(|request| request.batch == batch) {
+            Some(request) => request.clock = clock,
+            None => self.commit_requests.push(CommitRequest { batch, clock }),
+        }
         if urgency == Urgency::Immediate {
             (self.pacing.immediate_batch, self.pacing.immediate_at) = (Some(batch), host.now.monotonic);
+            self.request_fence(shared, host);
         }
         batch
     }
@@ -242,15 +258,17 @@ impl Leader {
         self.after_paced_commit(shared, host, Gated::Respond(requester, body));
     }
 
-    /// Like [`Self::after_commit`], but any entry whose clock is above `clock` will do, also a committed one.
-    fn after_clock_commit(&mut self, shared: &mut Shared, host: &mut Host, clock: Timestamp, gated: Gated) {
-        match self.latest_request.filter(|request| request.clock > clock) {
-            Some(request) if Some(request.batch) <= self.committed_batch => gated.release(shared, host),
-            Some(request) if Some(request.batch) == self.pacing.immediate_batch => {
-                self.gated.push_back((request.batch, gated))
-            }
-            _ => self.after_paced_commit(shared, host, gated),
+    /// Returns the batch with the writes up to `clock`, and sees that it commits soon. `None` if it has committed.
+    fn expedite_writes(&mut self, host: &mut Host, clock: Timestamp) -> Option<BatchNumber> {
+        if clock < self.committed_clock {
+            return None;
         }
+        let request = self.commit_requests.iter().find(|request| request.clock > clock);
+        let batch = request.expect("a request for its commit follows each write").batch;
+        if !self.pacing.is_scheduled(batch) {
+            host.timelines.expedite_commit(self.timeline, batch);
+        }
+        Some(batch)
     }
 
     pub fn open_outcomes<'a>(&self, host: &'a mut Host) -> Outcomes<'a> {

@@ -29,6 +29,17 @@ pub(super) struct Pacing {
     held_batch: Option<BatchNumber>,
 }
 
+impl Pacing {
+    pub fn is_holding_batch(&self) -> bool {
+        self.held_batch > self.immediate_batch
+    }
+
+    /// Returns true if `batch` or a later one has been proposed for immediate commit, or soon will be.
+    pub fn is_scheduled(&self, batch: BatchNumber) -> bool {
+        Some(batch) <= self.immediate_batch.max(self.held_batch)
+    }
+}
+
 impl Leader {
     /// Like a request with [`Urgency::Immediate`], which on a busy timeline waits for the entry in flight.
     pub fn request_paced_commit(&mut self, shared: &mut Shared, host: &mut Host) -> BatchNumber {
@@ -61,7 +72,7 @@ impl Leader {
     }
 
     pub(super) fn release_held_batch(&mut self, shared: &mut Shared, host: &mut Host) {
-        if self.pacing.held_batch > self.pacing.immediate_batch
+        if self.pacing.is_holding_batch()
             && let Some(delay) = self.get_remaining_interval(shared, host)
         {
             return self.schedule(shared, host, delay, LeaderTimer::ReleaseBatch);
@@ -75,5 +86,6 @@ impl Leader {
         {
             self.request_commit(shared, host, Urgency::Immediate);
         }
+        self.request_fence(shared, host);
     }
 }

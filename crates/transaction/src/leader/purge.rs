@@ -43,7 +43,7 @@ impl Leader {
                 self.record_change(
                     shared,
                     host,
-                    Change { key, difference, logged_at: timestamp, committed_at: timestamp },
+                    Change { key, difference, logged_at: timestamp, committed_at: timestamp, sequencer: None },
                 );
             }
             if next_cursor.is_none() {

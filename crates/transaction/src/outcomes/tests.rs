@@ -35,6 +35,10 @@ impl Timelines for MemoryTimeline {
         BatchNumber(0)
     }
 
+    fn request_confirmation(&mut self, _: TimelineId, _: Timestamp) {
+        unreachable!("no query runs on this store");
+    }
+
     fn get_leader_status(&self, _: TimelineId) -> LeaderStatus {
         LeaderStatus::NotHosted
     }

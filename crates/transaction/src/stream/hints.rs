@@ -40,6 +40,20 @@ impl HotHints {
         self.streams.get(&hint.sequencer)
     }
 
+    /// Iterates over the sequencer of each hot row of `timeline` whose key `is_requested`.
+    pub fn iter_sequencers(
+        &self,
+        now: Now,
+        timeline: TimelineId,
+        is_requested: impl Fn(&Key) -> bool,
+    ) -> impl Iterator<Item = TimelineId> {
+        let hints = self.rows.range(RowAddress { timeline, key: Key::default() }..);
+        hints
+            .take_while(move |(address, _)| address.timeline == timeline)
+            .filter(move |(address, hint)| now.monotonic < hint.expires_at && is_requested(&address.key))
+            .map(|(_, hint)| hint.sequencer)
+    }
+
     /// Returns the latest known stream of the sequencer of `stream`.
     pub fn get_latest_stream<'a>(&'a self, stream: &'a Arc<Stream>) -> &'a Arc<Stream> {
         self.streams.get(&stream.sequencer).filter(|known| is_preferred(known, stream)).unwrap_or(stream)

@@ -14,7 +14,7 @@ use super::source::SnapshotSource;
 use crate::{
     ReplicaId, Replicator,
     context::Context,
-    message::{NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotReply},
+    message::{Delivery, NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotReply},
     replica::Replica,
 };
 
@@ -113,7 +113,7 @@ impl Replicator {
         let header = Some(SnapshotHeader { leader_term: term, recipient: member, state });
         let session_id = context.rng.random();
         let session = Session {
-            route: replica.get_route(recipient),
+            route: replica.get_route(recipient, Delivery::Immediate),
             recipient,
             term,
             source,

@@ -3,7 +3,7 @@
 //! Additions to one counter are applied in the order of their decisions, which need not be that of their timestamps. A
 //! change is therefore undone by column: an addition is subtracted, and any other write is reverted.
 
-use vatline_model::{CellValue, Key, Row, Timestamp, decode_counter, encode_counter};
+use vatline_model::{CellValue, Key, Row, TimelineId, Timestamp, decode_counter, encode_counter};
 
 /// Rows up to this size are retained whole, which is faster than comparing their columns.
 const MAX_RETAINED_ROW_BYTES: usize = 1024;
@@ -14,6 +14,8 @@ pub(crate) struct Change {
     pub difference: Difference,
     pub logged_at: Timestamp,
     pub committed_at: Timestamp,
+    /// Present if a stream has committed the change.
+    pub sequencer: Option<TimelineId>,
 }
 
 #[derive(Debug)]
@@ -110,8 +112,13 @@ mod tests {
             let added_columns = [Key::from(&b"count"[..])].into();
             let difference = Difference::new(create_row(1, b"a"), &create_row(6, b"b"), added_columns);
             assert!(difference.get_byte_count() < 256);
-            let change =
-                Change { key: Key::default(), difference, logged_at: Timestamp(1), committed_at: Timestamp(1) };
+            let change = Change {
+                key: Key::default(),
+                difference,
+                logged_at: Timestamp(1),
+                committed_at: Timestamp(1),
+                sequencer: None,
+            };
             assert!(change.undo(&create_row(6, b"b")) == create_row(1, b"a"));
             assert!(change.undo(&create_row(106, b"b")) == create_row(101, b"a"));
         }

@@ -5,7 +5,7 @@ mod change;
 use std::{collections::VecDeque, time::Duration};
 
 use vatline_model::{
-    MemoryPressure, Timestamp,
+    Key, MemoryPressure, Timestamp,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_queue_ends},
 };
 
@@ -44,12 +44,18 @@ pub(super) struct History {
     entries: VecDeque<Entry>,
     /// The lowest timestamp that can be read.
     floor: Timestamp,
+    /// The `clock` of the last entry that was discarded.
+    discarded_clock: Option<Timestamp>,
     byte_count: usize,
 }
 
 impl History {
     pub fn new(floor: Timestamp) -> Self {
-        Self { entries: VecDeque::new(), floor, byte_count: 0 }
+        Self { entries: VecDeque::new(), floor, discarded_clock: None, byte_count: 0 }
+    }
+
+    pub fn get_floor(&self) -> Timestamp {
+        self.floor
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -69,7 +75,8 @@ impl History {
             if remaining_count >= PREFETCH_GROUP_SIZE {
                 prefetch_rows(&self.entries[PREFETCH_GROUP_SIZE]);
             }
-            let Entry { change, .. } = self.entries.pop_front().expect("count is at most the length");
+            let Entry { change, clock, .. } = self.entries.pop_front().expect("count is at most the length");
+            self.discarded_clock = Some(clock);
             self.floor = self.floor.max(change.committed_at);
             freed_bytes += get_entry_bytes(&change);
         }
@@ -77,11 +84,23 @@ impl History {
         freed_bytes
     }
 
-    /// Iterates over the changes that committed after `timestamp`, last applied first. `None` if some are discarded.
-    pub fn iter_changes_after(&self, timestamp: Timestamp) -> Option<impl Iterator<Item = &Change>> {
+    /// Iterates over the changes that committed after `timestamp`, last applied first. It must be at least the floor.
+    pub fn iter_changes_after(&self, timestamp: Timestamp) -> impl Iterator<Item = &Change> {
+        assert!(timestamp >= self.floor, "timestamp={timestamp:?} is below floor={:?}", self.floor);
         let candidates = self.entries.iter().rev().take_while(move |entry| entry.clock > timestamp);
-        let changes = candidates.map(|entry| &entry.change).filter(move |change| change.committed_at > timestamp);
-        (timestamp >= self.floor).then_some(changes)
+        candidates.map(|entry| &entry.change).filter(move |change| change.committed_at > timestamp)
+    }
+
+    /// Returns the clock of the last change that may have a requested key and can still be lost. The log has committed all
+    /// that were applied before `committed_clock`.
+    pub fn find_uncommitted_change(
+        &self,
+        committed_clock: Timestamp,
+        is_requested: impl Fn(&Key) -> bool,
+    ) -> Option<Timestamp> {
+        let mut candidates = self.entries.iter().rev().take_while(|entry| entry.clock >= committed_clock);
+        let entry = candidates.find(|entry| entry.change.sequencer.is_none() && is_requested(&entry.change.key));
+        entry.map(|entry| entry.clock).or(self.discarded_clock.filter(|&clock| clock >= committed_clock))
     }
 }
 

@@ -1,0 +1,137 @@
+//! Chooses the followers for whose replies a leader waits, and notices when one of them is late.
+//!
+//! Asking only as many followers as a majority needs saves two packets for each other follower. The fastest are chosen. A
+//! follower that has not been asked for [`crate::Config::follower_sample_interval`] is asked in addition, so at low load
+//! all are asked and the fastest reply wins, and at high load the extra packets are few and keep the estimates current.
+//!
+//! Nothing here affects safety. The state is per peer, because a node is slow for all of its replicas at once.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use vatline_model::{NodeId, TimelineId};
+
+use crate::{Config, ReplicaId, message::Delivery};
+
+/// A request is hedged, which repeats it to the other followers, at this many times the mean latency of its recipient.
+const HEDGE_FACTOR: u32 = 2;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1);
+/// A sample has the inverse of this weight in the mean.
+const SMOOTHING_DIVISOR: u32 = 8;
+
+/// Followers, each with the number of its request if it was chosen.
+pub(crate) type Choice = SmallVec<[(ReplicaId, Delivery); 4]>;
+
+struct Request {
+    timeline: TimelineId,
+    sent_at: Duration,
+    is_answered: bool,
+}
+
+#[derive(Default)]
+struct Follower {
+    mean_latency: Option<Duration>,
+    last_sent_at: Duration,
+    /// From the oldest unanswered one.
+    requests: VecDeque<Request>,
+    first_number: u16,
+    /// The index in `requests` of the first that is neither answered nor hedged.
+    hedge_index: usize,
+}
+
+impl Follower {
+    fn get_hedge_deadline(&self) -> Option<Duration> {
+        let request = self.requests.get(self.hedge_index)?;
+        Some(request.sent_at + MIN_HEDGE_DELAY.max(self.mean_latency? * HEDGE_FACTOR))
+    }
+
+    /// Returns the cost of a request at `now`. It is lower if the request shares its packets with another.
+    fn estimate_cost(&self, now: Duration) -> Duration {
+        let silence = self.requests.front().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
+        let latency = self.mean_latency.unwrap_or(Duration::MAX).max(silence);
+        if self.last_sent_at == now { latency / 2 } else { latency }
+    }
+
+    fn finish_request(&mut self, now: Duration, index: usize) {
+        let Some(request) = self.requests.get_mut(index).filter(|request| !request.is_answered) else { return };
+        request.is_answered = true;
+        let (sample, mean) = (now - request.sent_at, self.mean_latency.unwrap_or(now - request.sent_at));
+        self.mean_latency = Some((mean * (SMOOTHING_DIVISOR - 1) + sample) / SMOOTHING_DIVISOR);
+        self.skip_answered_requests();
+    }
+
+    fn skip_answered_requests(&mut self) {
+        while self.requests.get(self.hedge_index).is_some_and(|request| request.is_answered) {
+            self.hedge_index += 1;
+        }
+        while self.requests.pop_front_if(|request| request.is_answered).is_some() {
+            (self.first_number, self.hedge_index) = (self.first_number.wrapping_add(1), self.hedge_index - 1);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Followers(FxHashMap<NodeId, Follower>);
+
+impl Followers {
+    /// Registers a request of `timeline` with at least `required_count` of `candidates`.
+    pub fn choose_recipients(
+        &mut self,
+        config: &Config,
+        now: Duration,
+        timeline: TimelineId,
+        candidates: impl Iterator<Item = ReplicaId>,
+        required_count: usize,
+    ) -> Choice {
+        let mut ranked: SmallVec<[_; 4]> =
+            candidates.map(|id| (self.0.entry(id.node).or_default().estimate_cost(now), id)).collect();
+        ranked.sort_by_key(|(cost, _)| *cost);
+        let register_request = |(rank, (_, id)): (usize, (Duration, ReplicaId))| {
+            let follower = self.0.get_mut(&id.node).expect("each candidate was just inserted");
+            let is_sample_due =
+                follower.mean_latency.is_none() || now - follower.last_sent_at >= config.follower_sample_interval;
+            if rank >= required_count && !is_sample_due {
+                return (id, Delivery::Deferrable);
+            }
+            let number = follower.first_number.wrapping_add(follower.requests.len() as u16);
+            follower.requests.push_back(Request { timeline, sent_at: now, is_answered: false });
+            follower.last_sent_at = now;
+            (id, Delivery::Awaited { number })
+        };
+        ranked.into_iter().enumerate().map(register_request).collect()
+    }
+
+    pub fn record_reply(&mut self, now: Duration, node: NodeId, number: u16) {
+        if let Some(follower) = self.0.get_mut(&node) {
+            follower.finish_request(now, number.wrapping_sub(follower.first_number).into());
+        }
+    }
+
+    pub fn get_hedge_deadline(&self) -> Option<Duration> {
+        self.0.values().filter_map(Follower::get_hedge_deadline).min()
+    }
+
+    /// Returns the timeline and the recipient of each request that has become late.
+    pub fn take_late_requests(&mut self, now: Duration) -> Vec<(TimelineId, NodeId)> {
+        let mut late_requests = Vec::new();
+        for (&node, follower) in &mut self.0 {
+            while follower.get_hedge_deadline().is_some_and(|deadline| deadline <= now) {
+                late_requests.push((follower.requests[follower.hedge_index].timeline, node));
+                follower.hedge_index += 1;
+                follower.skip_answered_requests();
+            }
+        }
+        late_requests
+    }
+
+    /// Counts the requests that are older than `timeout` as answered now, and forgets followers that are idle for as long.
+    pub fn expire_requests(&mut self, now: Duration, timeout: Duration) {
+        self.0.retain(|_, follower| {
+            while follower.requests.front().is_some_and(|oldest| oldest.sent_at + timeout <= now) {
+                follower.finish_request(now, 0);
+            }
+            now < follower.last_sent_at + timeout
+        });
+    }
+}
