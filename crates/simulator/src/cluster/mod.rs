@@ -5,6 +5,7 @@ mod control;
 mod jobs;
 mod machine;
 mod network;
+mod packets;
 mod processor;
 
 use std::{
@@ -27,6 +28,7 @@ use vatline_value::ClusterKey;
 pub use control::Crash;
 pub use machine::{DataDirectory, Machine, WALL_CLOCK_ORIGIN};
 pub use network::{Network, Noise};
+pub use packets::{Host, PacketNetwork};
 pub use processor::{Processor, Usage};
 
 use self::machine::{Input, Process};
@@ -82,6 +84,7 @@ enum Event {
     Frame(Frame),
     Response(Response),
     Restart(NodeId),
+    Packet((Host, Host), Box<packets::PacketEvent>),
     /// An event of the process that was start number `start_count` of `node`.
     Process {
         node: NodeId,
@@ -99,6 +102,9 @@ enum ProcessEvent {
 
 pub struct Cluster {
     pub network: Network,
+    /// While it is `None`, frames are lost, repeated and reordered whole, which is the harder test of safety and runs faster.
+    /// Set it to study latency under packet loss and delay; see `journal/transport.md`.
+    pub packets: Option<PacketNetwork>,
     pub key: ClusterKey,
     /// While it is `Some`, every frame that is sent is also added here.
     pub captured_frames: Option<Vec<Frame>>,
@@ -132,6 +138,7 @@ impl Cluster {
             network: Network::new(options.network_latency),
             key: ClusterKey::new(rng.random()),
             captured_frames: None,
+            packets: None,
             are_requests_pipelined: false,
             create_engine,
             initial_members: (1..=options.node_count).map(NodeId).map(get_member).collect(),
@@ -189,8 +196,13 @@ impl Cluster {
         if self.get_machine(node).is_unreachable_by_clients {
             return true;
         }
-        let latency = self.network.draw_latency(&mut self.rng);
-        self.schedule(node, latency, ProcessEvent::Input(Input::Request { is_operator, request: Box::new(request) }));
+        let route = (Host::from_request_id(request.request_id), Host::Node(node));
+        let event = ProcessEvent::Input(Input::Request { is_operator, request: Box::new(request) });
+        let event = Event::Process { node, start_count: self.get_machine(node).start_count, event };
+        match self.packets {
+            Some(_) => self.events.push(self.time, event.into_packet(route, CLIENT_FRAME_BYTES, true)),
+            None => self.events.push(self.time + self.network.draw_latency(&mut self.rng), event),
+        }
         self.get_machine(node).is_running()
     }
 
@@ -215,6 +227,7 @@ impl Cluster {
                 return Some(response);
             }
             Event::Frame(frame) => self.deliver_frame(frame),
+            Event::Packet(route, event) => self.handle_packet_event(route, *event),
             Event::Restart(node) => self.start_node(node),
             Event::Process { node, start_count, event } => {
                 let machine = self.get_machine(node);
@@ -327,18 +340,27 @@ impl Cluster {
                 Effect::SendFrame { peer, frame } => {
                     let departure = get_departure(frame.len());
                     let frame = Frame { sender: node, receiver: peer, bytes: Bytes::copy_from_slice(frame) };
+                    self.captured_frames.iter_mut().for_each(|frames| frames.push(frame.clone()));
+                    if self.packets.is_some() && !self.network.is_blocked(node, peer) {
+                        let (route, byte_count) = ((Host::Node(node), Host::Node(peer)), frame.bytes.len());
+                        return self.events.push(departure, Event::Frame(frame).into_packet(route, byte_count, true));
+                    }
                     for arrival in
                         self.network.draw_arrivals(&mut self.rng, departure, node, peer).into_iter().flatten()
                     {
                         self.last_arrival = self.last_arrival.max(arrival);
                         self.events.push(arrival, Event::Frame(frame.clone()));
                     }
-                    self.captured_frames.iter_mut().for_each(|frames| frames.push(frame.clone()));
                 }
                 Effect::Respond { response, .. } => {
                     response_count += 1;
                     if response_count <= CLIENT_CONNECTION_COUNT {
                         response_departure = get_departure(CLIENT_FRAME_BYTES);
+                    }
+                    if self.packets.is_some() {
+                        let route = (Host::Node(node), Host::from_request_id(response.request_id));
+                        let event = Event::Response(response).into_packet(route, CLIENT_FRAME_BYTES, true);
+                        return self.events.push(response_departure, event);
                     }
                     let arrival = response_departure + self.network.draw_latency(&mut self.rng);
                     self.events.push(arrival, Event::Response(response));

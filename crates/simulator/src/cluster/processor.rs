@@ -11,6 +11,8 @@ use crate::draw_duration;
 
 /// For each frame, request or response, at its sender and again at its receiver.
 const FRAME_TIME: Duration = Duration::from_micros(240);
+/// For a packet without a new frame, at each end.
+const TRANSPORT_PACKET_TIME: Duration = Duration::from_micros(110);
 /// Stands for everything that grows with the content: encoding, encryption and execution.
 const BYTE_TIME: Duration = Duration::from_nanos(60);
 const SYNC_TIME: Duration = Duration::from_micros(60);
@@ -62,6 +64,11 @@ impl Processor {
     pub(super) fn send_frame(&mut self, now: Duration, byte_count: usize) -> Duration {
         self.usage.sent_count += 1;
         self.add_work(now, FRAME_TIME + BYTE_TIME * byte_count as u32)
+    }
+
+    /// Returns the time at which the packet has been sent or received.
+    pub(super) fn handle_transport_packet(&mut self, now: Duration) -> Duration {
+        self.add_work(now, TRANSPORT_PACKET_TIME)
     }
 
     pub(super) fn sync_log(&mut self, now: Duration) {

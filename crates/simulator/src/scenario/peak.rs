@@ -1,7 +1,7 @@
 //! Peak traffic on one hot cell, on many small machines, with one fault.
 //!
-//! It is the cross-timeline part of `vatline bench furlong`. Its one-timeline writes are left out except in the hot
-//! timeline, because they spread over all nodes and would only make the run slower.
+//! It is the cross-timeline part of `vatline bench furlong`. By default its one-timeline writes are left out except in
+//! the hot timeline, because they spread over all nodes and would only make the run slower.
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
@@ -13,7 +13,7 @@ use crate::{
     Simulation,
     checker::Violation,
     clients::TaskId,
-    cluster::{ClusterOptions, Processor, Usage},
+    cluster::{ClusterOptions, Host, Processor, Usage},
     workload::{Field, ObjectAddress, Step},
 };
 
@@ -22,7 +22,7 @@ const INTERVAL: Duration = Duration::from_millis(250);
 /// The requests of this first period are not in the summary.
 const WARMUP_TIME: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct PeakOptions {
     /// Run the peak scenario with this many nodes instead.
     #[arg(long = "peak", value_name = "NODE_COUNT", required = false)]
@@ -47,6 +47,15 @@ pub struct PeakOptions {
     /// Each node applies the start and the end of a partition up to this much later.
     #[arg(long, default_value_t = 0)]
     pub spread_seconds: u32,
+    /// One-timeline writes per second in the other timelines.
+    #[arg(long, default_value_t = 0)]
+    pub single_rate: u32,
+    /// Simulate packets instead of whole frames, and lose this percentage of them.
+    #[arg(long)]
+    pub packet_loss_percent: Option<f64>,
+    /// Simulate packets instead of whole frames, and delay those of the last node.
+    #[arg(long)]
+    pub slow_node_delay_ms: Option<u64>,
 }
 
 impl PeakOptions {
@@ -59,6 +68,7 @@ pub enum RequestKind {
     ColdPurchase,
     Query,
     HotTimelineTurn,
+    Single,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -91,6 +101,12 @@ pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Vi
     let start = simulation.time();
     for node in simulation.cluster.list_nodes() {
         simulation.cluster.get_machine(node).processor = Some(Processor::new(simulation.rng.random(), start));
+    }
+    if let Some(percent) = options.packet_loss_percent {
+        simulation.cluster.packets.get_or_insert_default().loss_probability = percent.clamp(0.0, 100.0) / 100.0;
+    }
+    if let Some(delay) = options.slow_node_delay_ms.map(Duration::from_millis) {
+        simulation.cluster.packets.get_or_insert_default().delays.insert(Host::Node(NodeId(options.node_count)), delay);
     }
 
     let (mut tasks, mut busiest_nodes, mut injector) = (Vec::new(), Vec::new(), None);
@@ -152,11 +168,15 @@ fn submit_traffic(
             tasks.push((RequestKind::Query, clients.submit_query(cluster, time, root, &query)));
         }
     }
-    for _ in 0..count_requests(options.extra_rate) {
-        let object = ObjectAddress { index: rng.random_range(1..=u8::MAX), ..HOT_CELL.object };
+    for index in 0..count_requests(options.extra_rate) + count_requests(options.single_rate) {
+        let (kind, timeline) = match index < count_requests(options.extra_rate) {
+            true => (RequestKind::HotTimelineTurn, HOT_CELL.object.timeline),
+            false => (RequestKind::Single, *timelines.choose(rng).expect("a vat exists")),
+        };
+        let object = ObjectAddress { timeline, index: rng.random_range(1..=u8::MAX) };
         let turn = generator.create_program(vec![Step::Append(Field { object, index: 0 })]);
         let time = cluster.time() + rng.random_range(Duration::ZERO..INTERVAL);
-        tasks.push((RequestKind::HotTimelineTurn, clients.submit_call(cluster, time, object.timeline, &turn)));
+        tasks.push((kind, clients.submit_call(cluster, time, object.timeline, &turn)));
     }
 }
 
@@ -199,8 +219,9 @@ impl fmt::Display for PeakRun {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "offset; p50/p99 ms and failures of hot purchases, cold purchases, queries and other turns of the hot \
-             timeline; node:utilization:frames in/out per second of the busiest nodes. hot_leader={}",
+            "offset; p50/p99 ms and failures of hot purchases, cold purchases, queries, other turns of the hot \
+             timeline and other one-timeline writes; node:utilization:frames in/out per second of the busiest nodes. \
+             hot_leader={}",
             self.hot_leader
         )?;
         let scale_to_second = |count: u64| count * 1000 / INTERVAL.as_millis() as u64;
@@ -220,6 +241,13 @@ impl fmt::Display for PeakRun {
         }
         write!(formatter, "{:>6}", "all")?;
         self.write_latencies(formatter, WARMUP_TIME..Duration::MAX)?;
+        if let Some(packets) = &self.simulation.cluster.packets {
+            write!(
+                formatter,
+                " data_packets={} transport_packets={}",
+                packets.data_packet_count, packets.transport_packet_count
+            )?;
+        }
         writeln!(formatter)
     }
 }

@@ -23,6 +23,7 @@ fn check_recovery(node_count: u32, fault: PeakFault, recovery_seconds: u32) -> T
         fault: Some(fault),
         fault_seconds: None,
         spread_seconds: 0,
+        ..PeakOptions::default()
     };
     let mut run = run_peak_scenario(0, &options)?;
     println!("{run}");
@@ -55,6 +56,7 @@ fn hot_purchases_return_to_their_latency_after_a_partition_that_spreads() -> Tes
         fault: Some(PeakFault::PartitionHotLeader),
         fault_seconds: Some(6),
         spread_seconds: 4,
+        ..PeakOptions::default()
     };
     let mut run = run_peak_scenario(0, &options)?;
     println!("{run}");
@@ -70,4 +72,29 @@ fn hot_purchases_return_to_their_latency_after_a_partition_that_spreads() -> Tes
 #[test]
 fn hot_purchases_return_to_their_latency_while_the_hot_leader_is_paused() -> TestResult {
     check_recovery(60, PeakFault::PauseHotLeader, 3)
+}
+
+#[test]
+fn one_percent_of_lost_packets_at_most_doubles_the_p99() -> TestResult {
+    let mut latencies = Vec::new();
+    for (loss_percent, max_transport_percent) in [(0.0, 20), (1.0, 25)] {
+        let (packet_loss_percent, defaults) = (Some(loss_percent), PeakOptions::default());
+        let options = PeakOptions {
+            node_count: 24,
+            hot_rate: 50,
+            cold_rate: 110,
+            single_rate: 1840,
+            seconds: 4,
+            packet_loss_percent,
+            ..defaults
+        };
+        let mut run = run_peak_scenario(0, &options)?;
+        latencies.push(run.get_latency(99, |sample| sample.kind != RequestKind::Single));
+        let packets = run.simulation.cluster.packets.as_ref().unwrap();
+        let transport_percent = 100 * packets.transport_packet_count / packets.data_packet_count;
+        assert!(transport_percent <= max_transport_percent, "transport_percent={transport_percent}");
+        run.simulation.verify()?;
+    }
+    assert!(latencies[1] <= 2 * latencies[0], "latencies={latencies:?}");
+    Ok(())
 }
