@@ -32,6 +32,10 @@ const MAX_PROBE_COUNT: u32 = 2;
 /// A larger write is cheaper on the stream, where the kernel divides it.
 const MAX_DATAGRAMS_PER_WRITE: usize = 8;
 pub const MAX_RETAINED_BYTES: usize = 64 << 10;
+/// A side that sends more per window uses the stream. That costs less processor time, and on a busy connection TCP finds a
+/// loss from the next segment and sends few bare acknowledgements.
+const MAX_DATAGRAM_BYTES_PER_WINDOW: u64 = 64 << 10;
+const RATE_WINDOW: Duration = Duration::from_millis(100);
 /// While datagrams do not arrive, the interval between probes doubles within these bounds.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -93,6 +97,9 @@ pub struct Channel {
     acknowledged_end: u64,
     /// The end of this side's last request.
     request_end: u64,
+    /// The time and `sent_end` at the start of the current rate window.
+    window_start: (Duration, u64),
+    is_busy: bool,
 
     received: Reassembly,
     /// The highest `received_end` that this side has sent.
@@ -181,7 +188,8 @@ impl Channel {
     /// Sends `data`, which can be empty, and whatever else is due. Unless `is_awaited`, the loss of `data` is repaired only
     /// when later data is sent.
     pub fn transmit(&mut self, now: Duration, data: &[u8], is_awaited: bool, paths: &mut impl Paths) {
-        let remaining = self.send_datagrams(now, data, is_awaited, paths);
+        self.update_rate(now);
+        let remaining = if self.is_busy { data } else { self.send_datagrams(now, data, is_awaited, paths) };
         if mem::take(&mut self.owes_stream_reply) || !remaining.is_empty() {
             self.send_on_stream(now, SegmentKind::Plain, remaining, paths);
         }
@@ -317,6 +325,15 @@ impl Channel {
             received_end: self.received.end,
             timestamp_us: get_timestamp_us(now),
             echo_us: self.round_trip.take_echo_us(now),
+        }
+    }
+
+    fn update_rate(&mut self, now: Duration) {
+        let (start_time, start_offset) = self.window_start;
+        if now >= start_time + RATE_WINDOW {
+            let window_count = (now - start_time).div_duration_f64(RATE_WINDOW) as u64;
+            self.is_busy = self.sent_end - start_offset > window_count * MAX_DATAGRAM_BYTES_PER_WINDOW;
+            self.window_start = (now, self.sent_end);
         }
     }
 

@@ -3,7 +3,7 @@
 //! A [`Link`] starts on a TLS connection, which authenticates both sides and whose end is the link's end. It then opens
 //! a QUIC connection beside it. Small writes travel as QUIC datagrams, which are repeated within a few round trips if
 //! they are lost and mostly need no acknowledgement of their own; see [`Channel`]. Large writes, and all writes while
-//! datagrams do not arrive or QUIC's congestion window is full, travel on TCP.
+//! the link is busy, datagrams do not arrive or QUIC's congestion window is full, travel on TCP.
 //!
 //! Only [`configure_tcp_socket`] makes system calls on a socket.
 //!

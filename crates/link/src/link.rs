@@ -184,7 +184,7 @@ impl Link {
         stream_output.append(&mut self.unsent_records);
         let mut paths = Outputs { now, quic: &mut self.quic, stream_output, send_packet, has_flushed: false };
         self.channel.transmit(now - self.created_at, data, is_awaited, &mut paths);
-        if !paths.has_flushed {
+        if !paths.has_flushed && (self.needs_flush || data.is_empty() || !self.channel.is_using_datagrams()) {
             paths.flush_packets(PacketKind::Control);
         }
         self.needs_flush = false;

@@ -230,6 +230,19 @@ fn uses_tcp_while_udp_is_blocked_and_returns_to_it_later() {
 }
 
 #[test]
+fn uses_tcp_only_while_it_is_busy() {
+    let mut pair = Pair::connect();
+    for _ in 0..1000 {
+        pair.send_bytes(DIALER, 1000, true);
+        pair.wait_for_delivery();
+    }
+    assert!(pair.stream_write_count >= 800, "stream_write_count={}", pair.stream_write_count);
+    pair.run_exchanges(2);
+    pair.stream_write_count = 0;
+    assert_eq!((pair.run_exchanges(10), pair.stream_write_count), (2 * LATENCY, 0));
+}
+
+#[test]
 fn adapts_to_a_path_that_drops_large_packets() {
     let mut pair = Pair::connect();
     pair.max_packet_bytes = 1200;

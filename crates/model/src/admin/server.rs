@@ -77,6 +77,12 @@ pub struct TransportReport {
     pub client_requests_total: u64,
     pub socket_reads_total: u64,
     pub socket_writes_total: u64,
+    #[serde(default)]
+    pub udp_data_packets_total: u64,
+    #[serde(default)]
+    pub udp_control_packets_total: u64,
+    #[serde(default)]
+    pub udp_repair_packets_total: u64,
     pub received_bytes_total: u64,
     pub sent_bytes_total: u64,
     pub connections_established_total: u64,

@@ -34,7 +34,7 @@ use mio::{
 };
 use slab::Slab;
 use socket2::{SockRef, TcpKeepalive};
-use vatline_link::Side;
+use vatline_link::{PacketKind, Side};
 use vatline_model::{ConnectionId, NodeId, admin::server::TransportReport, client::Request};
 
 use self::{
@@ -309,11 +309,16 @@ impl Transport {
             return;
         };
         connection.is_queued_for_write = false;
-        let result = connection.stream.write_socket(Instant::now(), |_kind, destination, packet| {
+        let result = connection.stream.write_socket(Instant::now(), |kind, destination, packet| {
             // The link treats a failure as a lost packet.
             if datagrams.socket.as_ref().is_some_and(|socket| socket.send_to(packet, destination).is_ok()) {
                 report.socket_writes_total += 1;
                 report.sent_bytes_total += packet.len() as u64;
+                match kind {
+                    PacketKind::Data => report.udp_data_packets_total += 1,
+                    PacketKind::Control => report.udp_control_packets_total += 1,
+                    PacketKind::Repair => report.udp_repair_packets_total += 1,
+                }
             }
         });
         match result {
