@@ -1,5 +1,7 @@
 # Peer connections
 
+[transport.md](transport.md) later added datagrams to these connections.
+
 ## Problem
 
 At 600 nodes every node exchanges frames with every other, since any transaction can touch any timeline. That is 180,000
