@@ -36,7 +36,7 @@ All with a budget of 1 GiB.
 | Writers of 4 MB in 300 or 1,000 vats | 1.8 to 1.9 GiB, although admission had stopped | Limits per timeline do not bound a node. Uncommitted entries had no total, a lagging follower asked for the entries of all timelines at once, and each timeline reserved its last run's size for its next entry. Bounding all three gave 841 MiB with 300 vats; they were not measured separately. |
 | The same data as HTTP arguments | 1,040 MiB | A body is copied three more times after it is admitted. The check now counts the copies. |
 | 4 queries over 1.2 GB in one vat | `overloaded` forever | An execution's limit was half of the budget, which it could not reach beside 140 MiB of buffers. It is 3/8. |
-| The same over 1,200 vats | Over 3 GiB | The limit was checked where replies arrive, but leaders had built all replies before the first was sent. Not solved. |
+| The same over 1,200 vats | Over 3 GiB | The limit was checked where replies arrive, but leaders had built all replies before the first was sent. A node now serves 1/64 of its budget at one instant, and further fetches get empty replies. |
 | 4 HTTP queries that return 14,400,000 numbers | 2,244 MiB | The result became a tree of values and then one of JSON. It is now serialized from its encoding. The results of calls, of at most 4 MiB, still use the trees. |
 | Idle after 5,000,000 entries | 265 MiB resident with 36 MiB live | Purges took only whole huge pages. Purging small ones gave 127 MiB. Threads now also give up their stacks of free blocks. |
 

@@ -144,3 +144,10 @@ fn a_result_of_millions_of_elements_is_not_expanded_in_memory() {
     let (status, text) = node.cluster.send_http(1, "POST", "/v1/query", body.to_string().as_bytes()).unwrap();
     assert_eq!((status, text.matches('0').count()), (200, 16 * 350_000));
 }
+
+#[test]
+fn a_query_over_many_vats_is_served_gradually() {
+    let node = LimitedNode::start();
+    run_concurrently(60, |index| drop(node.call(&node.root, "createItems", json!([index * 10, 10, MEGABYTE, true]))));
+    run_concurrently(4, |_| node.assert_limit_exceeded("/v1/query", "sumCounts", json!([]), "max_fetched_bytes"));
+}

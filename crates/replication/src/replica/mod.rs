@@ -202,10 +202,13 @@ impl Replica {
         }
         let is_for_raft = match &message {
             &ReplicaMessage::Append { term, commit_index, ref entries, .. } => {
-                // The leader retransmits what a backlogged follower drops.
+                // The leader retransmits what a backlogged follower drops. Small entries pass whatever the memory
+                // pressure, because they decide the transactions that hold memory.
+                let lacks_memory = entries.first().is_some_and(|entry| entry.data.len() as u64 > MAX_APPEND_BYTES)
+                    && context.config.memory.is_overdrawn();
                 if !self.has_rows {
                     self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });
-                } else if entries.is_empty() || !context.is_disk_overrun() {
+                } else if entries.is_empty() || !(lacks_memory || context.is_disk_overrun()) {
                     if !self.try_accept_append(context, sender, &message) {
                         self.step_message(context, sender, message);
                     }
