@@ -13,7 +13,7 @@ With 0.1.0, 8 clients that increment a number beside an unchanged field of 1 MB 
 | Read the resident size | Not built. It includes free pages, so it does not fall when work ends, and reading it is a system call. |
 | Count live bytes in the allocator | Chosen. Only calls that pass the per-thread stacks count, and a thread publishes every 64 KiB. The core reads one atomic, which tests replace. |
 
-Measurement alone is not enough. A follower cannot refuse entries because of pressure: two nodes could each wait for the
+Measurement alone is not enough. A follower cannot refuse all entries because of pressure: two nodes could each wait for the
 other to commit what holds their memory. So replication's limits became parts of the budget.
 
 ## Large fields
@@ -34,6 +34,7 @@ All with a budget of 1 GiB.
 | Input | Failure | Cause and change |
 |---|---|---|
 | Writers of 4 MB in 300 or 1,000 vats | 1.8 to 1.9 GiB, although admission had stopped | Limits per timeline do not bound a node. Uncommitted entries had no total, a lagging follower asked for the entries of all timelines at once, and each timeline reserved its last run's size for its next entry. Bounding all three gave 841 MiB with 300 vats; they were not measured separately. |
+| 1,000 such writers, on a disk so contended that many calls got `timeline_unavailable` | 1,091 MiB | Probably the entries of other leaders. A follower now drops those above 256 KiB at three quarters of the budget. The effect has not been measured. |
 | The same data as HTTP arguments | 1,040 MiB | A body is copied three more times after it is admitted. The check now counts the copies. |
 | 4 queries over 1.2 GB in one vat | `overloaded` forever | An execution's limit was half of the budget, which it could not reach beside 140 MiB of buffers. It is 3/8. |
 | The same over 1,200 vats | Over 3 GiB | The limit was checked where replies arrive, but leaders had built all replies before the first was sent. A node now serves 1/64 of its budget at one instant, and further fetches get empty replies. |
