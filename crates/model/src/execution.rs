@@ -189,6 +189,9 @@ pub trait Turn {
     /// Ends the latest savepoint.
     fn end_savepoint(&mut self, end: SavepointEnd);
 
+    /// Hints that the row of `object` is about to be read. The turn may then guess it from others of its class.
+    fn declare_object(&mut self, _object: &RowAddress, _class: crate::ClassId) {}
+
     /// Hints that `row` is likely to be read. It is fetched along with the next rows that are needed.
     fn prefetch_row(&mut self, row: &RowAddress);
 

@@ -53,6 +53,7 @@ impl Runner<'_> {
             return if instance.is_destroyed.get() { Err(self.fail_on_destroyed(target).into()) } else { Ok(instance) };
         }
         let row = layout::get_object_row(target);
+        self.turn().declare_object(&row, target.class);
         let cell = self.turn().read_cell(&row, HEADER_COLUMN)?;
         let header = self.decode_header(target, cell.as_deref())?;
         if header.deploy > self.application.deploy {

@@ -61,7 +61,9 @@ impl Runner<'_> {
         };
         match operation {
             Operation::Call { target, .. } | Operation::Facet { target, .. } | Operation::GetStatus { target } => {
-                let header = self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN);
+                let row = layout::get_object_row(target);
+                self.turn().declare_object(&row, target.class);
+                let header = self.turn().read_cell(&row, HEADER_COLUMN);
                 probe_facet(target).and(header.map(drop))
             }
             Operation::Revoke { facet } if !facet.facet.is_some_and(layout::is_created_by_target) => probe_facet(facet),

@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    AddError, Bounds, CellValue, Failure, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row, RowAddress,
-    SavepointEnd, Scan, TimelineId, Turn, decode_counter,
+    AddError, Bounds, CellValue, ClassId, Failure, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row,
+    RowAddress, SavepointEnd, Scan, TimelineId, Turn, decode_counter,
 };
 
 use super::{
@@ -26,6 +26,16 @@ pub(crate) trait RowSource {
 
     fn get_vats(&self) -> &[(Option<u8>, TimelineId)];
 
+    /// Returns true if the rows of `timeline` are never fetched, or if this source learns nothing from them.
+    fn is_local(&self, _timeline: TimelineId) -> bool {
+        true
+    }
+
+    /// Returns a likely row for an object that is not fetched.
+    fn guess_row(&self, _class: ClassId) -> Option<Row> {
+        None
+    }
+
     /// Blocks until `needs` are fetched, if this source can block.
     fn fetch(&mut self, _needs: &Needs) -> bool {
         false
@@ -37,6 +47,7 @@ struct RowState {
     /// The row as the source returned it. It is present if any cell was read.
     original: Option<Row>,
     work: RowWork,
+    is_declared: bool,
 }
 
 impl RowState {
@@ -97,6 +108,9 @@ pub(crate) struct Workspace {
     savepoints: Vec<savepoints::Savepoint>,
     new_vat_count: usize,
     pub needs: Needs,
+    /// The objects of other nodes whose rows the source has supplied, and those whose rows it has guessed.
+    pub remote_objects: Vec<(RowAddress, ClassId)>,
+    pub guessed_objects: Vec<(RowAddress, ClassId)>,
 }
 
 impl Workspace {
@@ -136,6 +150,14 @@ impl Workspace {
         timelines.sort_unstable();
         timelines.dedup();
         timelines
+    }
+
+    pub fn get_row_work(&self, address: &RowAddress) -> Option<&RowWork> {
+        self.rows.get(address).map(|state| &state.work)
+    }
+
+    pub fn iter_row_works(&self) -> impl Iterator<Item = (&RowAddress, &RowWork)> {
+        self.rows.iter().map(|(address, state)| (address, &state.work))
     }
 
     /// Returns the rows that the source has supplied.
@@ -396,6 +418,23 @@ impl Turn for WorkspaceTurn<'_> {
 
     fn end_savepoint(&mut self, end: SavepointEnd) {
         self.workspace.end_savepoint(end);
+    }
+
+    fn declare_object(&mut self, object: &RowAddress, class: ClassId) {
+        if self.source.is_local(object.timeline) {
+            return;
+        }
+        let state = self.workspace.rows.get_or_insert(object);
+        if mem::replace(&mut state.is_declared, true) || state.work.base != RowBase::Existing {
+            return;
+        }
+        state.original = state.original.take().or_else(|| self.source.get_row(object));
+        if state.original.is_some() {
+            self.workspace.remote_objects.push((object.clone(), class));
+        } else if let Some(guess) = self.source.guess_row(class) {
+            state.original = Some(guess);
+            self.workspace.guessed_objects.push((object.clone(), class));
+        }
     }
 
     fn prefetch_row(&mut self, row: &RowAddress) {

@@ -183,6 +183,7 @@ impl Transactions {
             job: None,
             round: 0,
             incomplete_count: 0,
+            guessing: super::Guessing::Allowed,
             refusal_score: 0,
             window: None,
             sequenced_rows: Default::default(),

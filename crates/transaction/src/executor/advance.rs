@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, client::ResponseBody};
 
-use super::{Phase, Transaction, answers::Durability, source::LocalSource};
+use super::{Guessing, Phase, Transaction, answers::Durability, source::LocalSource};
 use crate::{
     Host, Output, Transactions,
     cells::{RowBase, RowWork, Work, Workspace},
@@ -59,7 +59,7 @@ impl Transactions {
         if transaction.lane == Lane::Background {
             return self.start_job(host, transaction);
         }
-        let Transaction { invocation, cache, sequenced_rows, .. } = &mut *transaction;
+        let Transaction { invocation, cache, sequenced_rows, guessing, .. } = &mut *transaction;
         let freshness = if sequenced_rows.is_empty() { Freshness::Current } else { Freshness::Unknown };
         let (execution, workspace) = if claim.is_some() {
             self.shared.counters.executions_total += 1;
@@ -70,12 +70,33 @@ impl Transactions {
                 fetched: cache,
                 hot_hints: &self.executor.hot_hints,
                 now: host.now,
+                guesses: (*guessing == Guessing::Allowed).then_some((&self.executor.guesses, &invocation.method)),
             };
             execute_turn(host.engine, invocation, claim.as_ref(), &mut source)
         } else {
             self.execute_query(host, &mut transaction)
         };
+        if !workspace.guessed_objects.is_empty() {
+            if !self.is_guess_usable(host, &execution, &workspace) {
+                self.executor.guesses.record_failure(&transaction.invocation.method);
+                transaction.guessing = Guessing::Ended;
+                return self.advance(host, transaction);
+            }
+            transaction.guessing = Guessing::Used;
+        } else if !workspace.remote_objects.is_empty() && execution != Execution::Incomplete {
+            self.executor.guesses.record_fetches(&transaction.invocation.method, &workspace, &transaction.cache);
+        }
         self.handle_execution(host, transaction, execution, workspace, freshness);
+    }
+
+    /// No failure may follow from a guess, not even that of a timeline to which it has led.
+    fn is_guess_usable(&self, host: &Host, execution: &Execution, workspace: &Workspace) -> bool {
+        let is_healthy = |&timeline: &_| self.shared.router.get_health(timeline) == Health::Healthy;
+        let is_streamed =
+            || workspace.iter_row_works().any(|(address, row)| self.find_row_stream(host, address, row).is_some());
+        matches!(execution, Execution::Returned(_))
+            && self.executor.guesses.requires_stream(workspace).is_some_and(|is_required| !is_required || is_streamed())
+            && workspace.list_timelines().iter().all(is_healthy)
     }
 
     pub(super) fn handle_execution(

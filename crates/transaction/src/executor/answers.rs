@@ -65,6 +65,9 @@ impl Transactions {
         verdict: Verdict,
         durability: Durability,
     ) {
+        if transaction.guessing == super::Guessing::Used {
+            self.executor.guesses.record_success(&transaction.invocation.method);
+        }
         let counters = &mut self.shared.counters;
         let is_retained = transaction.get_claim().is_some_and(|claim| claim.needs_acknowledgement(&verdict));
         counters.aborts_total += u64::from(verdict.is_err());

@@ -12,6 +12,7 @@ mod attempts;
 mod background;
 mod backlog;
 mod fetching;
+mod guesses;
 mod job_queue;
 mod queries;
 mod repeats;
@@ -40,6 +41,7 @@ use vatline_model::{
 use self::{
     attempts::Attempt,
     backlog::Backlog,
+    guesses::{Guesses, Guessing},
     job_queue::JobQueue,
     round::Round,
     scheduling::{QueuedTurn, create_turn_queue},
@@ -125,6 +127,7 @@ struct Transaction {
     /// Takes the place of execution.
     forced_failure: Option<Failure>,
     lane: Lane,
+    guessing: Guessing,
     job: Option<Job>,
     /// Distinguishes the replies to its successive requests.
     round: u32,
@@ -182,6 +185,7 @@ impl Transaction {
             query.clear_reads();
         }
         self.sequenced_rows.clear();
+        self.guessing = Guessing::Ended;
         self.incomplete_count = 0;
         if let Some(job) = &mut self.job {
             job.is_stale = true;
@@ -206,6 +210,7 @@ pub(crate) struct Executor {
     attempts: BTreeMap<AttemptId, Attempt>,
     streamed_attempts: FxHashMap<AttemptId, TaskId>,
     pub hot_hints: HotHints,
+    guesses: Guesses,
     /// By sequencer.
     windows: BTreeMap<TimelineId, StreamWindow>,
 
@@ -226,6 +231,7 @@ impl Executor {
             attempts: BTreeMap::new(),
             streamed_attempts: FxHashMap::default(),
             hot_hints: HotHints::default(),
+            guesses: Guesses::default(),
             windows: BTreeMap::new(),
 
             backlog: Backlog::default(),

@@ -47,6 +47,9 @@ impl Transactions {
         works: &Works,
         refusals: Vec<(TimelineId, Refusal)>,
     ) {
+        if transaction.guessing == super::Guessing::Used {
+            self.executor.guesses.record_failure(&transaction.invocation.method);
+        }
         for (timeline, refusal) in refusals {
             match refusal {
                 Refusal::Conflict(rows) => {

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use vatline_model::{Key, Now, Row, RowAddress, Scan, TimelineId, Timelines};
+use vatline_model::{ClassId, Key, Now, Row, RowAddress, Scan, TimelineId, Timelines};
 
+use super::guesses::Guesses;
 use crate::{
     cells::{Fetched, RowSource},
     leader::{Leaders, MAX_SCAN_BYTES},
@@ -19,6 +20,8 @@ pub(super) struct LocalSource<'a> {
     pub fetched: &'a mut Fetched,
     pub hot_hints: &'a HotHints,
     pub now: Now,
+    /// With the invoked method. `None` if the execution must not guess.
+    pub guesses: Option<(&'a Guesses, &'a str)>,
 }
 
 impl RowSource for LocalSource<'_> {
@@ -39,6 +42,14 @@ impl RowSource for LocalSource<'_> {
             return (page.byte_count <= MAX_SCAN_BYTES).then_some(page.rows);
         }
         self.fetched.get_scan(timeline, scan)
+    }
+
+    fn is_local(&self, timeline: TimelineId) -> bool {
+        self.leaders.contains_key(&timeline)
+    }
+
+    fn guess_row(&self, class: ClassId) -> Option<Row> {
+        self.guesses.and_then(|(guesses, method)| guesses.guess_row(method, class))
     }
 
     fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {

@@ -12,7 +12,7 @@ use vatline_model::{Key, Lane, Row, RowAddress, TimelineId};
 use super::{Phase, Transaction, answers::Durability};
 use crate::{
     Host, Transactions,
-    cells::{Work, Works},
+    cells::{RowWork, Work, Works},
     outcomes::Verdict,
     router::{Health, Route},
     shared::Shared,
@@ -76,21 +76,26 @@ impl Transactions {
     /// Returns the stream that the transaction should join, if it uses a hot row.
     pub(super) fn find_stream(&self, host: &Host, transaction: &Transaction, works: &Works) -> Option<Destination> {
         transaction.can_join_stream().then_some(())?;
-        let (hints, mut chosen, mut hot_rows) = (&self.executor.hot_hints, None, Vec::new());
+        let (mut chosen, mut hot_rows) = (None, Vec::new());
         for (&timeline, work) in works {
-            let leader = self.leaders.get(&timeline);
             for (key, row) in &work.rows {
                 let address = RowAddress { timeline, key: key.clone() };
-                let stream = match leader {
-                    Some(leader) => leader.contention.find_stream(host.now, key, row),
-                    None => hints.find_stream(host.now, &address, row),
-                };
-                let Some(stream) = stream.map(|stream| hints.get_latest_stream(stream)) else { continue };
+                let Some(stream) = self.find_row_stream(host, &address, row) else { continue };
                 chosen = chosen.filter(|chosen: &&Arc<Stream>| !is_preferred(stream, chosen)).or(Some(stream));
                 hot_rows.push(address);
             }
         }
         Some(Destination { stream: chosen?.clone(), hot_rows })
+    }
+
+    /// Returns the stream of the row at `address`, if `row` uses hot columns of it.
+    pub(super) fn find_row_stream(&self, host: &Host, address: &RowAddress, row: &RowWork) -> Option<&Arc<Stream>> {
+        let hints = &self.executor.hot_hints;
+        let stream = match self.leaders.get(&address.timeline) {
+            Some(leader) => leader.contention.find_stream(host.now, &address.key, row),
+            None => hints.find_stream(host.now, address, row),
+        };
+        stream.map(|stream| hints.get_latest_stream(stream))
     }
 
     /// `inputs` are the rows from which the execution has predicted `works`.

@@ -1,0 +1,79 @@
+# Streams: one path for all hot rows
+
+## Problem
+
+On 600 machines a hot purchase took 65 to 76 ms at the median, where the network allows 21. It needed 18 trips and waited
+for the previous batch. The path was also fitted to Furlong: [union batches](group-commit.md) below 24 nodes,
+[linked members](linked-members.md) above, and a fallback from each to the other. The [contention benchmark](contention-benchmark.md)
+showed what that costs elsewhere: of 50 shapes, 43 missed the p99 and 24 left calls unanswered.
+
+Three causes explained nearly all of it.
+
+1. **A batch could fail.** One stale copy aborted it, and the next batch was no smaller.
+2. **A second hot row was a lock between queues.** Each batch reserved it, fetched it and prepared it.
+3. **A linked member had to execute as predicted.** A sell-out or a list index broke the link.
+
+## Several hot timelines
+
+| Option | Trips in the serial section | What decided |
+|---|---|---|
+| Union batches with a reservation of the other hot rows (release 0.1.0, commit c142fa1) | 9, among all participants | Built and measured: the baseline below |
+| A loan for each batch: the second timeline durably lends its rows, and gets them back with the batch's writes | 7, among a few nodes | Not built. Loans from several timelines need an order or preemption, and queued members hold locks that a loan may need |
+| A loan for the life of the stream | 0 | Not built. It needs a recall protocol for queries and rare writers, and a second way to fetch the entries of a lent collection |
+| Move hot timelines onto the same nodes | 0 | Not built. A move takes longer than a hot spot takes to appear, and two Raft groups still need an atomic commit |
+| One stream for each hot timeline, visited in a fixed order | 0 | Rejected: the closure of one stream would abort chosen batches of another |
+| **Locks belong to the stream** | 0 | Chosen |
+
+The last is a loan without a protocol. Every branch lends its cells to the stream from its vote to its decision, and
+branches of one stream do not conflict. A second hot row is then just a row that is always lent, and a caller's warm row needs
+no rule of its own. The price is that the sequencer must know the value of a lent row, and that each timeline applies
+commits in stream order.
+
+- **The value.** A vote carries a watermark: which of the stream's commits its rows include. We first planned a durable counter
+  for each stream and timeline, which would have needed its own garbage collection. Naming the predecessor instead needs nothing
+  durable, because a predecessor that is no longer prepared has been applied.
+- **Replaying the writes above the watermark** would be quadratic in a backlog. The overlay keeps the last put and running sums
+  for each cell instead.
+- **Nothing is validated.** The vote returns the rows that differ from the root's copies. So the root's execution only predicts
+  which cells are needed, and may run on [guesses](guessed-rows.md).
+- **Escrow does not survive sharing.** A branch that resets a counter could run before one that holds escrow on it. Those two
+  conflict even within a stream.
+- **Send order** was the order of the votes, which is no longer the serial order. Swapping the positions of two branches looked
+  right, and would have let a message overtake one that was acknowledged before its call began. A commit now sends after
+  the latest position of the stream in that timeline, if that is later than its vote.
+
+## Who decides when the sequencer is lost
+
+The model-checked design that we started from closes a stream by Paxos ballots among the sequencer, a witness vat and three
+memory copies. We changed two things.
+
+**The witness is the directory.** On 5 nodes, the two nodes outside the hot timeline hold two mirrors and the majority of any
+vat that shares only one node with it. Killing them blocks a healthy hot object, whichever vat is the witness. The directory has
+five replicas, so it survives any two failures. It is still off the data path: a stream opens, commits and fails over without
+it. Backups now include its closure rows.
+
+**There are no ballots.** The quorum of sequencer and mirrors needs none, because the next leader can simply send the committed
+batches again. Both other quorums contain the witness, so a write-once row there is enough. The cost is one more blocking
+sequence: the directory is lost after it has fenced the mirrors and before it has stored the closure.
+
+A stream lives for one leadership. Continuing it across a failover would save the attempts in flight one retry, and would
+need the overlay and every refusal in the log.
+
+## Overload
+
+| Design | Result on 60 simulated nodes, unless stated |
+|---|---|
+| The sequencer refuses by the length of its queue | 24 nodes, 4,000/s offered: 0.3 commits/s. The packets of all nodes were the bottleneck, so that queue stayed short while everything timed out |
+| A window at each root, cut to 70% when an attempt passes 100 ms | The plain shape's first second took 545 ms, and wide calls starved: one straggler closed the window |
+| A window that gains or loses half a call for each timely or late attempt, with a target of 200 ms | Chosen |
+
+The second row also suffered from a bug that we first blamed on the window: mirrors send no receipt to the sequencer's own
+node, and nothing else did, so calls whose root was there finished only when they were resubmitted after 300 ms. No checker
+fails on that. Counting messages by kind every 400 ms showed it.
+
+## Pacing
+
+The first version formed one batch for each Raft round trip. That is ten packets every 3 ms, most of a small machine. Batches now
+form whenever submissions arrive, and only their log entries are paced, by the same rule as the timeline's other turns. Transactions
+without branches wait for the pending batches and then commit directly. Otherwise a popular object that had been hot once would
+have stayed in its stream for good.
