@@ -22,8 +22,9 @@ use crate::{
 const CONFLICT_WINDOW: Duration = Duration::from_millis(100);
 /// A row stops being hot after this time without a conflict.
 const HOT_TIMEOUT: Duration = Duration::from_millis(500);
-/// A row returns to its own timeline's stream after this time without a transaction that needs the other.
-const ATTRACTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A row returns to its own timeline's stream after this time without a transaction that needs the other. That also
+/// bounds how long it names a lost sequencer.
+const ATTRACTION_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORTED_TIME: Duration = Duration::from_secs(60);
 const MAX_TRACKED_ROWS: usize = 64;
 const MAX_COPIED_ROW_BYTES: usize = 2048;
@@ -38,6 +39,8 @@ struct RowState {
     updated_at: Duration,
     /// The stream of another timeline that it has joined, with the time at which it leaves.
     foreign_stream: Option<(Arc<Stream>, Duration)>,
+    /// The failed sequencer that it has left, with the time until which late branches must not attract it again.
+    failed_sequencer: Option<(TimelineId, Duration)>,
 }
 
 impl RowState {
@@ -106,8 +109,10 @@ impl Contention {
             return;
         }
         let is_kept = self.get_stream(now, &self.rows[key]).is_some_and(|current| is_preferred(current, stream));
-        if !is_kept && (is_joint || !was_hot) {
-            let state = self.rows.get_mut(key).expect("a hot row is tracked");
+        let state = self.rows.get_mut(key).expect("a hot row is tracked");
+        let has_failed =
+            state.failed_sequencer.is_some_and(|(id, until)| id == stream.sequencer && now.monotonic < until);
+        if !is_kept && !has_failed && (is_joint || !was_hot) {
             state.foreign_stream = Some((stream.clone(), now.monotonic + ATTRACTION_TIMEOUT));
         }
     }
@@ -118,9 +123,15 @@ impl Contention {
 
     /// Takes all rows out of the stream of a sequencer that has failed.
     pub fn forget_sequencer(&mut self, sequencer: TimelineId) {
-        self.rows
-            .values_mut()
-            .for_each(|state| _ = state.foreign_stream.take_if(|(stream, _)| stream.sequencer == sequencer));
+        for state in self.rows.values_mut() {
+            if state.foreign_stream.take_if(|(stream, _)| stream.sequencer == sequencer).is_some() {
+                state.failed_sequencer = Some((sequencer, state.updated_at + ATTRACTION_TIMEOUT));
+            }
+        }
+    }
+
+    pub fn get_foreign_sequencer(&self, key: &Key) -> Option<TimelineId> {
+        Some(self.rows.get(key)?.foreign_stream.as_ref()?.0.sequencer)
     }
 
     pub fn lacks_stream(&self, now: Now, key: &Key) -> bool {

@@ -7,6 +7,7 @@ use super::{Leader, LockRequest, locks::Owner};
 use crate::{
     Host,
     cells::{Addition, Digest, RowWork, Work, Write},
+    router::Health,
     shared::Shared,
     wire::{Priority, Refusal, Request, SequencerRequest},
 };
@@ -121,6 +122,11 @@ impl Leader {
         columns: Vec<Key>,
     ) -> bool {
         let is_hot = self.contention.record_conflict(&shared.settings, host.now, key, columns);
+        if let Some(sequencer) = self.contention.get_foreign_sequencer(key)
+            && shared.probe_timeline(host, sequencer) != Health::Healthy
+        {
+            self.contention.forget_sequencer(sequencer);
+        }
         if is_hot && self.contention.lacks_stream(host.now, key) {
             shared.send_request(host, self.timeline, Request::Sequencer(SequencerRequest::Open), false);
             return false;

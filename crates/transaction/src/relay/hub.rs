@@ -31,6 +31,8 @@ pub(super) struct Hub {
     /// The moving average over the renewals. It grows as this node saturates.
     round_trip: Option<Duration>,
     held_messages: Vec<RelayedMessage>,
+    /// Each waits for its relay to be confirmed.
+    announcements: Packets,
     send_time: Duration,
     sent_packet_count: usize,
 }
@@ -94,16 +96,23 @@ impl Hub {
         packets.extend(self.relays.keys().map(|&node| (node, request.clone())));
     }
 
-    /// Has the requested relays tell all `peers` at once. Their answers would wait behind the packets that they are to prevent.
-    pub fn announce_relays(&self, source: NodeId, peers: &[NodeId], packets: &mut Packets) {
+    /// Has each requested relay tell its share of `peers` as soon as it has answered. One that cannot reach this node would
+    /// lose their messages.
+    pub fn announce_relays(&mut self, source: NodeId, peers: &[NodeId], packets: &mut Packets) {
         for (index, &relay) in self.relays.keys().enumerate() {
             let create_message =
                 |&destination| RelayedMessage { source, destination, is_return_path: false, body: None };
-            packets.push((
+            self.announcements.push((
                 relay,
                 Packet::Relayed(peers.iter().skip(index).step_by(self.relays.len()).map(create_message).collect()),
             ));
         }
+        self.send_announcements(packets);
+    }
+
+    fn send_announcements(&mut self, packets: &mut Packets) {
+        let is_confirmed = |relay: &NodeId| self.relays.get(relay).is_some_and(|state| state.is_confirmed);
+        packets.extend(self.announcements.extract_if(.., |(relay, _)| is_confirmed(relay)));
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -117,6 +126,7 @@ impl Hub {
         get_relay: impl Fn(NodeId) -> Option<NodeId>,
         packets: &mut Packets,
     ) {
+        self.send_announcements(packets);
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
