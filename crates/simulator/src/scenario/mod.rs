@@ -31,10 +31,18 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     }
 }
 
+/// One seed in three concentrates on hot fields. That count has no factor in common with the 20 of [`run_seed`].
+fn is_hot_seed(seed: u64) -> bool {
+    seed % 3 == 2
+}
+
 /// Sends bursts of requests, and injects most faults in the middle of a burst.
 fn run_fault_scenario(seed: u64, is_changing_membership: bool) -> Result<Statistics, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut options = settings::draw_options(&mut rng);
+    if is_hot_seed(seed) {
+        options.settings.transaction.hot_conflict_count = rng.random_range(1..=4);
+    }
     let (fault_kinds, max_burst_fault_count) = if is_changing_membership {
         options.node_count = options.node_count.max(4);
         (MEMBERSHIP_KINDS.to_vec(), 10)
@@ -51,6 +59,9 @@ fn run_fault_scenario(seed: u64, is_changing_membership: bool) -> Result<Statist
         injector.inject_founding_faults(&mut simulation)?;
     }
     simulation.deploy(rng.random_range(2..=6))?;
+    if is_hot_seed(seed) {
+        simulation.generator.concentrate_on_hot_fields();
+    }
 
     let mut time = simulation.time();
     for _ in 0..rng.random_range(4..=12) {

@@ -12,7 +12,7 @@ use vatline_model::{
     client::ResponseBody,
 };
 
-use super::Statistics;
+use super::{Statistics, is_hot_seed};
 use crate::{
     Simulation,
     checker::{OutageProbe, Promise, Violation, check_fault_isolation, ensure},
@@ -28,6 +28,9 @@ pub fn run_outage_scenario(seed: u64) -> Result<Statistics, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut simulation = Simulation::new(rng.random(), ClusterOptions::new(9));
     simulation.deploy(rng.random_range(3..=6))?;
+    if is_hot_seed(seed) {
+        simulation.generator.concentrate_on_hot_fields();
+    }
     let lost_timeline = simulation.generator.draw_timeline();
     let lost_nodes = simulation.move_to_exclusive_majority(lost_timeline)?;
 
@@ -54,12 +57,7 @@ pub fn run_outage_scenario(seed: u64) -> Result<Statistics, Violation> {
         let mut program = simulation.generator.draw_call(root);
         let is_touching_lost_timeline = rng.random_bool(0.3);
         if is_touching_lost_timeline {
-            program.steps.retain(|step| {
-                !matches!(
-                    step,
-                    Step::Throw | Step::CallMethodOf(_) | Step::Transfer { .. } | Step::TransferCounters { .. }
-                )
-            });
+            program.steps.retain(|step| !can_throw(step));
             program
                 .steps
                 .push(Step::Append(Field { object: ObjectAddress { timeline: lost_timeline, index: 0 }, index: 0 }));
@@ -87,6 +85,15 @@ pub fn run_outage_scenario(seed: u64) -> Result<Statistics, Violation> {
     check_fault_isolation(&tasks.iter().map(create_probe).collect::<Vec<_>>(), timeout)?;
     simulation.verify()?;
     Ok(Statistics::collect(&simulation))
+}
+
+fn can_throw(step: &Step) -> bool {
+    match step {
+        Step::Select { alternatives, .. } => alternatives.iter().any(can_throw),
+        _ => {
+            matches!(step, Step::Throw | Step::CallMethodOf(_) | Step::Transfer { .. } | Step::TransferCounters { .. })
+        }
+    }
 }
 
 fn is_refusal(body: &ResponseBody) -> bool {

@@ -115,7 +115,7 @@ impl Interpreter<'_> {
     fn prefetch_step(&mut self, step: &Step) {
         let fields = match step {
             Step::Read(field) | Step::Append(field) | Step::ReadBits(field) => std::slice::from_ref(field),
-            Step::TakeSerial { source, .. } => std::slice::from_ref(source),
+            Step::TakeSerial { source, .. } | Step::Select { source, .. } => std::slice::from_ref(source),
             Step::Transfer { from, to, .. } | Step::TransferCounters { from, to, .. } => &[*from, *to],
             Step::Audit(fields) => fields,
             _ => &[],
@@ -137,6 +137,10 @@ impl Interpreter<'_> {
             Step::TakeSerial { source, ref candidates } => {
                 let serial = self.append(source, 0)?.length as usize;
                 self.append(candidates[serial % candidates.len()], 0)?;
+            }
+            Step::Select { source, ref alternatives } => {
+                let serial = self.append(source, 0)?.length as usize;
+                self.run_step(&alternatives[serial % alternatives.len()])?;
             }
             Step::Transfer { from, to, amount } => {
                 self.append(to, amount)?;
@@ -291,12 +295,17 @@ fn get_object_row(object: ObjectAddress) -> RowAddress {
     RowAddress { timeline: object.timeline, key: Key::from_object(ObjectId([object.index; 12])) }
 }
 
+/// A table has the prefix of a collection, so that branches can lock ranges of it.
+fn get_table_prefix(table: u8) -> Key {
+    Key::new(KeySpace::Entry).with_suffix(&[0; size_of::<ObjectId>()]).with_suffix(&u64::from(table).to_be_bytes())
+}
+
 fn get_entry_row(timeline: TimelineId, table: u8, number: u64) -> RowAddress {
-    RowAddress { timeline, key: Key::new(KeySpace::Entry).with_suffix(&[table]).with_suffix(&number.to_be_bytes()) }
+    RowAddress { timeline, key: get_table_prefix(table).with_suffix(&number.to_be_bytes()) }
 }
 
 fn get_table_scan(table: u8) -> Scan {
-    Scan::forward(KeyRange::from_prefix(&Key::new(KeySpace::Entry).with_suffix(&[table])), 1_000_000)
+    Scan::forward(KeyRange::from_prefix(&get_table_prefix(table)), 1_000_000)
 }
 
 fn decode_entry_number(key: &Key) -> u64 {

@@ -78,6 +78,8 @@ pub struct Generator {
     /// The probability that a step leaves the root timeline.
     remote_probability: f64,
     hot_fields: Vec<Field>,
+    /// The probability that a step of a call or a handler depends on a serial number from one of `hot_fields`.
+    select_probability: f64,
     bit_counts: BTreeMap<Field, u64>,
     last_program: ProgramId,
     last_element: u64,
@@ -96,6 +98,7 @@ impl Generator {
             rng,
             throwing_handlers: Vec::new(),
             hot_fields: Vec::new(),
+            select_probability: 0.0,
             accounts: Vec::new(),
             bit_counts: BTreeMap::new(),
             last_program: ProgramId(0),
@@ -104,6 +107,12 @@ impl Generator {
         generator.hot_fields = generator.draw_distinct_fields(2);
         generator.accounts = generator.draw_distinct_fields(8);
         generator
+    }
+
+    /// Makes most calls use hot fields in up to three timelines, whose values decide what else they use.
+    pub fn concentrate_on_hot_fields(&mut self) {
+        self.hot_fields = self.draw_distinct_fields(3);
+        self.select_probability = self.rng.random_range(0.3..0.9);
     }
 
     /// Returns a program with the given steps and a new id.
@@ -159,16 +168,42 @@ impl Generator {
     fn draw_program(&mut self, root: TimelineId, step_count: usize, is_allowed: impl Fn(StepKind) -> bool) -> Program {
         let weights: Vec<_> = self.weights.iter().copied().filter(|(kind, _)| is_allowed(*kind)).collect();
         let draw_step = |_| {
-            let kind = weights.choose_weighted(&mut self.rng, |entry| entry.1).map_or(Read, |entry| entry.0);
-            self.draw_step(root, kind).unwrap_or_else(|| Step::Read(self.draw_field(root)))
+            let (mut kind, mut timeline) = (self.draw_kind(&weights), self.draw_step_timeline(root));
+            let first = self.draw_step(timeline, kind);
+            if !(is_allowed(Append) && self.select_probability > 0.0 && self.rng.random_bool(self.select_probability)) {
+                return first;
+            }
+            // Alternatives of one kind in one timeline differ only in their keys, ranges, amounts or messages.
+            let mut alternatives = vec![first];
+            for _ in 0..self.rng.random_range(0..=3) {
+                if self.rng.random_bool(0.2) {
+                    (kind, timeline) = (self.draw_kind(&weights), self.draw_step_timeline(root));
+                }
+                alternatives.push(self.draw_step(timeline, kind));
+            }
+            match self.filter_usable(&self.hot_fields).choose(&mut self.rng) {
+                Some(&source) => Step::Select { source, alternatives },
+                None => alternatives.swap_remove(0),
+            }
         };
         let steps = (0..step_count).map(draw_step).collect();
         Program { is_prefetching: self.rng.random_bool(0.7), ..self.create_program(steps) }
     }
 
+    fn draw_kind(&mut self, weights: &[(StepKind, u32)]) -> StepKind {
+        weights.choose_weighted(&mut self.rng, |entry| entry.1).map_or(Read, |entry| entry.0)
+    }
+
+    fn draw_step_timeline(&mut self, root: TimelineId) -> TimelineId {
+        if self.rng.random_bool(self.remote_probability) { self.draw_timeline() } else { root }
+    }
+
+    fn draw_step(&mut self, timeline: TimelineId, kind: StepKind) -> Step {
+        self.try_draw_step(timeline, kind).unwrap_or_else(|| Step::Read(self.draw_field(timeline)))
+    }
+
     /// Returns `None` if no step of `kind` is possible at present.
-    fn draw_step(&mut self, root: TimelineId, kind: StepKind) -> Option<Step> {
-        let timeline = if self.rng.random_bool(self.remote_probability) { self.draw_timeline() } else { root };
+    fn try_draw_step(&mut self, timeline: TimelineId, kind: StepKind) -> Option<Step> {
         let field = self.draw_field(timeline);
         let is_unrestricted = self.timelines.len() == self.all_timelines.len();
         Some(match kind {

@@ -64,7 +64,10 @@ impl Program {
         self.steps.iter().any(|step| {
             let is_transfer = matches!(step, Transfer { .. } | TransferCounters { .. });
             is_transfer
-                || matches!(step, Append(_) | TakeSerial { .. } | Insert { .. } | Send { .. } | CreateVat { .. })
+                || matches!(
+                    step,
+                    Append(_) | TakeSerial { .. } | Select { .. } | Insert { .. } | Send { .. } | CreateVat { .. }
+                )
         })
     }
 }
@@ -134,6 +137,11 @@ pub enum Step {
     CallMethodOf(DeployNumber),
     /// Also writes the program's [`Record`] in this timeline, whose writes thus depend on every value that it has read.
     CopyRecord(TimelineId),
+    /// Appends to `source`, and then runs the alternative that the serial number selects.
+    Select {
+        source: Field,
+        alternatives: Vec<Step>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,5 +16,6 @@ mod founding;
 mod group_commit;
 mod messages;
 mod peak;
+mod stream_faults;
 mod streams;
 mod support;

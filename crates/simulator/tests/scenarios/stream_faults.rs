@@ -1,0 +1,479 @@
+//! What the failure of mirrors, relays, the witness or the sequencer may cost a stream, in time and in messages.
+
+use std::time::Duration;
+
+use vatline_model::{
+    NodeId, TimelineId,
+    admin::{AdminRequest, directory::DirectoryRequest, transaction::TransactionReport},
+};
+use vatline_simulator::{
+    Simulation,
+    checker::Violation,
+    clients::{Route, TaskId},
+    cluster::{ClusterOptions, Crash},
+    workload::Step,
+};
+
+use crate::{
+    backup::{restore_backup, take_backup},
+    streams::*,
+    support::*,
+};
+
+const DIRECTORY: TimelineId = TimelineId::DIRECTORY;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Submits `count` purchases of different objects, one every `interval`.
+fn submit_purchases(simulation: &mut Simulation, count: u32, interval: Duration) -> Vec<TaskId> {
+    (0..count).map(|index| submit_purchase(simulation, (index % 240) as u8, interval * index, Vec::new())).collect()
+}
+
+/// Submits `count` calls, one every `interval`. `describe_call` returns the root and the steps of each.
+fn submit_calls(
+    simulation: &mut Simulation,
+    count: u32,
+    interval: Duration,
+    describe_call: impl Fn(u8) -> (TimelineId, Vec<Step>),
+) -> Vec<TaskId> {
+    let submit_call = |index: u32| {
+        let (root, steps) = describe_call(1 + (index % 240) as u8);
+        let program = simulation.generator.create_program(steps);
+        simulation.clients.submit_call(&simulation.cluster, simulation.time() + interval * index, root, &program)
+    };
+    (0..count).map(submit_call).collect()
+}
+
+#[track_caller]
+fn expect_commits_within(simulation: &mut Simulation, tasks: &[TaskId], limit: Duration) -> TestResult {
+    let mut max_latency = None;
+    for &task in tasks {
+        expect_commit(simulation, task)?;
+        let task = simulation.clients.get_task(task);
+        max_latency = max_latency.max(Some(task.result.as_ref().unwrap().0 - task.submitted_at));
+    }
+    expect_at_most("latency", max_latency.expect("no call was selected"), limit);
+    Ok(())
+}
+
+#[track_caller]
+fn expect_at_most<T: PartialOrd + std::fmt::Debug>(name: &str, actual: T, limit: T) {
+    println!("{name}={actual:?}");
+    assert!(actual <= limit, "{name}={actual:?} exceeds limit={limit:?}");
+}
+
+fn verify_purchases(simulation: &mut Simulation) -> TestResult {
+    simulation.verify()?;
+    expect_whole_purchases(simulation).map(drop)
+}
+
+fn get_replicas(simulation: &Simulation, timeline: TimelineId) -> Vec<NodeId> {
+    simulation.clients.placement[timeline.0 as usize].to_vec()
+}
+
+fn has_majority_without(simulation: &Simulation, timeline: TimelineId, nodes: &[NodeId]) -> bool {
+    let replicas = get_replicas(simulation, timeline);
+    2 * replicas.iter().filter(|node| !nodes.contains(node)).count() > replicas.len()
+}
+
+/// Returns the nodes whose counter is not 0.
+fn list_nodes_with(simulation: &Simulation, get_count: fn(&TransactionReport) -> u64) -> Vec<NodeId> {
+    let has_count =
+        |&node: &NodeId| simulation.cluster.get_report(node).is_some_and(|report| get_count(&report.transactions) > 0);
+    simulation.cluster.list_nodes().filter(has_count).collect()
+}
+
+fn list_mirrors(simulation: &Simulation) -> Vec<NodeId> {
+    list_nodes_with(simulation, |report| report.mirrored_batches_total)
+}
+
+fn count_closures(simulation: &Simulation) -> u64 {
+    sum_reports(simulation, None, |report| report.closed_streams_total)
+}
+
+fn cut_power(simulation: &mut Simulation, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, Crash::PowerLoss));
+}
+
+/// Runs until the sequencer has formed another batch. Its entry is not committed yet.
+fn wait_for_batch(simulation: &mut Simulation) -> TestResult {
+    let initial_count = count_streamed_commits(simulation);
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_streamed_commits(simulation) > initial_count)?);
+    Ok(())
+}
+
+/// Returns a cluster with an open stream. The directory, `HOT`, the payee of purchase 0, the other buyers and the mirrors
+/// each have nodes of their own.
+fn start_separated_cluster() -> Result<Simulation, Violation> {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(17));
+    simulation.deploy(1 + u32::from(BUYER_COUNT))?;
+    let directory_nodes = get_replicas(&simulation, DIRECTORY);
+    let mut nodes: Vec<_> = simulation.cluster.list_nodes().filter(|node| !directory_nodes.contains(node)).collect();
+    simulation.move_timeline(HOT, nodes.drain(..3).as_slice())?;
+    warm_up_stream(&mut simulation)?;
+    let mirrors = list_mirrors(&simulation);
+    nodes.retain(|node| !mirrors.contains(node));
+    for index in 0..BUYER_COUNT {
+        simulation.move_timeline(get_buyer(index), if index == 1 { &nodes[..3] } else { &nodes[3..6] })?;
+        warm_up_stream(&mut simulation)?;
+    }
+    assert_eq!((list_mirrors(&simulation).len(), count_prepared(&simulation), count_closures(&simulation)), (3, 0, 0));
+    Ok(simulation)
+}
+
+fn warm_up_stream(simulation: &mut Simulation) -> TestResult {
+    let tasks = submit_purchases(simulation, 24, CALL_INTERVAL);
+    tasks.into_iter().try_for_each(|task| expect_commit(simulation, task))?;
+    simulation.run_for(20 * MILLISECOND)
+}
+
+#[derive(Clone, Copy, Debug)]
+enum NodeFault {
+    Kill,
+    Restart,
+    Pause,
+    Isolation,
+}
+
+impl NodeFault {
+    const ALL: [Self; 4] = [Self::Kill, Self::Restart, Self::Pause, Self::Isolation];
+
+    fn inject(self, Simulation { cluster, .. }: &mut Simulation, node: NodeId) {
+        match self {
+            Self::Kill => cluster.crash_node(node, Crash::Process),
+            Self::Restart => {
+                cluster.crash_node(node, Crash::Process);
+                cluster.start_node(node);
+            }
+            Self::Pause => cluster.set_paused(node, true),
+            Self::Isolation => cluster.isolate_node(node),
+        }
+    }
+}
+
+#[test]
+fn one_failed_mirror_costs_no_timeout_and_all_of_them_less_than_a_second() -> TestResult {
+    for (fault, failed_count) in NodeFault::ALL.into_iter().flat_map(|fault| [1, 2, 3].map(|count| (fault, count))) {
+        println!("fault={fault:?} failed_count={failed_count}");
+        let mut simulation = start_separated_cluster()?;
+        let tasks = submit_purchases(&mut simulation, 600, CALL_INTERVAL);
+        simulation.run_for(50 * MILLISECOND)?;
+        list_mirrors(&simulation)[..failed_count].iter().for_each(|&node| fault.inject(&mut simulation, node));
+        expect_commits_within(&mut simulation, &tasks, if failed_count == 1 { 50 * MILLISECOND } else { SECOND })?;
+        assert!(list_mirrors(&simulation).len() >= 3 && count_streamed_commits(&simulation) >= 500);
+        verify_purchases(&mut simulation)?;
+    }
+    Ok(())
+}
+
+/// With the hot timeline, its calls must go on. Without it, the other cells of those calls must be released.
+fn check_loss_of_nodes(node_count: u32, hot_replicas: [NodeId; 3], lost_nodes: Vec<NodeId>) -> TestResult {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(node_count));
+    simulation.deploy(3)?;
+    simulation.move_timeline(HOT, &hot_replicas)?;
+    let has_hot_timeline = has_majority_without(&simulation, HOT, &lost_nodes);
+    if !has_hot_timeline && !has_majority_without(&simulation, DIRECTORY, &lost_nodes) {
+        return Ok(());
+    }
+    println!("node_count={node_count} hot_replicas={hot_replicas:?} lost_nodes={lost_nodes:?}");
+    let survivors: Vec<_> = simulation.cluster.list_nodes().filter(|node| !lost_nodes.contains(node)).collect();
+    simulation.move_timeline(B, &survivors[..3])?;
+    simulation.run_for(SECOND)?;
+    simulation.find_leader(B)?;
+    let purchase = |index| (B, vec![append(B, index), append(HOT, 0)]);
+    let mut tasks = submit_calls(&mut simulation, 200, CALL_INTERVAL, purchase);
+    simulation.run_for(200 * MILLISECOND)?;
+    wait_for_batch(&mut simulation)?;
+    cut_power(&mut simulation, &lost_nodes);
+    if !has_hot_timeline {
+        tasks = submit_calls(&mut simulation, 200, Duration::ZERO, |index| (B, vec![append(B, index)]));
+    }
+    expect_commits_within(&mut simulation, &tasks, 2 * SECOND)?;
+    simulation.verify()
+}
+
+#[test]
+fn any_two_nodes_of_a_small_cluster_block_only_the_timelines_that_lose_their_majority() -> TestResult {
+    for (node_count, hot_replicas) in [(5, [3, 4, 5]), (6, [4, 5, 6]), (7, [4, 5, 6])] {
+        for pair in (1..=node_count).flat_map(|second| (1..second).map(move |first| [first, second])) {
+            check_loss_of_nodes(node_count, hot_replicas.map(NodeId), pair.map(NodeId).into())?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn hot_object_of_a_small_cluster_outlives_any_majority_of_the_directory() -> TestResult {
+    for node_count in [6, 7, 9] {
+        let mut simulation = Simulation::new(1, ClusterOptions::new(node_count));
+        simulation.deploy(1)?;
+        let directory_nodes = get_replicas(&simulation, DIRECTORY);
+        let mut nodes: Vec<_> = simulation.cluster.list_nodes().collect();
+        nodes.sort_by_key(|node| directory_nodes.contains(node));
+        for mask in (0..1_u32 << directory_nodes.len()).filter(|mask| mask.count_ones() == 3) {
+            let lost_nodes =
+                (0..directory_nodes.len()).filter(|index| mask >> index & 1 == 1).map(|index| directory_nodes[index]);
+            check_loss_of_nodes(node_count, [nodes[0], nodes[1], nodes[2]], lost_nodes.collect())?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn new_leader_lets_no_message_overtake_those_of_a_pending_batch() -> TestResult {
+    let mut simulation = start_separated_cluster()?;
+    let [first, second] = [1, 2].map(|sender_index| {
+        let handler = simulation.generator.create_program(vec![append(B, 200)]);
+        Step::Send { sender: get_field(HOT, sender_index).object, destination: B, delay_ms: 0, handler }
+    });
+    list_mirrors(&simulation).into_iter().for_each(|mirror| simulation.cluster.set_paused(mirror, true));
+    submit_purchase(&mut simulation, 0, Duration::ZERO, vec![first]);
+    wait_for_batch(&mut simulation)?;
+    let (_, task) = simulation.submit_call(HOT, vec![second]);
+    expect_commit(&mut simulation, task)?;
+    simulation.cluster.crash_node(get_first_leader(&simulation, HOT), Crash::Process);
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(get_length(&mut simulation, B, 200)?, 2);
+    simulation.verify()
+}
+
+fn list_majority(simulation: &Simulation, timeline: TimelineId) -> Vec<NodeId> {
+    let replicas = get_replicas(simulation, timeline);
+    replicas[..=replicas.len() / 2].to_vec()
+}
+
+#[test]
+fn hot_object_commits_after_any_idle_time_while_the_directory_is_lost() -> TestResult {
+    let mut simulation = start_separated_cluster()?;
+    let directory_nodes = list_majority(&simulation, DIRECTORY);
+    cut_power(&mut simulation, &directory_nodes);
+    for idle_seconds in [30, 1, 4, 8, 12, 16, 30] {
+        simulation.run_for(SECOND * idle_seconds)?;
+        let initial_count = count_streamed_commits(&simulation);
+        let tasks = submit_purchases(&mut simulation, 150, CALL_INTERVAL);
+        expect_commits_within(&mut simulation, &tasks, 300 * MILLISECOND)?;
+        assert!(count_streamed_commits(&simulation) >= initial_count + 100);
+    }
+    verify_purchases(&mut simulation)
+}
+
+#[test]
+fn second_hot_object_resumes_within_2_s_whichever_hot_timeline_is_lost() -> TestResult {
+    for (lost, surviving) in [(HOT, B), (B, HOT)] {
+        for (seed, fault_offset_ms) in [(1, 400), (1, 403), (1, 406), (2, 400), (3, 400), (4, 400)] {
+            println!("lost={lost} seed={seed} fault_offset_ms={fault_offset_ms}");
+            let mut simulation = start_streaming_cluster(seed)?;
+            let lost_nodes = simulation.move_to_exclusive_majority(lost)?;
+            simulation.find_leader(lost)?;
+            let roots: Vec<_> = (1..BUYER_COUNT)
+                .map(get_buyer)
+                .filter(|&id| !lost_nodes.contains(&get_first_leader(&simulation, id)))
+                .collect();
+            let mut submit = |hot_timelines: &[TimelineId]| {
+                submit_calls(&mut simulation, 750, 2 * CALL_INTERVAL, |index| {
+                    let root = roots[usize::from(index) % roots.len()];
+                    let index = index.wrapping_add(100 * hot_timelines.len() as u8);
+                    (root, hot_timelines.iter().map(|&id| append(id, 0)).chain([append(root, index)]).collect())
+                })
+            };
+            let (_, tasks) = (submit(&[HOT, B]), submit(&[surviving]));
+            simulation.run_for(MILLISECOND * fault_offset_ms)?;
+            cut_power(&mut simulation, &lost_nodes);
+            expect_commits_within(&mut simulation, &tasks, 2 * SECOND)?;
+            expect_commits_within(&mut simulation, &tasks[625..], 100 * MILLISECOND)?;
+            simulation.verify()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn purchases_commit_whole_through_a_power_loss_of_all_nodes_at_any_millisecond() -> TestResult {
+    for delay_ms in 0..20 {
+        println!("delay_ms={delay_ms}");
+        let mut simulation = start_streaming_cluster(1)?;
+        let (nodes, tasks): (Vec<_>, _) =
+            (simulation.cluster.list_nodes().collect(), submit_purchases(&mut simulation, 12, MILLISECOND));
+        simulation.run_for(MILLISECOND * delay_ms)?;
+        cut_power(&mut simulation, &nodes);
+        nodes.into_iter().for_each(|node| simulation.cluster.start_node(node));
+        tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
+        verify_purchases(&mut simulation)?;
+    }
+    Ok(())
+}
+
+/// The batch is in the sequencer's log, and its branches have aborted. Only the closure says that it must not commit.
+#[test]
+fn restored_sequencer_discards_a_batch_that_a_closure_has_aborted() -> TestResult {
+    let mut simulation = start_separated_cluster()?;
+    let request = DirectoryRequest::ReadCatalog { first_timeline: DIRECTORY, is_cached: false };
+    let catalog = simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(request))?;
+    let (length, hot_replicas) = (get_length(&mut simulation, HOT, 0)?, get_replicas(&simulation, HOT));
+    submit_purchase(&mut simulation, 0, Duration::ZERO, Vec::new());
+    wait_for_batch(&mut simulation)?;
+    for other in simulation.cluster.list_nodes().filter(|node| !hot_replicas.contains(node)) {
+        for &replica in &hot_replicas {
+            simulation.cluster.network.block_link(replica, other);
+            simulation.cluster.network.block_link(other, replica);
+        }
+    }
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!((count_closures(&simulation), count_prepared(&simulation)), (1, 1));
+
+    let mut restored = restore_backup(2, take_backup(&mut simulation, catalog)?)?;
+    restored.run_for(TIMEOUT)?;
+    assert_eq!((count_prepared(&restored), expect_whole_purchases(&mut restored)?), (0, length));
+    Ok(())
+}
+
+#[test]
+fn mirror_that_returns_after_a_long_partition_does_not_revive_an_aborted_batch() -> TestResult {
+    let [_, payee] = get_parties(0);
+    let mut simulation = start_separated_cluster()?;
+    let (mirrors, length) = (list_mirrors(&simulation), get_length(&mut simulation, payee, 0)?);
+    let absent_nodes = [&mirrors[..1], &list_majority(&simulation, payee)].concat();
+    let hot_nodes = list_majority(&simulation, HOT);
+
+    // The batch reaches one mirror. The witness closes the stream with the other two, and the root aborts.
+    mirrors[1..].iter().for_each(|&mirror| simulation.cluster.network.block_link(hot_nodes[0], mirror));
+    let count_copies = |simulation: &Simulation| sum_reports(simulation, None, |report| report.mirrored_batches_total);
+    let copy_count = count_copies(&simulation);
+    submit_purchase(&mut simulation, 0, Duration::ZERO, Vec::new());
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_copies(simulation) > copy_count)?);
+    cut_power(&mut simulation, &hot_nodes);
+    absent_nodes.iter().for_each(|&node| simulation.cluster.isolate_node(node));
+    simulation.run_for(3 * SECOND)?;
+    assert_eq!(count_closures(&simulation), 1);
+
+    // The sequencer discards the batch and releases the stream. The payee then has only the witness to ask.
+    hot_nodes.iter().for_each(|&node| simulation.cluster.start_node(node));
+    simulation.run_for(400 * SECOND)?;
+    cut_power(&mut simulation, &hot_nodes);
+    simulation.cluster.network.heal();
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!((count_prepared(&simulation), get_length(&mut simulation, payee, 0)?), (0, length));
+    verify_purchases(&mut simulation)
+}
+
+#[test]
+fn no_mirror_hears_of_a_batch_whose_entry_is_not_committed() -> TestResult {
+    let mut simulation = start_streaming_cluster(1)?;
+    let count_copies = |simulation: &Simulation| sum_reports(simulation, None, |report| report.mirrored_batches_total);
+    let (replicas, copy_count) = (get_replicas(&simulation, HOT), count_copies(&simulation));
+    replicas[1..].iter().for_each(|&follower| simulation.cluster.network.block_link(replicas[0], follower));
+    let tasks = submit_purchases(&mut simulation, 6, Duration::ZERO);
+    wait_for_batch(&mut simulation)?;
+    // The sequencer repeats the batch and replaces its stream, but no successor is elected yet.
+    simulation.run_for(590 * MILLISECOND)?;
+    assert_eq!((count_copies(&simulation), count_closures(&simulation)), (copy_count, 0));
+    expect_commits_within(&mut simulation, &tasks, 2 * SECOND)?;
+    verify_purchases(&mut simulation)
+}
+
+fn set_hot_disks_stalled(simulation: &mut Simulation, is_stalled: bool) {
+    get_replicas(simulation, HOT).into_iter().for_each(|node| simulation.cluster.set_disk_stalled(node, is_stalled));
+}
+
+#[test]
+fn new_leader_of_a_participant_leaves_its_branch_to_the_pending_batch() -> TestResult {
+    let [_, payee] = get_parties(0);
+    let mut simulation = start_separated_cluster()?;
+    set_hot_disks_stalled(&mut simulation, true);
+    let task = submit_purchase(&mut simulation, 0, Duration::ZERO, Vec::new());
+    wait_for_batch(&mut simulation)?;
+    let streamed_count = count_streamed_commits(&simulation);
+    simulation.cluster.crash_node(get_first_leader(&simulation, payee), Crash::Process);
+    simulation.run_for(100 * MILLISECOND)?;
+    set_hot_disks_stalled(&mut simulation, false);
+    expect_commits_within(&mut simulation, &[task], 150 * MILLISECOND)?;
+    assert_eq!((count_streamed_commits(&simulation), count_closures(&simulation)), (streamed_count, 0));
+    verify_purchases(&mut simulation)
+}
+
+#[test]
+fn slow_batch_is_neither_given_up_nor_executed_again() -> TestResult {
+    let mut simulation = start_separated_cluster()?;
+    let count_attempts = |simulation: &Simulation| sum_reports(simulation, None, |report| report.attempts_total);
+    let attempt_count = count_attempts(&simulation);
+    set_hot_disks_stalled(&mut simulation, true);
+    let tasks = submit_purchases(&mut simulation, 60, Duration::ZERO);
+    simulation.run_for(500 * MILLISECOND)?;
+    set_hot_disks_stalled(&mut simulation, false);
+    expect_commits_within(&mut simulation, &tasks, 550 * MILLISECOND)?;
+    expect_at_most("attempt_count", count_attempts(&simulation) - attempt_count, 60);
+    verify_purchases(&mut simulation)
+}
+
+#[test]
+fn branches_of_orphaned_batches_share_one_closure() -> TestResult {
+    let mut simulation = start_separated_cluster()?;
+    let initial_count = count_streamed_commits(&simulation);
+    submit_purchases(&mut simulation, 100, Duration::ZERO);
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_streamed_commits(simulation) > initial_count + 80)?);
+    let hot_nodes = list_majority(&simulation, HOT);
+    cut_power(&mut simulation, &hot_nodes);
+    simulation.cluster.captured_frames = Some(Vec::new());
+    assert!(simulation.run_until(2 * SECOND, |simulation| count_prepared(simulation) == 0)?);
+    let frames = simulation.cluster.captured_frames.take().unwrap();
+    expect_at_most("byte_count", frames.iter().map(|frame| frame.bytes.len()).sum::<usize>(), 500_000);
+    assert_eq!(count_closures(&simulation), 1);
+    verify_purchases(&mut simulation)
+}
+
+const RELAY_NODE_COUNT: u32 = 40;
+const RELAY_ROOT_COUNT: u8 = 24;
+
+/// Returns a quiet cluster, and its nodes that have no part in [`submit_relayed_calls`] but as followers.
+fn start_relay_cluster() -> Result<(Simulation, Vec<NodeId>), Violation> {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(RELAY_NODE_COUNT));
+    let timelines = (1..=1 + u32::from(RELAY_ROOT_COUNT)).map(TimelineId);
+    simulation.deploy(1 + u32::from(RELAY_ROOT_COUNT))?;
+    simulation.run_for(SECOND)?;
+    let mut involved = timelines.map(|timeline| simulation.find_leader(timeline)).collect::<Result<Vec<_>, _>>()?;
+    involved.extend(get_replicas(&simulation, HOT).into_iter().chain(get_replicas(&simulation, DIRECTORY)));
+    let uninvolved = simulation.cluster.list_nodes().filter(|node| !involved.contains(node)).collect();
+    Ok((simulation, uninvolved))
+}
+
+/// Submits 1,000 calls a second from many roots, on one object of `HOT` or on different ones.
+fn submit_relayed_calls(simulation: &mut Simulation, count: u32, is_contended: bool) -> Vec<TaskId> {
+    submit_calls(simulation, count, MILLISECOND, |index| {
+        let root = TimelineId(2 + u32::from(index % RELAY_ROOT_COUNT));
+        (root, vec![append(root, index), append(HOT, if is_contended { 0 } else { index })])
+    })
+}
+
+#[test]
+fn failed_relay_is_replaced() -> TestResult {
+    for (fault, is_contended) in
+        NodeFault::ALL.map(|fault| (fault, true)).into_iter().chain([(NodeFault::Pause, false)])
+    {
+        println!("fault={fault:?} is_contended={is_contended}");
+        let (mut simulation, uninvolved) = start_relay_cluster()?;
+        let tasks = submit_relayed_calls(&mut simulation, 2000, is_contended);
+        simulation.run_for(300 * MILLISECOND)?;
+        let relays = list_nodes_with(&simulation, |report| report.relayed_messages_total);
+        let relay =
+            relays.into_iter().find(|node| uninvolved.contains(node)).expect("a relay leads no timeline of the load");
+        fault.inject(&mut simulation, relay);
+        expect_commits_within(&mut simulation, &tasks, 1500 * MILLISECOND)?;
+        expect_commits_within(&mut simulation, &tasks[1800..], 100 * MILLISECOND)?;
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn relays_and_mirrors_are_used_only_after_they_have_answered() -> TestResult {
+    // A mirror can lease relays of its own. One that cannot reach the hot leader then costs as much as a failed one.
+    for (is_contended, limit_ms) in [(false, 200), (true, 1500)] {
+        let (mut simulation, uninvolved) = start_relay_cluster()?;
+        let leader = get_first_leader(&simulation, HOT);
+        uninvolved.into_iter().for_each(|node| simulation.cluster.network.block_link(node, leader));
+        let tasks = submit_relayed_calls(&mut simulation, 1200, is_contended);
+        expect_commits_within(&mut simulation, &tasks, limit_ms * MILLISECOND)?;
+        assert!(sum_reports(&simulation, None, |report| report.relayed_messages_total) > 0, "no message was relayed");
+        simulation.verify()?;
+    }
+    Ok(())
+}
