@@ -25,6 +25,8 @@ pub struct Answerer {
     /// Each question waits for the next flush, and for the map to reach its version.
     questions: BTreeMap<(NodeId, ExchangeId), (Version, Question)>,
     install_failure: Option<(DeployNumber, Failure)>,
+    /// The node is still loading the latest deploy, so no installation is confirmed.
+    pub is_installing: bool,
     pub retirement: Retirement,
 }
 
@@ -54,7 +56,10 @@ impl Answerer {
         let version = context.map.version();
         let mut get_transaction_report = Some(get_transaction_report);
         let mut status = None;
-        for ((sender, id), (_, question)) in self.questions.extract_if(.., |_, (asked, _)| *asked <= version) {
+        let is_answerable = |_: &_, (asked, question): &mut (Version, Question)| {
+            *asked <= version && !(self.is_installing && matches!(question, Question::Installation(_)))
+        };
+        for ((sender, id), (_, question)) in self.questions.extract_if(.., is_answerable) {
             let answer = match question {
                 Question::Status => {
                     if let Some(get_transaction_report) = get_transaction_report.take() {

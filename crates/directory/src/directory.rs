@@ -42,7 +42,7 @@ const MAX_TOPOLOGY_TIMELINE_COUNT: u32 = 1 << 20;
 pub enum Event {
     /// Answers a [`Directory::handle_request`].
     Respond { connection: ConnectionId, response: Response },
-    /// The node must install this code before the next flush. Also raised at startup.
+    /// The node must install this code before the next flush, or call [`Directory::set_installing`]. Also raised at startup.
     InstallDeploy { deploy: DeployNumber, bundle: Bytes },
     /// Answers every earlier [`Directory::check_for_deploy`]. A newer deploy was raised as `InstallDeploy` before.
     DeployChecked { deploy: DeployNumber },
@@ -254,6 +254,12 @@ impl Directory {
             self.gossip.request_fetch(&mut self.context);
             self.context.wake_at(self.next_deploy_check);
         }
+    }
+
+    /// Reports whether the node is still loading the code of the last [`Event::InstallDeploy`].
+    pub fn set_installing(&mut self, is_installing: bool) {
+        self.answerer.is_installing = is_installing;
+        self.context.wake_now();
     }
 
     /// Reports that [`Event::InstallDeploy`] failed, so that the deploy's reply says so.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use vatline_directory::{Directory, NodeProfile, UnknownVatRequest};
 use vatline_model::{
-    ConnectionId, Engine, NodeId, Now, ObjectId, TimelineEvent, TimelineId, Timestamp,
+    ConnectionId, DeployNumber, Engine, NodeId, Now, ObjectId, TimelineEvent, TimelineId, Timestamp,
     admin::backup::BackupRequest,
     client::{Request, Response, ResponseBody},
     prefetch::PREFETCH_GROUP_SIZE,
@@ -20,6 +21,17 @@ use crate::{
     request::{AuthorizedRequest, authorize_request, build_absence_response, export_response, get_target_vat},
 };
 
+const DEPLOY_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A deploy that the engine is loading on another thread. Turns run on the previous code meanwhile.
+struct PendingDeploy {
+    deploy: DeployNumber,
+    bundle: Bytes,
+    next_poll_at: Duration,
+    /// The deploy checks that have found it.
+    tickets: Vec<u64>,
+}
+
 pub struct Node {
     id: NodeId,
     cluster_key: ClusterKey,
@@ -33,6 +45,9 @@ pub struct Node {
     export_jobs: Vec<(ConnectionId, u64, ExportJob)>,
     /// The transaction layer's requests that the next [`vatline_directory::Event::DeployChecked`] answers.
     deploy_check_tickets: Vec<u64>,
+    pending_deploy: Option<PendingDeploy>,
+    /// Virtual time would pass while another thread works, so deploys are loaded on this one.
+    is_time_virtual: bool,
     has_copy_flag: bool,
 }
 
@@ -66,12 +81,14 @@ impl Node {
             cluster_key,
             directory: Directory::new(now, directory_config, &mut replicator)?,
             replicator,
+            is_time_virtual: settings.transaction.is_time_virtual,
             transactions: Transactions::new(node_id, settings.transaction, derive_seed(&seed, "transactions")),
             engine,
             outbox: Outbox::new(config.node_id),
             responses: Vec::new(),
             export_jobs: Vec::new(),
             deploy_check_tickets: Vec::new(),
+            pending_deploy: None,
             has_copy_flag,
         };
         node.deliver_timeline_events(now);
@@ -200,6 +217,7 @@ impl Node {
     pub fn run_turns(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) -> bool {
         self.replicator.handle_queued_messages(now);
         self.deliver_timeline_events(now);
+        self.poll_pending_deploy(now, &mut perform);
         let is_busy = |timeline| self.transactions.is_timeline_busy(timeline);
         self.directory.flush(now, &mut self.replicator, || self.transactions.get_report(now), is_busy);
         self.drain_directory(now, &mut perform);
@@ -230,7 +248,8 @@ impl Node {
     /// Returns the monotonic time at which [`Self::flush`] is due if no input arrives. It can be in the past.
     pub fn get_deadline(&self) -> Duration {
         let layer_deadline = self.replicator.get_next_timeout().min(self.directory.get_next_timeout());
-        layer_deadline.min(self.transactions.get_deadline()).min(self.outbox.get_deadline())
+        let deploy_deadline = self.pending_deploy.as_ref().map_or(Duration::MAX, |pending| pending.next_poll_at);
+        layer_deadline.min(deploy_deadline).min(self.transactions.get_deadline()).min(self.outbox.get_deadline())
     }
 
     /// Makes the cluster use this node's configured address, and tells it of the node's archive.
@@ -336,7 +355,7 @@ impl Node {
         loop {
             self.deliver_timeline_events(now);
             while let Some(event) = self.directory.poll_event() {
-                self.handle_directory_event(event, perform);
+                self.handle_directory_event(now, event, perform);
             }
             match self.directory.poll_message() {
                 Some((peer, message)) if peer == self.id => {
@@ -348,20 +367,46 @@ impl Node {
         }
     }
 
-    fn handle_directory_event(&mut self, event: vatline_directory::Event, perform: &mut impl FnMut(Effect<'_>)) {
+    fn poll_pending_deploy(&mut self, now: Now, perform: &mut impl FnMut(Effect<'_>)) {
+        let is_loaded = |pending: &mut PendingDeploy| {
+            pending.next_poll_at = now.monotonic + DEPLOY_POLL_INTERVAL;
+            self.is_time_virtual || self.engine.prepare_deploy(pending.deploy, &pending.bundle)
+        };
+        let Some(PendingDeploy { deploy, bundle, tickets, .. }) = self.pending_deploy.take_if(is_loaded) else {
+            return;
+        };
+        match self.engine.install_deploy(deploy, &bundle) {
+            Ok(()) => perform(Effect::InstallDeploy { deploy, bundle }),
+            Err(failure) => {
+                tracing::error!(%deploy, %failure, "cannot install the deploy");
+                self.directory.handle_install_failure(deploy, failure);
+            }
+        }
+        self.directory.set_installing(false);
+        tickets.into_iter().for_each(|ticket| self.transactions.handle_deploy_check(ticket));
+    }
+
+    fn handle_directory_event(
+        &mut self,
+        now: Now,
+        event: vatline_directory::Event,
+        perform: &mut impl FnMut(Effect<'_>),
+    ) {
         use vatline_directory::Event;
         match event {
             Event::Respond { connection, response } => perform(Effect::Respond { connection, response }),
-            Event::InstallDeploy { deploy, bundle } => match self.engine.install_deploy(deploy, &bundle) {
-                Ok(()) => perform(Effect::InstallDeploy { deploy, bundle }),
-                Err(failure) => {
-                    tracing::error!(%deploy, %failure, "cannot install the deploy");
-                    self.directory.handle_install_failure(deploy, failure);
+            Event::InstallDeploy { deploy, bundle } => {
+                let tickets = self.pending_deploy.take().map(|pending| pending.tickets).unwrap_or_default();
+                self.pending_deploy = Some(PendingDeploy { deploy, bundle, next_poll_at: now.monotonic, tickets });
+                self.directory.set_installing(true);
+                self.poll_pending_deploy(now, perform);
+            }
+            Event::DeployChecked { .. } => match &mut self.pending_deploy {
+                Some(pending) => pending.tickets.append(&mut self.deploy_check_tickets),
+                None => {
+                    self.deploy_check_tickets.drain(..).for_each(|ticket| self.transactions.handle_deploy_check(ticket))
                 }
             },
-            Event::DeployChecked { .. } => {
-                self.deploy_check_tickets.drain(..).for_each(|ticket| self.transactions.handle_deploy_check(ticket));
-            }
             Event::MembersChanged => {
                 let members = self.directory.get_members().cloned().collect();
                 perform(Effect::UpdateMembers { members, peers: self.directory.get_peers().to_vec() });
