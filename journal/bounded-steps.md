@@ -30,3 +30,18 @@ We expected row handling to dominate, and planned to apply rows in slices under 
 100,000. In a profile of all cases, page faults and `memmove` took 10% and 7% of the samples, and applying rows 3%. A bound
 of 20 ms therefore also needs entries that span frames and log records, which changes the log format. It was not built. The
 other way to 20 ms, limits of 1 MiB and 7,000 rows, is below the documented size of one field.
+
+## Results
+
+At a load average of 80 to 100 on 32 cores:
+
+| Case | Result | Longest wait of other vats, ms |
+|---|---|---|
+| 650,000 writes, in one vat or from another | `limit_exceeded`, no election | 99, 77 |
+| 120,000 writes, two runs | One committed in 1 s. The other caused elections and timed out | 328, 1,285 |
+| 120,000 writes from another vat, with fixed timeouts | Committed after 16 s | 609 |
+| The deploy, two runs | No election | 275, 385 |
+| The deploy on 0.1.0, one run | Elections | 1,334 |
+
+So the limit leaves too little margin for a node that gets a third of a core. In the deploy's profile the loading is on the
+loader threads; the remaining pause was not traced. The protocol thread still parses, checks and replicates the bundle.
