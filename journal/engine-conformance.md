@@ -57,6 +57,10 @@ For native recursion, I listed the cycles of QuickJS's call graph (`gcc -fcallgr
 Besides the two known ones, only `JS_GetFunctionRealm` recurses over a chain that a method can build. Calls through function
 pointers are not in that graph.
 
+AddressSanitizer found no invalid access in the engine's tests, but two leaked blocks. I traced one to `**` on bigints, when an
+allocation is refused. Reloading the application was meant to reclaim such blocks, and did not, because freeing a runtime frees
+only what it can reach. The allocator now tracks its blocks and frees the rest.
+
 ## Cost
 
 A Furlong purchase took 312,847 instructions before these changes and 311,167 after them. That is the difference between

@@ -22,7 +22,8 @@ QuickJS keeps all its state in memory from our allocator, so restoring the bytes
 Written pages are found by write protection and a `SIGSEGV` handler. Linux's soft-dirty bits would need system calls in each turn.
 A page stays writable for 1,024 executions, so a steady workload rarely faults. The first call after a load took 1 to 6 ms.
 
-An application whose modules pass the old check keeps the frozen heap and the ordinary allocator.
+An application whose modules pass the old check keeps the frozen heap and the ordinary allocator. A Furlong purchase took
+315,128 instructions before this change and 315,258 after it, by the [same method](engine-conformance.md#cost) as before.
 
 ## What stays refused
 

@@ -5,12 +5,14 @@
 
 use std::{
     alloc::{self, Layout},
+    cell::RefCell,
     ffi::c_void,
     ptr,
     rc::Rc,
 };
 
 use rquickjs_sys as qjs;
+use rustc_hash::FxHashSet;
 
 use super::{Budget, snapshot::ResettableHeap};
 
@@ -21,6 +23,37 @@ const MAX_BLOCK_BYTES: usize = isize::MAX as usize / 2;
 pub struct Allocator {
     pub budget: Budget,
     pub resettable_heap: Option<Rc<ResettableHeap>>,
+    /// The live blocks from the global allocator.
+    blocks: RefCell<FxHashSet<*mut c_void>>,
+}
+
+impl Allocator {
+    pub fn new(budget: Budget, is_resettable: bool) -> Self {
+        Self { budget, resettable_heap: is_resettable.then(ResettableHeap::new), blocks: RefCell::default() }
+    }
+
+    /// Frees every block outside the resettable heap.
+    ///
+    /// # Safety
+    /// None of them may be used again.
+    pub unsafe fn free_blocks(&self) {
+        for block in self.blocks.take() {
+            // SAFETY: the caller's contract. `reallocate` made the block.
+            unsafe {
+                let size = get_size(block) as usize;
+                self.budget.record_resize(size, 0);
+                alloc::dealloc(block.byte_sub(HEADER_BYTES).cast(), get_layout(size));
+            }
+        }
+    }
+}
+
+impl Drop for Allocator {
+    /// QuickJS can leak a block when another allocation is refused.
+    fn drop(&mut self) {
+        // SAFETY: the allocator outlives the runtime.
+        unsafe { self.free_blocks() };
+    }
 }
 
 /// The opaque pointer of these functions is an [`Allocator`] that outlives the runtime.
@@ -58,29 +91,36 @@ unsafe extern "C" fn reallocate(allocator: *mut c_void, block: *mut c_void, size
     // SAFETY: `allocator` is the runtime's opaque pointer. `block` is null, or follows a header that this function wrote
     // at the start of an allocation with `get_layout(old_size)`.
     unsafe {
-        let Allocator { budget, resettable_heap } = &*allocator.cast();
+        let Allocator { budget, resettable_heap, blocks } = &*allocator.cast();
         let old_size = get_size(block) as usize;
         if size > old_size && (!budget.admit_allocation(size, size - old_size) || size > MAX_BLOCK_BYTES) {
             return ptr::null_mut();
         }
-        let header = if let Some(heap) = resettable_heap {
-            let header = heap.allocate(get_layout(size));
-            if !header.is_null() && !block.is_null() {
-                header.add(HEADER_BYTES).copy_from_nonoverlapping(block.cast(), old_size.min(size));
-                heap.free(block.byte_sub(HEADER_BYTES).cast(), get_layout(old_size));
+        let image = resettable_heap.as_ref().filter(|heap| !heap.has_snapshot());
+        let is_global = !block.is_null() && blocks.borrow().contains(&block);
+        let header = match image {
+            Some(heap) => heap.allocate(get_layout(size)),
+            None if is_global => {
+                alloc::realloc(block.byte_sub(HEADER_BYTES).cast(), get_layout(old_size), get_layout(size).size())
             }
-            header
-        } else if block.is_null() {
-            alloc::alloc(get_layout(size))
-        } else {
-            alloc::realloc(block.byte_sub(HEADER_BYTES).cast(), get_layout(old_size), get_layout(size).size())
+            None => alloc::alloc(get_layout(size)),
         };
         if header.is_null() {
             return ptr::null_mut();
         }
-        budget.record_resize(old_size, size);
         header.cast::<usize>().write(size);
-        header.add(HEADER_BYTES).cast()
+        let new_block = header.add(HEADER_BYTES).cast::<c_void>();
+        budget.record_resize(if is_global { old_size } else { 0 }, size);
+        if is_global {
+            blocks.borrow_mut().remove(&block);
+        } else if !block.is_null() {
+            new_block.cast::<u8>().copy_from_nonoverlapping(block.cast(), old_size.min(size));
+            free(allocator, block);
+        }
+        if image.is_none() {
+            blocks.borrow_mut().insert(new_block);
+        }
+        new_block
     }
 }
 
@@ -91,13 +131,17 @@ unsafe extern "C" fn free(allocator: *mut c_void, block: *mut c_void) {
     // SAFETY: as in `reallocate`.
     unsafe {
         let size = get_size(block) as usize;
-        let Allocator { budget, resettable_heap } = &*allocator.cast();
-        budget.record_resize(size, 0);
+        let Allocator { budget, resettable_heap, blocks } = &*allocator.cast();
         let header = block.byte_sub(HEADER_BYTES).cast();
-        match resettable_heap {
-            Some(heap) => heap.free(header, get_layout(size)),
-            None => alloc::dealloc(header, get_layout(size)),
+        if blocks.borrow_mut().remove(&block) {
+            alloc::dealloc(header, get_layout(size));
+        } else if let Some(heap) = resettable_heap.as_ref().filter(|heap| !heap.has_snapshot()) {
+            heap.free(header, get_layout(size));
+        } else {
+            // A block of the snapshot stays allocated.
+            return;
         }
+        budget.record_resize(size, 0);
     }
 }
 

@@ -67,7 +67,6 @@ pub struct Snapshot {
     context: Context,
     heap: Rc<ResettableHeap>,
     handle_count: usize,
-    allocated_bytes: usize,
 }
 
 impl Snapshot {
@@ -75,18 +74,16 @@ impl Snapshot {
     pub fn restore(&self) {
         assert_eq!(Rc::strong_count(&self.context.0), self.handle_count, "a value has outlived its execution");
         // SAFETY: each pointer into the heap holds a handle, and running code holds a value.
-        unsafe { self.heap.reset() };
-        let budget = self.context.budget();
-        budget.record_resize(budget.get_allocated_bytes(), self.allocated_bytes);
+        unsafe {
+            self.heap.reset();
+            self.context.0.allocator.free_blocks();
+        }
     }
 }
 
 impl Context {
     pub fn new(limits: &Limits, is_resettable: bool) -> Self {
-        let allocator = Rc::new(Allocator {
-            budget: Budget::new(*limits),
-            resettable_heap: is_resettable.then(ResettableHeap::new),
-        });
+        let allocator = Rc::new(Allocator::new(Budget::new(*limits), is_resettable));
         // SAFETY: the allocator outlives the runtime, and each pointer is checked before use. QuickJS only reads the
         // table of exotic methods. The context's opaque pointer is valid until `Runtime::drop` frees the context.
         unsafe {
@@ -276,7 +273,7 @@ impl Context {
         // SAFETY: the runtime is live.
         unsafe { qjs::JS_SetGCThreshold(self.0.raw_runtime, threshold as qjs::size_t) };
         heap.take_snapshot();
-        Some(Snapshot { handle_count: Rc::strong_count(&self.0), context, heap, allocated_bytes })
+        Some(Snapshot { handle_count: Rc::strong_count(&self.0), context, heap })
     }
 
     /// Makes a module available to `import` and to [`Self::evaluate_module`].

@@ -1,12 +1,12 @@
 //! A heap that can be reset to a snapshot, at a cost proportional to the pages that have been written.
 //!
 //! Until the snapshot is taken, blocks come from one mapping, the image. The image is then write-protected. The first
-//! write to a page faults, and the handler saves the page and unprotects it. A reset copies the saved pages back and
-//! frees all later blocks. The pages stay writable, so a steady workload causes no faults and no system calls.
+//! write to a page faults, and the handler saves the page and unprotects it. A reset copies the saved pages back, and the
+//! allocator frees all later blocks. The pages stay writable, so a steady workload causes no faults and no system calls.
 //! `journal/libraries.md` has the alternatives.
 
 use std::{
-    alloc::{self, Layout},
+    alloc::Layout,
     cell::{Cell, RefCell},
     ffi::{c_int, c_void},
     io, ptr,
@@ -46,8 +46,6 @@ pub struct ResettableHeap {
     /// The freed blocks of the image, by size class.
     free_blocks: RefCell<FxHashMap<usize, Vec<*mut u8>>>,
     has_snapshot: Cell<bool>,
-    /// The live blocks that were allocated after the snapshot, from the global allocator.
-    later_blocks: RefCell<FxHashMap<*mut u8, Layout>>,
     saved_page_count: AtomicUsize,
     reset_count: Cell<usize>,
 }
@@ -73,7 +71,6 @@ impl ResettableHeap {
             image_bytes: Cell::new(0),
             free_blocks: RefCell::default(),
             has_snapshot: Cell::new(false),
-            later_blocks: RefCell::default(),
             saved_page_count: AtomicUsize::new(0),
             reset_count: Cell::new(0),
         });
@@ -81,15 +78,13 @@ impl ResettableHeap {
         heap
     }
 
-    /// Returns null if memory is exhausted. `layout` must have a nonzero size, and an alignment of at most 16.
+    pub fn has_snapshot(&self) -> bool {
+        self.has_snapshot.get()
+    }
+
+    /// Returns null if the image is full. Requires that there is no snapshot, and an alignment of at most 16.
     pub fn allocate(&self, layout: Layout) -> *mut u8 {
-        assert!(layout.size() > 0 && layout.align() <= 16, "layout={layout:?}");
-        if self.has_snapshot.get() {
-            // SAFETY: the size is not zero.
-            let block = unsafe { alloc::alloc(layout) };
-            self.later_blocks.borrow_mut().extend((!block.is_null()).then_some((block, layout)));
-            return block;
-        }
+        assert!(!self.has_snapshot() && layout.align() <= 16, "layout={layout:?}");
         let (offset, size_class) = (self.image_bytes.get(), get_size_class(layout));
         if let Some(block) = self.free_blocks.borrow_mut().get_mut(&size_class).and_then(Vec::pop) {
             return block;
@@ -104,12 +99,7 @@ impl ResettableHeap {
     /// # Safety
     /// `block` must be a live result of [`Self::allocate`] for `layout`.
     pub unsafe fn free(&self, block: *mut u8, layout: Layout) {
-        if !self.has_snapshot.get() {
-            self.free_blocks.borrow_mut().entry(get_size_class(layout)).or_default().push(block);
-        } else if self.later_blocks.borrow_mut().remove(&block).is_some() {
-            // SAFETY: the caller's contract.
-            unsafe { alloc::dealloc(block, layout) };
-        }
+        self.free_blocks.borrow_mut().entry(get_size_class(layout)).or_default().push(block);
     }
 
     pub fn take_snapshot(&self) {
@@ -120,11 +110,10 @@ impl ResettableHeap {
     }
 
     /// # Safety
-    /// Nothing outside the heap may depend on a change since the snapshot, or point to a later block.
+    /// Nothing outside the heap may depend on a change since the snapshot.
     pub unsafe fn reset(&self) {
         // SAFETY: the caller's contract. `save_page` has listed these offsets, and saved their pages.
         unsafe {
-            self.later_blocks.take().into_iter().for_each(|(block, layout)| alloc::dealloc(block, layout));
             for index in 0..self.saved_page_count.load(SeqCst) {
                 let page = self.mapping.add(self.get_saved_offsets().add(index).read());
                 page.copy_from_nonoverlapping(page.add(MAX_IMAGE_BYTES), self.page_bytes.get());
@@ -165,7 +154,6 @@ impl Drop for ResettableHeap {
     fn drop(&mut self) {
         // SAFETY: no block is used any more.
         unsafe {
-            self.reset();
             REGISTRY[self.registry_index].0.store(0, SeqCst);
             libc::munmap(self.mapping.cast(), MAPPING_BYTES);
         }
