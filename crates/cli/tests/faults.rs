@@ -6,12 +6,18 @@ use vatline_faults::{
     FaultKind, FaultKind::*, LoadOptions, LocalOptions, check_history, format_report, run_local_test,
 };
 
-/// A failed run leaves its history and the nodes' logs.
+const LOAD: LoadOptions =
+    LoadOptions { rate: 400, hot_rate: 0, vat_count: 8, accounts_per_vat: 4, max_call_accounts: 32, seed: 0 };
+const HOT_LOAD: LoadOptions = LoadOptions { rate: 100, hot_rate: 400, accounts_per_vat: 16, ..LOAD };
+
 async fn assert_promises_hold(faults: &[FaultKind]) {
+    assert_promises_hold_with(7, LOAD, faults).await;
+}
+
+/// A failed run leaves its history and the nodes' logs.
+async fn assert_promises_hold_with(node_count: u16, load: LoadOptions, faults: &[FaultKind]) {
     let directory = tempfile::tempdir().unwrap().keep();
-    let local = LocalOptions { node_count: 7, base_port: None };
-    let load =
-        LoadOptions { rate: 400, hot_rate: 0, vat_count: 8, accounts_per_vat: 4, max_call_accounts: 32, seed: 0 };
+    let local = LocalOptions { node_count, base_port: None };
     let cluster_directory = directory.join("cluster");
     let run = run_local_test(env!("CARGO_BIN_EXE_vatline").into(), &cluster_directory, local, load, faults);
     let history = run.await.unwrap();
@@ -41,4 +47,22 @@ async fn promises_hold_under_network_faults() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_under_disk_faults() {
     assert_promises_hold(&[EmptyDisk, OldDisk, RolledBackDisk, DamagedDisk, MissingDisks]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_without_any_one_role_of_a_stream() {
+    assert_promises_hold_with(7, HOT_LOAD, &[LoseMirrors, LoseDirectory, LoseSequencer, LoseHotBranch]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "the proxies identify nodes through /proc")]
+async fn promises_hold_while_a_stream_is_interrupted() {
+    let faults = [KillMirror, PauseMirror, KillSequencerAndWitness, IsolateHotGroup, KillAll, Deploy, Backup];
+    assert_promises_hold_with(7, HOT_LOAD, &faults).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn promises_hold_under_relay_faults() {
+    let load = LoadOptions { hot_rate: 1000, vat_count: 40, ..HOT_LOAD };
+    assert_promises_hold_with(20, load, &[KillRelay, PauseRelay]).await;
 }

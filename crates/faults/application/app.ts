@@ -28,8 +28,6 @@ export class Account extends Persistent {
     public index: number,
     public balance: number,
     credit: number,
-    /** If not, a sale changes only `entryCount`. The next key of a log would be a second hot row, which prevents a link. */
-    public areSalesLogged: boolean,
   ) {
     super();
     this.credit.add(credit);
@@ -50,9 +48,7 @@ export class Account extends Persistent {
   recordSale(transaction: number): Observation {
     const isRejected = transaction % CONDITIONAL_SALE_STRIDE === 0 && this.entryCount % 2 === 1;
     if (isRejected) throw new Error(JSON.stringify(this.observe()));
-    if (this.areSalesLogged) return this.record(transaction, 0, this.entryCount + 1);
-    this.entryCount++;
-    return this.observe();
+    return this.record(transaction, 0, this.entryCount + 1);
   }
 
   /**
@@ -112,7 +108,6 @@ export class Account extends Persistent {
 
   /** Like `observe`, but a concurrent transaction conflicts with it only as a phantom. */
   async observeLog(): Promise<Observation> {
-    if (!this.areSalesLogged) return this.observe();
     const [last] = await this.log.scan({ reverse: true, limit: 1 });
     return last ? { account: this.index, version: last[0], balance: last[1].balance } : this.observe();
   }
@@ -153,11 +148,11 @@ export class Account extends Persistent {
 }
 
 export default class Bank extends Persistent {
-  async createVat(firstIndex: number, accountCount: number, balance: number, credit: number, areSalesLogged: boolean) {
-    const first = await create(Account, [firstIndex, balance, credit, areSalesLogged], { newVat: true });
+  async createVat(firstIndex: number, accountCount: number, balance: number, credit: number) {
+    const first = await create(Account, [firstIndex, balance, credit], { newVat: true });
     const accounts = [first];
     for (let offset = 1; offset < accountCount; offset++) {
-      accounts.push(await create(Account, [firstIndex + offset, balance, credit, true], { near: first }));
+      accounts.push(await create(Account, [firstIndex + offset, balance, credit], { near: first }));
     }
     return accounts;
   }

@@ -183,6 +183,8 @@ pub struct Fault {
     pub repair: Option<Time>,
     /// The timelines that had no majority from `start` to `end`.
     pub lost_timelines: Vec<u32>,
+    /// Nodes were down from `start` to `end`, and availability is checked even if no timeline was lost.
+    pub is_outage: bool,
     /// A planned operation, such as a move or a graceful stop, which must fail no request.
     pub is_planned: bool,
     /// A node's wall clock was wrong from `start` to `end`, so timers could fire early.
@@ -204,15 +206,16 @@ pub struct TurnSample {
     pub digests: Vec<(u64, String)>,
 }
 
-/// A node's part in the commits of a hot object on a large cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A node's part in the commits of a hot object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// It leads the hot timeline, and puts linked members into batches.
-    Linker,
-    Aggregator,
-    /// It leads a timeline that accepts those batches.
-    LinkAcceptor,
+    /// It leads the hot timeline that orders the calls into batches.
+    Sequencer,
+    Mirror,
+    Relay,
+    /// It leads the directory, and closes a stream.
+    Witness,
 }
 
 /// The counters of one node at one time.

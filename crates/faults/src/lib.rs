@@ -18,8 +18,8 @@ use std::{
 };
 
 pub use checks::{Verdict, check_history};
-pub use history::{Fault, History};
-pub use load::{HttpClient, LoadOptions, list_aggregators, list_link_acceptors};
+pub use history::{Fault, History, Role};
+pub use load::{HttpClient, LoadOptions, list_nodes_with_role};
 pub use nemesis::FaultKind;
 pub use ports::reserve_ports;
 pub use report::format_report;
@@ -112,7 +112,10 @@ async fn record_history(
 ) -> anyhow::Result<History> {
     let seed = options.seed;
     let load = Arc::new(Load::set_up(operator, options).await?);
-    eprintln!("The accounts are in timelines={:?}; the first has the hot object.", load.list_timelines());
+    eprintln!(
+        "The accounts are in timelines={:?}; the first and the last have the hot objects.",
+        load.list_timelines()
+    );
     let (stop, is_stopped) = watch::channel(false);
     let operations = tokio::spawn(load.clone().run_operations(is_stopped.clone()));
     let mut history = History::default();

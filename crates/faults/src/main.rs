@@ -4,10 +4,9 @@ use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
-use vatline_client::{Client, ClientConfig};
 use vatline_faults::{
-    Fault, FaultKind, History, HttpClient, LoadOptions, LocalOptions, check_history, format_report, list_aggregators,
-    list_link_acceptors, run_external_test, run_local_test,
+    Fault, FaultKind, History, HttpClient, LoadOptions, LocalOptions, Role, check_history, format_report,
+    list_nodes_with_role, run_external_test, run_local_test,
 };
 
 /// Tests a Vatline cluster under faults. The exit status is 1 if a promise was broken.
@@ -48,18 +47,11 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         faults: Option<PathBuf>,
     },
-    /// Print the nodes that are aggregators now, one per line, so that your faults can hit them.
-    ListAggregators {
+    /// Print the nodes that have a role now, one per line, so that your faults can hit them.
+    ListNodes {
+        role: Role,
         #[arg(long, value_name = "DIRECTORY")]
         cluster: PathBuf,
-    },
-    /// Print the timelines that accept the batches of a hot timeline now, one per line.
-    ListLinkAcceptors {
-        #[arg(long, value_name = "DIRECTORY")]
-        cluster: PathBuf,
-        /// The hot timeline.
-        #[arg(long)]
-        timeline: u32,
     },
 }
 
@@ -84,17 +76,12 @@ impl RunOptions {
     }
 }
 
-fn print_ids(ids: Vec<u32>) -> ExitCode {
-    ids.iter().for_each(|id| println!("{id}"));
-    ExitCode::SUCCESS
-}
-
 #[tokio::main(worker_threads = 4)]
 async fn main() -> anyhow::Result<ExitCode> {
     let history = match Command::parse() {
         Command::Local { run, local, faults, round_count } => {
             let mut all_faults = FaultKind::value_variants().to_vec();
-            all_faults.retain(|kind| run.load.hot_rate > 0 || kind.get_role().is_none());
+            all_faults.retain(|kind| kind.is_possible(local.node_count, run.load.hot_rate));
             let faults = if faults.is_empty() { all_faults } else { faults }.repeat(round_count);
             run.save_history(run_local_test(run.binary.clone(), &run.cluster, local, run.load.clone(), &faults).await?)?
         }
@@ -117,11 +104,9 @@ async fn main() -> anyhow::Result<ExitCode> {
             }
             history
         }
-        Command::ListAggregators { cluster } => {
-            return list_aggregators(&HttpClient::new(&cluster)?).await.map(print_ids);
-        }
-        Command::ListLinkAcceptors { cluster, timeline } => {
-            return list_link_acceptors(&Client::new(ClientConfig::load(&cluster)?)?, timeline).await.map(print_ids);
+        Command::ListNodes { role, cluster } => {
+            list_nodes_with_role(&HttpClient::new(&cluster)?, role).await?.iter().for_each(|node| println!("{node}"));
+            return Ok(ExitCode::SUCCESS);
         }
     };
     let verdicts = check_history(&history);

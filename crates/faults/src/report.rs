@@ -33,7 +33,9 @@ pub fn format_report(history: &History, verdicts: &[Verdict]) -> String {
         for ((role, _), increase) in sum_increases(&history.metric_samples) {
             *totals.entry(role).or_insert(0) += increase;
         }
-        lines.push(format!("Linked members, aggregated requests and accepted batches, by role: {totals:?}\n"));
+        lines.push(format!(
+            "Sequenced calls, mirrored batches, relayed messages and closed streams, by role: {totals:?}\n"
+        ));
     }
     if !history.faults.is_empty() && !history.accounts.is_empty() {
         lines.push("Times in ms; * marks a missed target.".into());

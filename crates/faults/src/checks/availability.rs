@@ -25,7 +25,7 @@ const ASSUMED_REPAIR_MICROSECONDS: u64 = 10_000_000;
 
 /// A timeline without a majority refuses work and names itself. Everything else keeps committing.
 pub fn check_availability(evidence: &Evidence) -> Vec<String> {
-    let faults = evidence.history.faults.iter().filter(|fault| !fault.lost_timelines.is_empty());
+    let faults = evidence.history.faults.iter().filter(|fault| fault.is_outage || !fault.lost_timelines.is_empty());
     let outages = faults.map(|fault| Outage::new(evidence.history, fault));
     let checks = [Outage::check_lost_timelines, Outage::check_other_timelines, Outage::check_service_level];
     outages.flat_map(|outage| checks.map(|check| check(&outage)).concat()).collect()
@@ -125,7 +125,8 @@ impl<'a> Outage<'a> {
                 .iter()
                 .filter(|e| !e.answer.has_code(ErrorCode::Overloaded) || (first_quarter..end).contains(&e.start));
             let mut failures = exchanges.filter_map(|exchange| exchange.answer.get_failure());
-            let is_for_lost_timeline = |failure: &&Failure| list_named_timelines(&failure.message) == lost;
+            let is_for_lost_timeline =
+                |failure: &&Failure| !lost.is_empty() && list_named_timelines(&failure.message) == lost;
             if let Some(failure) = failures.find(is_for_lost_timeline) {
                 violations.push(format!("operation={} does not use the timeline of {failure:?}", operation.number));
             }
@@ -194,7 +195,7 @@ impl<'a> Outage<'a> {
         let compare = |is_hot| {
             let before = measure_percent(&mut self.earlier.iter(), is_hot)?;
             let during = measure_percent(&mut later.clone(), is_hot)?;
-            (self.lost.len() == 1 && during * MAX_SERVICE_REDUCTION < before).then(|| {
+            (self.lost.len() <= 1 && during * MAX_SERVICE_REDUCTION < before).then(|| {
                 format!("served_percent fell from {before} to {during} for is_hot={is_hot}; lost={:?}", self.lost)
             })
         };

@@ -3,7 +3,7 @@
 use vatline_client::ErrorCode;
 
 use super::check_history;
-use crate::{history::*, load::insert_sales};
+use crate::history::*;
 
 /// Operation `n` starts at `n` seconds and takes half a second.
 const SECOND: Time = 1_000_000;
@@ -529,14 +529,12 @@ fn detects_serial_number_of_an_old_copy() {
 }
 
 #[test]
-fn detects_repeated_and_skipped_serial_numbers_without_a_log_of_sales() {
+fn detects_repeated_and_skipped_serial_numbers() {
     for corrupted_serial in [2, 4] {
         assert_detected("serial numbers", |builder, is_corrupted| {
             (0..2).for_each(|_| _ = builder.commit(sale()));
             let accounts = &mut builder.0.accounts;
             accounts[1].log[1].serial = Some(if is_corrupted { corrupted_serial } else { 3 });
-            accounts[HOT_ACCOUNT].log.truncate(1);
-            insert_sales(accounts, &[1]);
         });
     }
 }
@@ -611,19 +609,20 @@ fn detects_false_answer_to_call_without_id() {
 
 #[test]
 fn detects_run_that_missed_a_role() {
-    for defect in ["unused role", "other node"] {
+    for defect in ["no mirror", "no witness", "other node"] {
         assert_detected("coverage", |builder, is_corrupted| {
             let has_defect = |name| is_corrupted && name == defect;
             // Node 1 has every role. The fault stops one of the nodes from 5 s to 9 s.
             let stopped_node = if has_defect("other node") { 2 } else { 1 };
             for (second, node) in (0..10).flat_map(|second| [(second, 1), (second, 2)]) {
                 let total = if node == 1 { second } else { 0 };
-                let linked_total = if has_defect("unused role") { 0 } else { total };
-                let totals = [(Role::Linker, linked_total), (Role::Aggregator, total), (Role::LinkAcceptor, total)];
+                let [mirrored, closed] =
+                    ["no mirror", "no witness"].map(|name| if has_defect(name) { 0 } else { total });
+                let totals = [(Role::Sequencer, total), (Role::Mirror, mirrored), (Role::Witness, closed)];
                 let sample = MetricSample { time: second * SECOND, node, totals: totals.into() };
                 builder.0.metric_samples.extend((node != stopped_node || !(5..9).contains(&second)).then_some(sample));
             }
-            let role = Some(Role::Aggregator);
+            let role = Some(Role::Sequencer);
             builder.0.faults.push(Fault { start: 5 * SECOND, end: 9 * SECOND, role, ..Fault::default() });
             (0..10).for_each(|_| _ = builder.commit(transfer(&[(0, 1), (2, 1)], None)));
         });

@@ -1,9 +1,6 @@
 //! The end of a run: every outcome once more, then the accounts, the dead letters and the replicas' digests.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    time::Duration,
-};
+use std::{collections::HashSet, time::Duration};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -13,10 +10,7 @@ use vatline_client::{Client, Token, Value, parse_transaction_id};
 
 use super::{Load, create_client, generator::MAX_TIMER_DELAY_MS, transport::request_outcome};
 use crate::{
-    history::{
-        Account, Entry, Exchange, HOT_ACCOUNT, History, INITIAL_BALANCE, Observation, Operation, Request, Transaction,
-        TurnSample, get_time,
-    },
+    history::{Account, Entry, Exchange, History, Observation, Operation, Request, Transaction, TurnSample, get_time},
     operator::{LIVENESS_TIMEOUT, Operator, retry_until},
 };
 
@@ -100,11 +94,7 @@ impl Load {
         let client = create_client(operator)?;
         let read_state = async || {
             let reads = stream::iter(&self.accounts).map(|&token| read_account(&client, token));
-            let states: Vec<_> = reads.buffered(CONCURRENT_ACCOUNT_READS).try_collect().await?;
-            let (mut accounts, versions): (Vec<_>, Vec<_>) = states.into_iter().unzip();
-            if self.options.hot_rate > 0 {
-                insert_sales(&mut accounts, &versions[HOT_ACCOUNT]);
-            }
+            let accounts: Vec<_> = reads.buffered(CONCURRENT_ACCOUNT_READS).try_collect().await?;
             let letters = try_join_all(self.list_timelines().into_iter().map(|id| operator.list_dead_letters(id)));
             anyhow::Ok((accounts, letters.await?.concat()))
         };
@@ -145,28 +135,7 @@ fn are_messages_handled(operations: &[Operation], accounts: &[Account], dead_let
     senders.all(|sender| !logged.contains(&sender.number) || logged.contains(&-sender.number))
 }
 
-/// Completes the log of a hot account that has not logged its sales, from their serial numbers in the other accounts.
-/// `versions` are those of the entries that it has. A repeated or skipped number moves the later entries, and the checks
-/// then find them at the wrong versions.
-pub fn insert_sales(accounts: &mut [Account], versions: &[usize]) {
-    let entries = accounts.iter().flat_map(|account| &account.log).filter(|entry| entry.transaction > 0);
-    let sales: BTreeMap<_, _> =
-        entries.filter_map(|entry| Some((entry.transaction, (entry.serial?, *entry)))).collect();
-    let Account { log, sizes, .. } = &mut accounts[HOT_ACCOUNT];
-    sizes[0] += sales.len();
-    let mut entries: Vec<(usize, Entry)> =
-        versions.iter().copied().zip(log.drain(..)).chain(sales.values().copied()).collect();
-    entries.sort_by_key(|&(version, _)| version);
-    for (_, mut entry) in entries {
-        if sales.contains_key(&entry.transaction) {
-            entry.balance = log.last().map_or(INITIAL_BALANCE, |previous| previous.balance);
-        }
-        log.push(entry);
-    }
-}
-
-/// Also returns the key of each entry of the log.
-async fn read_account(client: &Client, token: Token) -> anyhow::Result<(Account, Vec<usize>)> {
+async fn read_account(client: &Client, token: Token) -> anyhow::Result<Account> {
     #[derive(Deserialize)]
     struct Description {
         observation: Observation,
@@ -176,11 +145,10 @@ async fn read_account(client: &Client, token: Token) -> anyhow::Result<(Account,
     }
     let Description { observation, sizes, revision, migrated_versions } =
         serde_json::from_value(client.query(token, "describe", &[]).await?.to_json())?;
-    let entries = scan_map::<Entry>(client, token, "scanLog").await?;
-    let (versions, log) = entries.into_iter().map(|(key, entry)| (key as usize, entry)).unzip();
+    let log = scan_map::<Entry>(client, token, "scanLog").await?.into_iter().map(|(_, entry)| entry).collect();
     let credit_log = scan_map(client, token, "scanCreditLog").await?;
     let timeline = token.reference.timeline.0;
-    Ok((Account { timeline, observation, log, credit_log, sizes, revision, migrated_versions }, versions))
+    Ok(Account { timeline, observation, log, credit_log, sizes, revision, migrated_versions })
 }
 
 async fn scan_map<T: DeserializeOwned>(client: &Client, token: Token, method: &str) -> anyhow::Result<Vec<(i64, T)>> {

@@ -52,11 +52,14 @@ pub fn generate_action(
     }
 }
 
-/// Returns a payment between two accounts that takes a serial number from the hot one.
+/// Returns a payment between two accounts. Most take a serial number from the hot account. Some also or instead append to
+/// the log of the last account, which is thus a second hot object in another vat.
 pub fn generate_sale(rng: &mut SmallRng, account_count: usize) -> Action {
-    let accounts: Vec<_> = sample(rng, account_count - 1, 2).iter().map(|index| index + 1).collect();
-    let amount = rng.random_range(1..20);
-    let changes = vec![(accounts[0], -amount), (accounts[1], amount), (HOT_ACCOUNT, 0)];
+    let accounts: Vec<_> = sample(rng, account_count - 2, 2).iter().map(|index| index + 1).collect();
+    let (amount, percentile) = (rng.random_range(1..20), rng.random_range(0..100));
+    let mut changes = vec![(accounts[0], -amount), (accounts[1], amount)];
+    changes.extend((percentile < 40).then_some((account_count - 1, 0)));
+    changes.extend((percentile >= 15).then_some((HOT_ACCOUNT, 0)));
     let message = rng.random_bool(0.05).then(|| generate_message(rng, account_count));
     if rng.random_bool(0.05) { Action::Purchase { changes, message } } else { Action::Transfer { changes, message } }
 }

@@ -1,16 +1,13 @@
-//! Which nodes and timelines take part in the commits of the hot object, as the metrics and an operator request show it.
+//! Which nodes take part in the commits of the hot objects, as the metrics show it.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Context;
 use futures_util::future::join_all;
-use serde::Deserialize;
-use serde_json::json;
 use tokio::{
     sync::watch,
     time::{Instant, MissedTickBehavior, interval, sleep},
 };
-use vatline_client::{Client, Destination, TimelineId};
 
 use super::{HttpClient, Load};
 use crate::{
@@ -19,13 +16,13 @@ use crate::{
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-/// After a fault, links can be suspended for 10 s.
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// The counter that rises while a node has each role.
-const COUNTERS: [(Role, &str); 3] = [
-    (Role::Linker, "vatline_transactions_linked_members_total "),
-    (Role::Aggregator, "vatline_transactions_aggregated_requests_total "),
-    (Role::LinkAcceptor, "vatline_transactions_accepted_batches_total "),
+const COUNTERS: [(Role, &str); 4] = [
+    (Role::Sequencer, "vatline_transactions_batch_members_total "),
+    (Role::Mirror, "vatline_transactions_mirrored_batches_total "),
+    (Role::Relay, "vatline_transactions_relayed_messages_total "),
+    (Role::Witness, "vatline_transactions_closed_streams_total "),
 ];
 
 impl Load {
@@ -56,35 +53,17 @@ async fn sample_metrics(http: &HttpClient) -> Vec<MetricSample> {
     samples
 }
 
-/// Returns the aggregators of the busiest timeline, in ascending order.
-pub async fn list_aggregators(http: &HttpClient) -> anyhow::Result<Vec<u32>> {
+/// Returns the nodes that have `role` now, in ascending order.
+pub async fn list_nodes_with_role(http: &HttpClient, role: Role) -> anyhow::Result<Vec<u32>> {
     retry_until(Instant::now() + DISCOVERY_TIMEOUT, async || {
         let mut samples = sample_metrics(http).await;
         sleep(SAMPLE_INTERVAL).await;
         samples.extend(sample_metrics(http).await);
         let mut increases = sum_increases(&samples);
-        increases.retain(|(role, _), _| *role == Role::Aggregator);
-        // Other timelines can have aggregators for a time, with far fewer requests.
-        let highest = *increases.values().max().context("no node is an aggregator")?;
+        increases.retain(|(other, _), _| *other == role);
+        // Other timelines can have a stream or relays for a time, with far less traffic.
+        let highest = *increases.values().max().with_context(|| format!("no node has role={role:?}"))?;
         Ok(increases.into_iter().filter(|(_, increase)| 2 * increase > highest).map(|((_, node), _)| node).collect())
-    })
-    .await
-}
-
-/// Returns the acceptors of the batches of linked members in `timeline`. Only the first two get votes without a fault.
-pub async fn list_link_acceptors(client: &Client, timeline: u32) -> anyhow::Result<Vec<u32>> {
-    #[derive(Deserialize)]
-    struct PreparedAttempt {
-        participants: Vec<u32>,
-        acceptors: Vec<u32>,
-    }
-    let request = json!({"transaction": {"list_prepared": {"limit": 1000}}}).to_string();
-    retry_until(Instant::now() + DISCOVERY_TIMEOUT, async || {
-        let reply = client.send_admin_json(Destination::Leader(TimelineId(timeline)), request.clone()).await?;
-        let attempts: Vec<PreparedAttempt> = serde_json::from_str(&reply)?;
-        // No other attempt has only one participant.
-        let batch = attempts.into_iter().find(|attempt| attempt.participants == [timeline]);
-        Ok(batch.with_context(|| format!("timeline={timeline} has no batch of linked members"))?.acceptors)
     })
     .await
 }

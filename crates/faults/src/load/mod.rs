@@ -26,12 +26,7 @@ use tokio::{
 };
 use vatline_client::{Client, ClientConfig, Token, TransactionId, Value, format_token};
 
-#[cfg(test)]
-pub use self::final_state::insert_sales;
-pub use self::{
-    metrics::{list_aggregators, list_link_acceptors},
-    transport::HttpClient,
-};
+pub use self::{metrics::list_nodes_with_role, transport::HttpClient};
 use self::{operation::OperationDriver, transport::Invocation};
 use crate::{
     history::{AccountIndex, Action, HOT_ACCOUNT, INITIAL_BALANCE, INITIAL_CREDIT, Operation, Transaction, TurnSample},
@@ -49,8 +44,8 @@ pub struct LoadOptions {
     /// Operations per second.
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
-    /// Further sales per second, all through the hot object. The run then fails unless the nodes' metrics show
-    /// aggregators and linked members, which need 24 nodes and a rate of about 500.
+    /// Further sales per second, through one or both of two hot objects. The run then fails unless the nodes' metrics
+    /// show a sequencer and mirrors.
     #[arg(long, default_value_t = 0)]
     pub hot_rate: u32,
     #[arg(long = "vats", default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..))]
@@ -87,8 +82,6 @@ impl Load {
         let (mut accounts, count) = (Vec::new(), usize::from(options.accounts_per_vat));
         for _ in 0..options.vat_count {
             let arguments = [accounts.len() as i64, count as i64, INITIAL_BALANCE, INITIAL_CREDIT].map(Value::from);
-            let are_sales_logged = options.hot_rate == 0 || !accounts.is_empty();
-            let arguments = [&arguments[..], &[are_sales_logged.into()]].concat();
             let created = client.call(root, "createVat", &arguments).await?;
             accounts.extend((0..count).filter_map(|index| created[index].as_token()));
         }

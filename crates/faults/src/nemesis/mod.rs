@@ -19,13 +19,15 @@ use tokio::time::{Instant, sleep};
 
 pub use self::local_cluster::LocalCluster;
 use crate::{
-    history::{Fault, HOT_ACCOUNT, Role, get_time},
-    load::{Load, create_client, list_link_acceptors},
+    history::{AccountIndex, Fault, HOT_ACCOUNT, Role, get_time},
+    load::{Load, create_client, list_nodes_with_role},
     operator::{Location, retry_until_timeout},
 };
 
 /// How long a fault lasts. It is well above every recovery target.
 const FAULT_DURATION: Duration = Duration::from_secs(3);
+/// In a smaller cluster, the sequencer has too few peers to lease relays reliably.
+const MIN_RELAY_NODE_COUNT: u16 = 20;
 const OVERLOAD_CALL_COUNT: usize = 5000;
 /// About a millisecond of execution.
 const SPIN_ITERATION_COUNT: i64 = 30_000;
@@ -63,26 +65,39 @@ pub enum FaultKind {
     Deploy,
     Backup,
     Overload,
-    KillAggregator,
-    PauseAggregator,
-    /// The leader of a link acceptor is killed.
-    KillLinkAcceptor,
-    IsolateLinkAcceptor,
-    /// Two replicas of a link acceptor are killed or paused.
-    LoseLinkAcceptor,
-    LoseHotMajority,
-    /// The hot leader and a quarter of the nodes, without its followers, are cut off from the others.
+    KillMirror,
+    PauseMirror,
+    /// Two mirrors are killed or paused, and no timeline loses its majority.
+    LoseMirrors,
+    KillRelay,
+    PauseRelay,
+    /// Two replicas of the sequencer's timeline are killed or paused.
+    LoseSequencer,
+    /// The same for the other hot timeline.
+    LoseHotBranch,
+    /// The sequencer's leader and the directory's are killed together.
+    KillSequencerAndWitness,
+    /// The sequencer's leader and a quarter of the nodes, without its followers, are cut off from the others.
     IsolateHotGroup,
 }
 
 impl FaultKind {
-    /// Returns the role at which the fault is aimed. Such a fault needs a load with a `hot_rate`.
-    pub fn get_role(self) -> Option<Role> {
+    /// Returns the role at which the fault is aimed.
+    fn get_role(self) -> Option<Role> {
         match self {
-            Self::KillAggregator | Self::PauseAggregator => Some(Role::Aggregator),
-            Self::KillLinkAcceptor | Self::IsolateLinkAcceptor | Self::LoseLinkAcceptor => Some(Role::LinkAcceptor),
-            Self::LoseHotMajority | Self::IsolateHotGroup => Some(Role::Linker),
+            Self::KillMirror | Self::PauseMirror | Self::LoseMirrors => Some(Role::Mirror),
+            Self::KillRelay | Self::PauseRelay => Some(Role::Relay),
+            Self::LoseSequencer | Self::KillSequencerAndWitness | Self::IsolateHotGroup => Some(Role::Sequencer),
             _ => None,
+        }
+    }
+
+    /// Returns false if such a run has no node at which the fault could be aimed.
+    pub fn is_possible(self, node_count: u16, hot_rate: u32) -> bool {
+        match self.get_role() {
+            Some(Role::Relay) => hot_rate > 0 && node_count >= MIN_RELAY_NODE_COUNT,
+            Some(_) => hot_rate > 0,
+            None => hot_rate > 0 || self != Self::LoseHotBranch,
         }
     }
 }
@@ -134,15 +149,25 @@ impl<'a> Nemesis<'a> {
         (fault, result)
     }
 
-    /// For a fault without a role, it chooses the hot timeline half of the time. The leader is the first of the replicas.
+    /// Chooses the hot timeline half of the time.
     async fn choose_timeline(&mut self) -> anyhow::Result<Location> {
-        let is_hot = self.fault.role.is_some() || self.rng.random();
-        let account = if is_hot { HOT_ACCOUNT } else { self.rng.random_range(0..self.load.accounts.len()) };
-        let mut timeline = self.load.accounts[account].reference.timeline.0;
-        if self.fault.role == Some(Role::LinkAcceptor) {
-            let acceptors = list_link_acceptors(&create_client(&self.load.operator)?, timeline).await?;
-            timeline = acceptors[self.rng.random_range(0..2)];
+        let account = if self.rng.random() { HOT_ACCOUNT } else { self.rng.random_range(0..self.load.accounts.len()) };
+        self.locate_account(account).await
+    }
+
+    /// Returns the hot timeline whose leader is the sequencer, or the other one.
+    async fn choose_hot_timeline(&mut self, is_sequencer: bool) -> anyhow::Result<Location> {
+        let sequencers = list_nodes_with_role(&self.load.http, Role::Sequencer).await?;
+        let location = self.locate_account(HOT_ACCOUNT).await?;
+        if sequencers.contains(&location.replicas[0]) == is_sequencer {
+            return Ok(location);
         }
+        self.locate_account(self.load.accounts.len() - 1).await
+    }
+
+    /// The leader is the first of the replicas.
+    async fn locate_account(&mut self, account: AccountIndex) -> anyhow::Result<Location> {
+        let timeline = self.load.accounts[account].reference.timeline.0;
         let mut location = retry_until_timeout(async || {
             let location = self.load.operator.locate_timeline(timeline).await?;
             location.leader.with_context(|| format!("timeline={timeline} has no leader")).map(|_| location)

@@ -13,8 +13,8 @@ use tokio::time::sleep;
 
 use super::{FAULT_DURATION, FaultKind, LocalCluster, Nemesis, disk, proxy::Link};
 use crate::{
-    history::{HOT_ACCOUNT, get_time},
-    load::list_aggregators,
+    history::{HOT_ACCOUNT, Role, get_time},
+    load::list_nodes_with_role,
     operator::{Location, retry_until_timeout},
 };
 
@@ -29,21 +29,28 @@ impl Nemesis<'_> {
         kind: FaultKind,
         cluster: &mut LocalCluster,
     ) -> anyhow::Result<()> {
-        let location = self.choose_timeline().await?;
+        let location = match self.fault.role {
+            Some(Role::Sequencer) => self.choose_hot_timeline(true).await?,
+            _ if kind == FaultKind::LoseHotBranch => self.choose_hot_timeline(false).await?,
+            _ => self.choose_timeline().await?,
+        };
         let &[mut victim, follower, ..] = &location.replicas[..] else { bail!("{location:?} has too few replicas") };
-        if matches!(kind, FaultKind::KillAggregator | FaultKind::PauseAggregator) {
-            victim = *list_aggregators(&self.load.http).await?.choose(&mut self.rng).context("no aggregator")?;
+        let mut role_nodes = Vec::new();
+        if let Some(role @ (Role::Mirror | Role::Relay)) = self.fault.role {
+            role_nodes = list_nodes_with_role(&self.load.http, role).await?;
+            role_nodes.shuffle(&mut self.rng);
+            (victim, self.fault.detail) = (role_nodes[0], format!("the first of nodes={role_nodes:?}"));
         }
         let others: Vec<_> = cluster.nodes.iter().copied().filter(|&node| node != victim).collect();
         self.fault.start = get_time();
         match kind {
-            FaultKind::KillLeader | FaultKind::KillAggregator | FaultKind::KillLinkAcceptor => {
+            FaultKind::KillLeader | FaultKind::KillMirror | FaultKind::KillRelay => {
                 cluster.stop_nodes(&[victim], Signal::KILL).await?
             }
-            FaultKind::PauseLeader | FaultKind::PauseAggregator => cluster.signal_node(victim, Signal::STOP)?,
-            FaultKind::IsolateLeader | FaultKind::IsolateLinkAcceptor => {
-                cluster.network.cut_links(list_links_between(&[victim], &others))
+            FaultKind::PauseLeader | FaultKind::PauseMirror | FaultKind::PauseRelay => {
+                cluster.signal_node(victim, Signal::STOP)?
             }
+            FaultKind::IsolateLeader => cluster.network.cut_links(list_links_between(&[victim], &others)),
             FaultKind::CutLeaderOutput => cluster.network.cut_links(others.iter().map(|&other| (victim, other))),
             FaultKind::CutLeaderInput => cluster.network.cut_links(others.iter().map(|&other| (other, victim))),
             FaultKind::CutOneLink => cluster.network.cut_links(list_links_between(&[victim], &[follower])),
@@ -51,8 +58,16 @@ impl Nemesis<'_> {
             FaultKind::IsolateHotGroup => self.isolate_group(cluster, &location),
             FaultKind::KillAll => return cluster.stop_nodes(&cluster.nodes.clone(), Signal::KILL).await,
             FaultKind::LoseMajority => return self.stop_vat_majority(cluster, location.timeline).await,
-            FaultKind::LoseLinkAcceptor | FaultKind::LoseHotMajority => {
-                return self.stop_majority(cluster, location.timeline, &[victim, follower]).await;
+            FaultKind::LoseSequencer | FaultKind::LoseHotBranch => {
+                return self.stop_majority(cluster, Some(location.timeline), &[victim, follower]).await;
+            }
+            FaultKind::LoseMirrors => {
+                return self.stop_majority(cluster, None, &role_nodes[..role_nodes.len().min(2)]).await;
+            }
+            FaultKind::KillSequencerAndWitness => {
+                let witness = self.load.operator.locate_timeline(DIRECTORY_TIMELINE).await?.leader;
+                self.fault.nodes.extend(witness.filter(|&node| node != victim));
+                cluster.stop_nodes(&[&[victim], &self.fault.nodes[..]].concat(), Signal::KILL).await?;
             }
             FaultKind::LoseDirectory => return self.stop_directory_majority(cluster).await,
             FaultKind::LoseNode => return self.kill_until_repaired(cluster, victim).await,
@@ -68,8 +83,8 @@ impl Nemesis<'_> {
             }
         }
         self.fault.target_ms = match kind {
-            FaultKind::KillLeader | FaultKind::KillAggregator | FaultKind::KillLinkAcceptor => Some(1000),
-            FaultKind::SplitCluster | FaultKind::IsolateHotGroup => None,
+            FaultKind::KillLeader | FaultKind::KillMirror | FaultKind::KillRelay => Some(1000),
+            FaultKind::SplitCluster | FaultKind::IsolateHotGroup | FaultKind::KillSequencerAndWitness => None,
             _ => Some(1500),
         };
         self.fault.nodes.extend((kind != FaultKind::SplitCluster).then_some(victim));
@@ -103,13 +118,13 @@ impl Nemesis<'_> {
         let mut replicas = [pair[0], pair[1], third];
         replicas.shuffle(&mut self.rng);
         self.load.operator.move_timeline(timeline, &replicas).await?;
-        self.stop_majority(cluster, timeline, &pair).await
+        self.stop_majority(cluster, Some(timeline), &pair).await
     }
 
     async fn stop_directory_majority(&mut self, cluster: &mut LocalCluster) -> anyhow::Result<()> {
         let replicas = self.load.operator.locate_timeline(DIRECTORY_TIMELINE).await?.replicas;
         let nodes: Vec<_> = replicas.choose_multiple(&mut self.rng, replicas.len() / 2 + 1).copied().collect();
-        self.stop_majority(cluster, DIRECTORY_TIMELINE, &nodes).await
+        self.stop_majority(cluster, Some(DIRECTORY_TIMELINE), &nodes).await
     }
 
     async fn locate_timelines(&self, is_included: impl Fn(u32) -> bool) -> anyhow::Result<Vec<Location>> {
@@ -118,10 +133,15 @@ impl Nemesis<'_> {
         stream::iter(timelines).map(|id| operator.locate_timeline(id)).buffered(8).try_collect().await
     }
 
-    /// Stops `nodes`, which are a majority of `timeline`, after moving away any other timeline that they would stop.
-    async fn stop_majority(&mut self, cluster: &mut LocalCluster, timeline: u32, nodes: &[u32]) -> anyhow::Result<()> {
+    /// Stops `nodes`, after moving away every timeline but `timeline` that would lose its majority.
+    async fn stop_majority(
+        &mut self,
+        cluster: &mut LocalCluster,
+        timeline: Option<u32>,
+        nodes: &[u32],
+    ) -> anyhow::Result<()> {
         let survivors: Vec<_> = cluster.nodes.iter().copied().filter(|node| !nodes.contains(node)).collect();
-        for other in list_lost_timelines(&self.locate_timelines(|id| id != timeline).await?, nodes) {
+        for other in list_lost_timelines(&self.locate_timelines(|id| Some(id) != timeline).await?, nodes) {
             // With only two survivors, the third replica is on a stopped node.
             let replicas: Vec<_> = survivors.choose_multiple(&mut self.rng, 3).chain(nodes).take(3).copied().collect();
             self.load.operator.move_timeline(other, &replicas).await?;
@@ -140,7 +160,7 @@ impl Nemesis<'_> {
         self.fault.start = get_time();
         self.fault.target_ms = Some(if signal == Signal::KILL { 1000 } else { 1500 });
         self.fault.detail = format!("timelines={lost_timelines:?}, {signal:?} to nodes={nodes:?}");
-        self.fault.lost_timelines = lost_timelines;
+        (self.fault.lost_timelines, self.fault.is_outage) = (lost_timelines, true);
         sleep(OUTAGE_DURATION).await;
         Ok(())
     }
