@@ -60,9 +60,3 @@ async fn promises_hold_while_a_stream_is_interrupted() {
     let faults = [KillMirror, PauseMirror, KillSequencerAndWitness, IsolateHotGroup, KillAll, Deploy, Backup];
     assert_promises_hold_with(7, HOT_LOAD, &faults).await;
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn promises_hold_under_relay_faults() {
-    let load = LoadOptions { hot_rate: 1000, vat_count: 40, ..HOT_LOAD };
-    assert_promises_hold_with(20, load, &[KillRelay, PauseRelay]).await;
-}

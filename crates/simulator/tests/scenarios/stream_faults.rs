@@ -420,6 +420,24 @@ fn branches_of_orphaned_batches_share_one_closure() -> TestResult {
     verify_purchases(&mut simulation)
 }
 
+#[test]
+fn calls_that_commit_alone_do_not_drive_the_others_out_of_the_stream() -> TestResult {
+    let mut simulation = start_streaming_cluster(1)?;
+    let count_attempts = |simulation: &Simulation| sum_reports(simulation, None, |report| report.attempts_total);
+    let (attempt_count, streamed_count) = (count_attempts(&simulation), count_streamed_commits(&simulation));
+    let tasks = submit_purchases(&mut simulation, 1000, CALL_INTERVAL);
+    simulation.run_for(100 * MILLISECOND)?;
+    submit_calls(&mut simulation, 20, Duration::ZERO, |index| {
+        (get_buyer(index), vec![Step::ExceedBudget, append(HOT, 0)])
+    });
+    simulation.run_for(3 * SECOND)?;
+    expect_commits_within(&mut simulation, &tasks, SECOND)?;
+    expect_commits_within(&mut simulation, &tasks[500..], 50 * MILLISECOND)?;
+    expect_at_most("unstreamed_count", streamed_count + 1000 - count_streamed_commits(&simulation), 10);
+    expect_at_most("attempt_count", count_attempts(&simulation) - attempt_count, 1500);
+    simulation.verify()
+}
+
 const RELAY_NODE_COUNT: u32 = 40;
 const RELAY_ROOT_COUNT: u8 = 24;
 
