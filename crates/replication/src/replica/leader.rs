@@ -236,9 +236,12 @@ impl Replica {
         context.counters.entries_proposed_total += 1;
         context.counters.entry_bytes_proposed_total += data.len() as u64;
         self.activate_leader(context);
-        if self.try_append_proposal(context, data) {
-            return;
+        if !self.try_append_proposal(context, data) {
+            self.append_with_raft(context, data);
         }
+    }
+
+    pub(super) fn append_with_raft(&mut self, context: &mut Context, data: &[u8]) {
         let data = Bytes::copy_from_slice(data);
         self.drive_raft(context, |raft| {
             let is_appended = raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);

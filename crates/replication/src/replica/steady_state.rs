@@ -9,6 +9,9 @@
 //! - During a stream every member is a voter and has been sent every entry, and every entry above the commit index is
 //!   a batch of the current term.
 
+#[cfg(test)]
+mod tests;
+
 use raft::{ProgressState, StateRole};
 use smallvec::{SmallVec, smallvec};
 
