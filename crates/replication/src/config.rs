@@ -23,7 +23,8 @@ pub struct Config {
     pub election_delay: Duration,
     /// A node whose log has not synced for this long gives up its leaderships and is suspected. Default 1.25 s.
     pub disk_stall_timeout: Duration,
-    /// How long a batch with `Urgency::Deferred` stays open. Default 400 ms.
+    /// How long a batch with `Urgency::Deferred` stays open, and the longest time that a message for which nobody
+    /// waits is deferred. Default 400 ms.
     pub deferred_batch_delay: Duration,
     /// A leader waits for a follower that a majority does not need if it has not waited for that node for this long. With
     /// zero it always asks all followers at once, which takes twice the packets. Default 250 ms.

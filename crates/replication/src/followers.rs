@@ -11,6 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use vatline_model::{NodeId, TimelineId};
+use vatline_storage::LogSequence;
 
 use crate::{Config, ReplicaId, message::Delivery};
 
@@ -20,7 +21,7 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1);
 /// A sample has the inverse of this weight in the mean.
 const SMOOTHING_DIVISOR: u32 = 8;
 
-/// Followers, each with the number of its request if it was chosen.
+/// Followers from the fastest to the slowest, each with the number of its request if it was chosen.
 pub(crate) type Choice = SmallVec<[(ReplicaId, Delivery); 4]>;
 
 struct Request {
@@ -33,6 +34,8 @@ struct Request {
 struct Follower {
     mean_latency: Option<Duration>,
     last_sent_at: Duration,
+    /// For the leader's own disk, the latency of the follower that it runs in parallel with.
+    parallel_latency: Duration,
     /// From the oldest unanswered one.
     requests: VecDeque<Request>,
     first_number: u16,
@@ -43,7 +46,7 @@ struct Follower {
 impl Follower {
     fn get_hedge_deadline(&self) -> Option<Duration> {
         let request = self.requests.get(self.hedge_index)?;
-        Some(request.sent_at + MIN_HEDGE_DELAY.max(self.mean_latency? * HEDGE_FACTOR))
+        Some(request.sent_at + MIN_HEDGE_DELAY.max(self.mean_latency?.max(self.parallel_latency) * HEDGE_FACTOR))
     }
 
     /// Returns the cost of a request at `now`. It is lower if the request shares its packets with another.
@@ -51,6 +54,14 @@ impl Follower {
         let silence = self.requests.front().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
         let latency = self.mean_latency.unwrap_or(Duration::MAX).max(silence);
         if self.last_sent_at == now { latency / 2 } else { latency }
+    }
+
+    /// Returns the number of the request.
+    fn push_request(&mut self, now: Duration, timeline: TimelineId) -> u16 {
+        let number = self.first_number.wrapping_add(self.requests.len() as u16);
+        self.requests.push_back(Request { timeline, sent_at: now, is_answered: false });
+        self.last_sent_at = now;
+        number
     }
 
     fn finish_request(&mut self, now: Duration, index: usize) {
@@ -72,7 +83,11 @@ impl Follower {
 }
 
 #[derive(Default)]
-pub(crate) struct Followers(FxHashMap<NodeId, Follower>);
+pub(crate) struct Followers {
+    nodes: FxHashMap<NodeId, Follower>,
+    /// The record and the number of each request to this node.
+    own_syncs: VecDeque<(LogSequence, u16)>,
+}
 
 impl Followers {
     /// Registers a request of `timeline` with at least `required_count` of `candidates`.
@@ -85,37 +100,58 @@ impl Followers {
         required_count: usize,
     ) -> Choice {
         let mut ranked: SmallVec<[_; 4]> =
-            candidates.map(|id| (self.0.entry(id.node).or_default().estimate_cost(now), id)).collect();
+            candidates.map(|id| (self.nodes.entry(id.node).or_default().estimate_cost(now), id)).collect();
         ranked.sort_by_key(|(cost, _)| *cost);
         let register_request = |(rank, (_, id)): (usize, (Duration, ReplicaId))| {
-            let follower = self.0.get_mut(&id.node).expect("each candidate was just inserted");
+            let follower = self.nodes.get_mut(&id.node).expect("each candidate was just inserted");
             let is_sample_due =
                 follower.mean_latency.is_none() || now - follower.last_sent_at >= config.follower_sample_interval;
             if rank >= required_count && !is_sample_due {
                 return (id, Delivery::Deferrable);
             }
-            let number = follower.first_number.wrapping_add(follower.requests.len() as u16);
-            follower.requests.push_back(Request { timeline, sent_at: now, is_answered: false });
-            follower.last_sent_at = now;
-            (id, Delivery::Awaited { number })
+            (id, Delivery::Awaited { number: follower.push_request(now, timeline) })
         };
         ranked.into_iter().enumerate().map(register_request).collect()
     }
 
+    /// Registers the leader's own sync as a request to its node, if the followers of `choice` are no majority without it.
+    pub fn await_own_sync(
+        &mut self,
+        config: &Config,
+        now: Duration,
+        timeline: TimelineId,
+        choice: &Choice,
+        sequence: LogSequence,
+    ) {
+        if choice.iter().all(|(_, delivery)| *delivery != Delivery::Deferrable) {
+            return;
+        }
+        let parallel_latency = self.nodes[&choice[0].0.node].mean_latency.unwrap_or_default();
+        let disk = self.nodes.entry(config.node).or_default();
+        disk.parallel_latency = parallel_latency;
+        self.own_syncs.push_back((sequence, disk.push_request(now, timeline)));
+    }
+
+    pub fn record_own_sync(&mut self, config: &Config, now: Duration, durable_sequence: LogSequence) {
+        while let Some((_, number)) = self.own_syncs.pop_front_if(|(sequence, _)| *sequence <= durable_sequence) {
+            self.record_reply(now, config.node, number);
+        }
+    }
+
     pub fn record_reply(&mut self, now: Duration, node: NodeId, number: u16) {
-        if let Some(follower) = self.0.get_mut(&node) {
+        if let Some(follower) = self.nodes.get_mut(&node) {
             follower.finish_request(now, number.wrapping_sub(follower.first_number).into());
         }
     }
 
     pub fn get_hedge_deadline(&self) -> Option<Duration> {
-        self.0.values().filter_map(Follower::get_hedge_deadline).min()
+        self.nodes.values().filter_map(Follower::get_hedge_deadline).min()
     }
 
     /// Returns the timeline and the recipient of each request that has become late.
     pub fn take_late_requests(&mut self, now: Duration) -> Vec<(TimelineId, NodeId)> {
         let mut late_requests = Vec::new();
-        for (&node, follower) in &mut self.0 {
+        for (&node, follower) in &mut self.nodes {
             while follower.get_hedge_deadline().is_some_and(|deadline| deadline <= now) {
                 late_requests.push((follower.requests[follower.hedge_index].timeline, node));
                 follower.hedge_index += 1;
@@ -127,7 +163,7 @@ impl Followers {
 
     /// Counts the requests that are older than `timeout` as answered now, and forgets followers that are idle for as long.
     pub fn expire_requests(&mut self, now: Duration, timeout: Duration) {
-        self.0.retain(|_, follower| {
+        self.nodes.retain(|_, follower| {
             while follower.requests.front().is_some_and(|oldest| oldest.sent_at + timeout <= now) {
                 follower.finish_request(now, 0);
             }

@@ -57,30 +57,42 @@ pub(crate) enum NodeMessage {
 /// Any number of `(Route, ReplicaMessage)`, in postcard. A busy node sends hundreds to each peer per flush. They are
 /// encoded as they arise and decoded as they are handled, so that none is allocated, queued or moved by itself.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Bundle(#[serde(with = "serde_bytes")] Vec<u8>);
+pub(crate) struct Bundle {
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+    /// Some message is not [`Delivery::Deferrable`]. Only the sender knows it.
+    #[serde(skip)]
+    pub is_urgent: bool,
+}
 
 impl Bundle {
     pub fn push_message(&mut self, route: Route, message: &ReplicaMessage) {
-        append_encoded(&mut self.0, &(route, message));
+        self.is_urgent |= route.delivery != Delivery::Deferrable;
+        append_encoded(&mut self.bytes, &(route, message));
+    }
+
+    pub fn append(&mut self, other: &Self) {
+        self.is_urgent |= other.is_urgent;
+        self.bytes.extend_from_slice(&other.bytes);
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.0.len()
+        self.bytes.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.bytes.is_empty()
     }
 
     /// Removes the messages, and leaves capacity for about as many.
     pub fn take_messages(&mut self) -> Self {
-        let capacity = self.0.len().min(MAX_BUNDLE_CAPACITY).next_power_of_two();
-        Self(std::mem::replace(&mut self.0, Vec::with_capacity(capacity)))
+        let capacity = self.bytes.len().min(MAX_BUNDLE_CAPACITY).next_power_of_two();
+        std::mem::replace(self, Self { bytes: Vec::with_capacity(capacity), is_urgent: false })
     }
 
     /// A malformed message and those after it count as lost.
     pub fn messages(&self) -> impl Iterator<Item = (Route, ReplicaMessage<'_>)> {
-        let mut remaining = &self.0[..];
+        let mut remaining = &self.bytes[..];
         std::iter::from_fn(move || {
             if remaining.is_empty() {
                 return None;
@@ -116,7 +128,7 @@ pub(crate) enum Delivery {
     Awaited {
         number: u16,
     },
-    /// Nobody waits for it.
+    /// Nobody waits for it, so it takes no packet of its own.
     Deferrable,
 }
 

@@ -2,6 +2,7 @@
 //!
 //! # Invariants
 //! - A message is released only after the record that it depends on is durable.
+//! - A deferrable message leaves just before the next other message to its peer, or at [`Outbox::release_deferred`].
 //! - A peer receives the durable record count before any message that was released under it.
 
 use std::collections::VecDeque;
@@ -58,8 +59,10 @@ pub(crate) struct Outbox {
     /// In ascending order of sequence.
     held_messages: VecDeque<(LogSequence, NodeId, NodeMessage)>,
     peers: FxHashMap<NodeId, PeerOutput>,
-    /// The peers whose `released` can have messages.
+    /// The peers whose `released` can have urgent messages.
     released_peers: Vec<NodeId>,
+    /// The `released` of some peer can have only deferrable messages.
+    pub has_deferred_messages: bool,
     /// The peers whose `held` can have messages.
     held_peers: Vec<NodeId>,
     /// The size of the full bundles for each peer since the messages were last drained.
@@ -83,6 +86,7 @@ impl Outbox {
             held_messages: VecDeque::new(),
             peers: FxHashMap::default(),
             released_peers: Vec::new(),
+            has_deferred_messages: false,
             held_peers: Vec::new(),
             flushed_bytes: FxHashMap::default(),
         }
@@ -142,7 +146,19 @@ impl Outbox {
     }
 
     pub fn send_message(&mut self, node: NodeId, message: NodeMessage) {
-        self.release_messages(node, Some(message));
+        match message {
+            NodeMessage::Replicas(bundle) if !bundle.is_urgent => {
+                self.peers.entry(node).or_default().released.append(&bundle);
+                self.has_deferred_messages = true;
+            }
+            message => self.release_messages(node, Some(message)),
+        }
+    }
+
+    pub fn release_deferred(&mut self) {
+        if std::mem::take(&mut self.has_deferred_messages) {
+            self.released_peers.extend(self.peers.keys());
+        }
     }
 
     /// Queues the durable record count if it has changed, the released bundle, and `message`.
@@ -185,15 +201,15 @@ impl Outbox {
             return self.send_message_after(sequence, node, NodeMessage::Replicas(bundle));
         }
         let peer = self.peers.entry(node).or_default();
-        let (bundle, listed_peers) = if is_durable {
-            (&mut peer.released, &mut self.released_peers)
-        } else {
-            (&mut peer.held, &mut self.held_peers)
-        };
-        if bundle.is_empty() {
-            listed_peers.push(node);
-        }
+        let bundle = if is_durable { &mut peer.released } else { &mut peer.held };
+        let (was_empty, was_urgent) = (bundle.is_empty(), bundle.is_urgent);
         bundle.push_message(route, message);
+        if is_durable {
+            self.released_peers.extend((bundle.is_urgent && !was_urgent).then_some(node));
+            self.has_deferred_messages |= !bundle.is_urgent;
+        } else if was_empty {
+            self.held_peers.push(node);
+        }
         if bundle.get_byte_count() >= FULL_BUNDLE_BYTES {
             *self.flushed_bytes.entry(node).or_default() += bundle.get_byte_count();
             if is_durable { self.release_messages(node, None) } else { self.close_held_bundle(node) }

@@ -19,7 +19,7 @@ use crate::{
     Member, ReplicaId,
     context::Context,
     entry::Batch,
-    message::{LogPosition, ReplicaMessage},
+    message::{Delivery, LogPosition, ReplicaMessage},
     row_cache::RowCache,
 };
 
@@ -36,6 +36,8 @@ pub(crate) struct Leader {
     /// A write has followed the last `request_commit`, so the open batch can hold part of an atomic change.
     has_unrequested_write: bool,
     pub next_index: u64,
+    /// The last entry, which can be the open batch, for whose commit somebody waits.
+    pub(super) awaited_index: u64,
     /// The load since [`crate::Replicator::take_write_counts`] was last called.
     pub write_count: u64,
     /// Whether the first entry of the term is applied, and `LeadershipGained` was raised.
@@ -85,6 +87,9 @@ impl Leader {
         let batch = self.open_batch(&mut context.spare_batches);
         batch.clock = batch.clock.max(clock);
         self.has_unrequested_write = false;
+        if urgency == Urgency::Immediate {
+            self.awaited_index = self.next_index;
+        }
         match (self.queued_urgency, urgency) {
             (Some(Urgency::Immediate), _) | (Some(Urgency::Deferred), Urgency::Deferred) => {
                 return BatchNumber(self.next_index);
@@ -156,6 +161,7 @@ impl Replica {
             closed_batches: Vec::new(),
             has_unrequested_write: false,
             next_index: first_index + 1,
+            awaited_index: 0,
             write_count: 0,
             is_serving: false,
             change: Change::default(),
@@ -314,6 +320,10 @@ impl Replica {
 
     /// Tells `follower` the leader, the commit index and the last entry that it was sent.
     pub fn probe_follower(&mut self, context: &mut Context, follower: ReplicaId) {
+        self.send_probe(context, follower, Delivery::Immediate);
+    }
+
+    fn send_probe(&mut self, context: &mut Context, follower: ReplicaId, delivery: Delivery) {
         self.activate_leader(context);
         let progress = self.get_progress(follower);
         let Some(progress) = progress.filter(|progress| progress.state != ProgressState::Snapshot) else { return };
@@ -322,10 +332,11 @@ impl Replica {
             Some(previous_term) => {
                 let (term, commit_index) = (self.raft.term, self.raft.raft_log.committed);
                 let previous = LogPosition { term: previous_term, index };
-                self.send_message(
+                self.send_with_delivery(
                     context,
                     follower,
-                    ReplicaMessage::Append { term, previous, commit_index, entries: Default::default() },
+                    delivery,
+                    &ReplicaMessage::Append { term, previous, commit_index, entries: Default::default() },
                 );
             }
             None => drop(context.queues.snapshot_requests.insert((self.timeline, follower))),
@@ -334,20 +345,31 @@ impl Replica {
 
     /// Repeats the requests that a majority has not answered, to the available voters other than `late_node`.
     pub fn hedge_requests(&mut self, context: &mut Context, late_node: Option<NodeId>) {
-        if self.leader.as_ref().is_some_and(|leader| leader.confirmation.is_pending()) {
-            for voter in self.list_available_voters(context).into_iter().filter(|voter| Some(voter.node) != late_node) {
-                self.repeat_fence(context, voter);
-            }
-            self.activate_leader(context);
+        let Some(leader) = self.leader.as_deref() else { return };
+        let awaited_index = Some(leader.awaited_index.min(self.log().last_index()));
+        let awaited_index = awaited_index.filter(|&index| index > self.raft.raft_log.committed);
+        if awaited_index.is_none() && !leader.confirmation.is_pending() {
+            return;
         }
+        for voter in self.list_available_voters(context).into_iter().filter(|voter| Some(voter.node) != late_node) {
+            // The probe and its reply take the deferred messages of their links with them.
+            if self.get_progress(voter).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate && Some(progress.matched) < awaited_index
+            }) {
+                self.probe_follower(context, voter);
+            }
+            self.repeat_fence(context, voter);
+        }
+        self.activate_leader(context);
     }
 
-    /// Proposes `batch` at the next flush, if it is the open one.
     pub fn expedite_commit(&mut self, context: &mut Context, batch: BatchNumber) {
-        if let Some(leader) =
-            self.leader.as_deref_mut().filter(|leader| leader.is_serving && leader.next_index == batch.0)
-        {
+        let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.is_serving) else { return };
+        if batch.0 == leader.next_index {
             leader.request_commit(context, self.timeline, Timestamp::default(), Urgency::Immediate);
+        } else if batch.0 > leader.awaited_index {
+            leader.awaited_index = batch.0;
+            self.hedge_requests(context, None);
         }
     }
 
@@ -368,7 +390,7 @@ impl Replica {
             return;
         }
         let expected_index = mem::replace(&mut leader.last_index_at_tick, last_index);
-        let is_changing = !leader.change.is_idle();
+        let (is_changing, is_awaited) = (!leader.change.is_idle(), leader.awaited_index > commit_index);
         for position in 0..self.membership().members.len() {
             let member = self.membership().members[position];
             let Some(progress) = self.get_progress(member.id) else { continue };
@@ -381,7 +403,13 @@ impl Replica {
             }
             context.counters.retransmissions_total += u64::from(progress.matched < expected_index);
             if progress.matched < expected_index || expected_index == last_index {
-                self.probe_follower(context, member.id);
+                // The probe shares the heartbeat's packet. If nobody waits for an entry, so does its reply.
+                let is_routine = progress.state == ProgressState::Replicate && !is_awaited && !is_changing;
+                self.send_probe(
+                    context,
+                    member.id,
+                    if is_routine { Delivery::Deferrable } else { Delivery::Immediate },
+                );
             }
             self.activate_leader(context);
         }

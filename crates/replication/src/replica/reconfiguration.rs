@@ -176,6 +176,8 @@ impl Replica {
             Transfer::Draining { successor, deadline } => (successor, deadline),
             Transfer::Requested(successor) => {
                 self.propose_batch(context);
+                // Entries and acknowledgements may be deferred.
+                self.list_available_voters(context).into_iter().for_each(|voter| self.probe_follower(context, voter));
                 let deadline = context.now + context.config.transfer_timeout;
                 self.get_change().transfer = Some(Transfer::Draining { successor, deadline });
                 context.queues.timers.push(Reverse((deadline, self.timeline)));

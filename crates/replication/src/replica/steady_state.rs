@@ -3,6 +3,9 @@
 //! Each has the effect that `raft` would have, without building its messages and entries. Whenever a precondition does
 //! not hold, it changes nothing and returns false, and `raft` takes the step.
 //!
+//! Every follower is sent every entry, in order. Only those that [`crate::followers`] chooses get it at once. For the others,
+//! and for all if nobody waits for the entry, it and its acknowledgement share later packets, which to Raft is a slow link.
+//!
 //! # Invariants
 //! - While a leader has a [`Stream`], the progress table of `raft` is out of date. [`Replica::get_progress`] reads
 //!   the current one, and [`Replica::end_stream`] precedes every other use of that table.
@@ -19,12 +22,17 @@ use super::Replica;
 use crate::{
     ReplicaId,
     context::Context,
+    followers::Choice,
     message::{Delivery, LogPosition, ReplicaMessage, WireEntry},
     record::Record,
 };
 
 /// A member with more unacknowledged entries ends the stream, so that the flow control of `raft` applies.
 const MAX_UNACKNOWLEDGED_ENTRY_COUNT: u64 = 16;
+/// A follower with more unacknowledged entries gets the next at once, so that deferring them does not end the stream.
+const MAX_DEFERRED_ENTRY_COUNT: u64 = MAX_UNACKNOWLEDGED_ENTRY_COUNT / 2;
+/// A larger entry fills packets of its own whenever it is sent.
+const MAX_DEFERRED_ENTRY_BYTES: usize = 16 << 10;
 
 /// The progress of all members, including the leader, without the cache misses of the hash tables in `raft`. It is
 /// empty while there is no stream.
@@ -124,14 +132,33 @@ impl Replica {
             return false;
         }
         self.store_entry(context, index, data);
-        context.queues.unsynced_proposals.push_back((self.last_sequence, self.timeline, LogPosition { term, index }));
 
         let (commit_index, entries) = (self.raft.raft_log.committed, smallvec![WireEntry { term, data }]);
         let append = ReplicaMessage::Append { term, previous, commit_index, entries };
-        for follower in self.stream.0.iter().filter(|member| member.id != self.member.id) {
-            self.send_with_delivery(context, follower.id, Delivery::Immediate, &append);
+        context.queues.unsynced_proposals.push_back((self.last_sequence, self.timeline, LogPosition { term, index }));
+        for (id, mut delivery) in self.choose_followers(context, index) {
+            let is_behind =
+                |member: &StreamMember| member.id == id && index > member.matched + MAX_DEFERRED_ENTRY_COUNT;
+            if delivery == Delivery::Deferrable
+                && (data.len() > MAX_DEFERRED_ENTRY_BYTES || self.stream.0.iter().any(is_behind))
+            {
+                delivery = Delivery::Immediate;
+            }
+            self.send_with_delivery(context, id, delivery, &append);
         }
         true
+    }
+
+    /// Returns the delivery to each follower of the entry at `index`, which was just logged.
+    fn choose_followers(&self, context: &mut Context, index: u64) -> Choice {
+        let ids = self.stream.0.iter().map(|member| member.id).filter(|&id| id != self.member.id);
+        if self.leader.as_ref().is_none_or(|leader| index > leader.awaited_index) {
+            return ids.map(|id| (id, Delivery::Deferrable)).collect();
+        }
+        let Context { followers, config, now, .. } = context;
+        let choice = followers.choose_recipients(config, *now, self.timeline, ids, self.stream.0.len() / 2);
+        followers.await_own_sync(config, *now, self.timeline, &choice, self.last_sequence);
+        choice
     }
 
     /// On a follower, takes an `Append` of its known leader that adds one entry to the end of the log.

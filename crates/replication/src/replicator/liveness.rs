@@ -23,6 +23,8 @@ const INQUIRIES_PER_TICK: usize = 8;
 #[derive(Default)]
 pub(super) struct Liveness {
     pub next_tick_time: Duration,
+    /// When the deferred messages leave if no tick has come first.
+    pub deferral_deadline: Option<Duration>,
     pub clock: ClusterClock,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
@@ -180,6 +182,16 @@ impl Replicator {
         if self.context.now >= self.liveness.next_tick_time {
             self.liveness.next_tick_time = self.context.now + self.context.config.tick_interval;
             self.handle_tick();
+            self.liveness.deferral_deadline = Some(self.context.now);
+        }
+    }
+
+    pub(super) fn flush_deferred_messages(&mut self) {
+        let (context, deadline) = (&mut self.context, &mut self.liveness.deferral_deadline);
+        if deadline.take_if(|deadline| *deadline <= context.now).is_some() {
+            context.outbox.release_deferred();
+        } else if context.outbox.has_deferred_messages {
+            deadline.get_or_insert(context.now + context.config.deferred_batch_delay);
         }
     }
 

@@ -219,6 +219,7 @@ impl Replicator {
     pub fn handle_log_sync(&mut self, now: Now, durable: LogSequence) {
         self.begin_input(now);
         self.context.outbox.handle_sync(durable);
+        self.context.followers.record_own_sync(&self.context.config, self.context.now, durable);
         if self.context.fence_ceiling.handle_sync(durable) {
             let mut timelines = mem::take(&mut self.context.queues.uncovered_leaders);
             self.visit_replicas(&mut timelines, Access::Status, Replica::handle_ceiling_sync);
@@ -257,6 +258,7 @@ impl Replicator {
         while let Some(timeline) = self.context.queues.changing_leaders.pop() {
             self.with_replica(timeline, Replica::take_change_step);
         }
+        self.flush_deferred_messages();
         self.flush_snapshots();
         self.flush_checkpoints();
         self.evict_rows();
@@ -298,6 +300,7 @@ impl Replicator {
         let deadlines = [
             has_work.then_some(self.context.now),
             self.get_eviction_timeout(),
+            self.liveness.deferral_deadline,
             self.context.followers.get_hedge_deadline(),
             queues.deferred_batches.front().map(|batch| batch.0),
             queues.timers.peek().map(|timer| timer.0.0),

@@ -10,9 +10,13 @@ const MAX_UNCHECKPOINTED_BYTES: usize = 3 * CHECKPOINT_BYTES;
 /// Node 1 takes a step in each millisecond in which it is not backlogged. A checkpoint takes `checkpoint_ms` on
 /// `slow_node`. Returns the most log space that a restart of that node would have replayed.
 fn overload_node(cluster: &mut Cluster, slow_node: NodeId, checkpoint_ms: u64) -> u64 {
-    let mut max_bytes = 0;
+    let (mut max_bytes, mut initial_count) = (0, 0);
     for elapsed_ms in 0..5 * checkpoint_ms {
-        cluster.get_machine(slow_node).is_checkpoint_stalled = elapsed_ms % checkpoint_ms > 20;
+        let started_count = cluster.get_replicator(slow_node).get_report().checkpoints_total;
+        if elapsed_ms % checkpoint_ms == 0 {
+            initial_count = started_count;
+        }
+        cluster.get_machine(slow_node).is_checkpoint_stalled = started_count > initial_count;
         if !cluster.get_replicator(NODE_1).is_backlogged(TIMELINE) {
             cluster.run_step(NODE_1, TIMELINE, Urgency::Immediate);
         }

@@ -5,6 +5,7 @@ mod checkpoints;
 mod confirmations;
 mod disks;
 mod failover;
+mod followers;
 mod harness;
 mod membership;
 mod memory;

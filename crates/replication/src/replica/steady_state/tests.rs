@@ -26,7 +26,8 @@ type Packet = (NodeId, NodeId, Vec<u8>);
 
 #[derive(Debug)]
 enum Input {
-    Propose,
+    Propose { is_awaited: bool },
+    Hedge,
     Sync,
     Campaign,
     Tick,
@@ -60,11 +61,16 @@ impl TestReplica {
     fn handle_input(&mut self, input: &Input) -> Vec<Packet> {
         let Self { replica, context, is_reference } = self;
         match input {
-            Input::Propose => {
+            Input::Hedge => replica.hedge_requests(context, None),
+            &Input::Propose { is_awaited } => {
+                let leader = replica.leader.as_mut().unwrap();
+                if is_awaited {
+                    leader.awaited_index = leader.next_index;
+                }
                 let mut data = Vec::new();
                 Batch::default().encode_and_clear(&mut data);
                 if *is_reference {
-                    replica.leader.as_mut().unwrap().next_index += 1;
+                    leader.next_index += 1;
                     replica.activate_leader(context);
                     replica.append_with_raft(context, &data);
                 } else {
@@ -74,7 +80,7 @@ impl TestReplica {
             Input::Sync => {
                 let sequence = context.outbox.take_batch().last_sequence();
                 context.outbox.handle_sync(sequence);
-                while let Some((_, _, position, ..)) = context.queues.unsynced_proposals.pop_front() {
+                while let Some((_, _, position)) = context.queues.unsynced_proposals.pop_front() {
                     replica.handle_proposal_sync(context, position);
                 }
             }
@@ -91,6 +97,7 @@ impl TestReplica {
                 message => replica.handle_message(context, get_replica_id(*sender), message),
             },
         }
+        context.outbox.release_deferred();
         let mut packets = Vec::new();
         while let Some((recipient, Message(message))) = context.outbox.poll_message() {
             if let NodeMessage::Replicas(bundle) = message {
@@ -134,7 +141,10 @@ fn compare_groups(seed: u64) -> [u32; 2] {
         let (index, input) = match rng.random_range(0..1_000) {
             choice if choice == 0 || step == 0 => (random_index, Input::Campaign),
             ..20 => (random_index, Input::Tick),
-            20..250 if pairs[random_index][0].is_serving() => (random_index, Input::Propose),
+            20..250 if pairs[random_index][0].is_serving() => {
+                (random_index, Input::Propose { is_awaited: rng.random() })
+            }
+            250..260 => (random_index, Input::Hedge),
             450.. if !network.is_empty() => {
                 let [is_reordered, is_duplicated, is_lost] = [(); 3].map(|()| rng.random_bool(fault_probability));
                 let packet = network.remove(if is_reordered { rng.random_range(0..network.len()) } else { 0 });
@@ -150,7 +160,7 @@ fn compare_groups(seed: u64) -> [u32; 2] {
             pairs[index].each_mut().map(|replica| (replica.handle_input(&input), replica.describe_state()));
         assert_eq!(actual, expected, "seed={seed} step={step} node={} input={input:?}", nodes[index]);
         network.extend(actual.0);
-        if matches!(input, Input::Propose) {
+        if matches!(input, Input::Propose { .. }) {
             proposal_counts[usize::from(!pairs[index][0].replica.stream.is_active())] += 1;
         }
     }
