@@ -202,9 +202,10 @@ impl Replica {
         }
         let is_for_raft = match &message {
             &ReplicaMessage::Append { term, commit_index, ref entries, .. } => {
-                // The leader retransmits what a backlogged follower drops. Small entries pass whatever the memory
-                // pressure, because they decide the transactions that hold memory.
+                // The leader retransmits what a backlogged follower drops. Transactions hold their memory until
+                // their entries commit, so under any pressure small entries pass, and large ones one at a time.
                 let lacks_memory = entries.first().is_some_and(|entry| entry.data.len() as u64 > MAX_APPEND_BYTES)
+                    && context.outbox.get_unsynced_bytes() as u64 > MAX_APPEND_BYTES
                     && context.config.memory.is_overdrawn();
                 if !self.has_rows {
                     self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });

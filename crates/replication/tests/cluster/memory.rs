@@ -37,3 +37,21 @@ fn caches_shrink_under_pressure_and_when_idle() {
         assert_eq!(cluster.get_replicator(NODE_1).is_backlogged(TIMELINE), used_bytes == LIMIT_BYTES);
     }
 }
+
+#[test]
+fn large_entries_commit_while_every_node_is_overdrawn() {
+    let memory = MemoryBudget::new(LIMIT_BYTES, || LIMIT_BYTES);
+    let mut cluster = start_cluster(3, 1, |config| config.set_memory_budget(&memory));
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(100));
+    let initial_index = cluster.describe_replica(NODE_1, TIMELINE).last_index;
+    for index in 0..5 {
+        let replicator = cluster.get_replicator(NODE_1);
+        replicator.write_row(TIMELINE, Key::from(&[9, index][..]), Row::from_value(&vec![0; 1 << 20]));
+        replicator.request_commit(TIMELINE, Timestamp(0), Urgency::Immediate);
+        cluster.run_for(ms(1));
+    }
+    let last_index = cluster.describe_replica(NODE_1, TIMELINE).last_index;
+    assert!(last_index > initial_index + 1);
+    cluster.run_until(ms(5_000), |cluster| cluster.describe_replica(NODE_1, TIMELINE).applied_index >= last_index);
+}
