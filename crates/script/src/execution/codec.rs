@@ -311,12 +311,12 @@ impl Encoder<'_, '_> {
         Ok(())
     }
 
-    /// The format has room only for the `element_count` elements of `object`.
-    fn refuse_other_properties(&self, object: &Value, element_count: usize) -> Result<(), EncodeError> {
-        let keys = object.list_keys()?;
-        let Some(key) = keys.get(element_count) else { return Ok(()) };
-        let error =
-            EncodeError::new_invalid("a property of an array, a Date, a Map or a Set cannot be stored or passed");
+    /// The format has room only for the contents of `object`.
+    fn refuse_other_properties(&self, object: &Value) -> Result<(), EncodeError> {
+        let Some(key) = object.find_named_property() else { return Ok(()) };
+        let error = EncodeError::new_invalid(
+            "a property of an array, a Uint8Array, a Date, a Map or a Set cannot be stored or passed",
+        );
         Err(error.within(|| format!(".{}", self.runner.describe_key(key.as_atom()))))
     }
 
@@ -325,8 +325,8 @@ impl Encoder<'_, '_> {
         if matches!(kind, Kind::Array | Kind::Bytes | Kind::Date | Kind::Map | Kind::Plain | Kind::Set) {
             self.record_object(value, kind)?;
         }
-        if matches!(kind, Kind::Date | Kind::Map | Kind::Set) {
-            self.refuse_other_properties(value, 0)?;
+        if matches!(kind, Kind::Array | Kind::Bytes | Kind::Date | Kind::Map | Kind::Set) {
+            self.refuse_other_properties(value)?;
         }
         match kind {
             Kind::Undefined => self.writer.write_undefined(),
@@ -387,10 +387,7 @@ impl Encoder<'_, '_> {
         self.ancestors.push(container.get_identity());
         match kind {
             Kind::Plain => self.write_properties(container)?,
-            Kind::Array => {
-                let count = self.write_elements(container, Writer::write_array_header, |index| format!("[{index}]"))?;
-                self.refuse_other_properties(container, count)?;
-            }
+            Kind::Array => self.write_elements(container, Writer::write_array_header, |index| format!("[{index}]"))?,
             _ => {
                 let contents = self.runner.application.helpers.list_contents.apply(slice::from_ref(container))?;
                 if kind == Kind::Set {
@@ -405,14 +402,13 @@ impl Encoder<'_, '_> {
         Ok(())
     }
 
-    /// Returns the number of elements, without the holes.
     fn write_elements(
         &mut self,
         array: &Value,
         write_header: fn(&mut Writer, usize),
         describe_index: fn(usize) -> String,
-    ) -> Result<usize, EncodeError> {
-        let (length, offset, mut hole_count) = (array.get_length()?, self.writer.len(), 0);
+    ) -> Result<(), EncodeError> {
+        let (length, offset) = (array.get_length()?, self.writer.len());
         write_header(self.writer, length as usize);
         for index in 0..length {
             // A getter could change what has been encoded, or what the guards check afterwards.
@@ -420,13 +416,12 @@ impl Encoder<'_, '_> {
             if element.as_ref().is_ok_and(Value::is_undefined)
                 && !array.has_own(self.runner.new_integer(index.into()).to_atom()?.as_atom())?
             {
-                hole_count += 1;
                 self.graph.iter_mut().for_each(|graph| graph.add_hole(offset, index));
             }
             let result = element.and_then(|element| self.write_value(&element));
             result.map_err(|error| error.within(|| describe_index(index as usize)))?;
         }
-        Ok(length as usize - hole_count)
+        Ok(())
     }
 
     fn write_properties(&mut self, object: &Value) -> Result<(), EncodeError> {

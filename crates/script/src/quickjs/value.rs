@@ -357,6 +357,16 @@ impl Value {
         }
     }
 
+    /// Returns the key of an enumerable own property that is not an element of an array or a typed array.
+    pub fn find_named_property(&self) -> Option<OwnedAtom> {
+        unsafe extern "C" {
+            fn JS_FindNamedProperty(context: *mut qjs::JSContext, object: qjs::JSValue) -> qjs::JSAtom;
+        }
+        // SAFETY: the value is live, and the result is owned.
+        let raw = unsafe { JS_FindNamedProperty(self.context.as_raw(), self.raw) };
+        (raw != qjs::JS_ATOM_NULL).then(|| OwnedAtom { raw, context: self.context.clone() })
+    }
+
     /// Returns the keys of the enumerable own properties, including symbols.
     pub fn list_keys(&self) -> JsResult<SmallVec<[OwnedAtom; 8]>> {
         let (mut table, mut length) = (ptr::null_mut(), 0);

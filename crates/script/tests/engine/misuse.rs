@@ -172,6 +172,9 @@ fn property_that_the_value_format_lacks_is_refused() {
         ErrorCode::InvalidValue,
         &[
             ("this.peer = Object.assign([1, , 2], { total: 3 });", "Root.peer.total"),
+            ("this.peer = Object.assign(new Uint8Array(1e6), { codec: 'flac' });", "Root.peer.codec"),
+            ("return Object.assign(new Uint8Array(), { codec: 'flac' });", ".codec"),
+            ("this.peer = Object.assign(new Set(), { 0: 1 });", "Root.peer.0"),
             ("const totals: any = new Map(); totals['a'] = 1; map.set('b', { totals });", ".totals.a"),
         ],
     );
