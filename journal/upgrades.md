@@ -49,6 +49,14 @@ for a rollback from version 3 to 2, whose code has a `migrate`. Refusing all rol
 when one is needed. Instead, code with the fields and the migration of an earlier version gets that version. If both
 versions have the same fields, a rollback looks like the deletion of a migration, and is refused while objects need it.
 
+If the newer version keeps `cents` and derives `mills`, a write of the older code to `cents` left `mills` stale.
+
+| Option | Verdict |
+|---|---|
+| Give the object the older version, so that it migrates again | Repeats the migration's other effects, such as a payment, and discards what the newer code wrote to `mills` |
+| Refuse the rollback | Also blocks it for all objects that have not migrated, and for code that never changes `cents` |
+| **Abort that write, on migrated objects only** | Chosen. It costs one comparison per write. Names show no data flow, so every field that the migration uses counts as a source |
+
 ## Hierarchies
 
 Each class has its own version, so `super.migrate` would run twice. A compile error would break most hierarchies that
@@ -71,5 +79,4 @@ objects in 20 vats took 2.0 s, and the next two 0.39 and 0.30 s (one run, 3 node
 - 0.1.0 stored no types, and only its last deploy. Names, literal initializers and counter bounds are recovered from its
   generated JavaScript.
 - A field of type `any`, and a change of meaning within one type, are invisible.
-- If the newer version keeps a field and derives another from it, a write of the older code during a rollback leaves the
-  derived one stale. Migrating again would break migrations that are not idempotent.
+- A field that only the newer *methods* derive, and that no migration names, still goes stale during a rollback.

@@ -144,7 +144,7 @@ impl Shape {
     }
 
     /// Iterates over the fields that `other` lacks.
-    pub(super) fn iter_extra_fields(&self, other: &Self) -> impl Iterator<Item = &FieldShape> {
+    pub fn iter_extra_fields(&self, other: &Self) -> impl Iterator<Item = &FieldShape> {
         self.fields.iter().filter(|field| other.get_field(&field.name).is_none())
     }
 

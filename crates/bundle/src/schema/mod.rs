@@ -98,7 +98,7 @@ impl Migration {
         Self { hash: std::array::from_fn(|index| hash.as_bytes()[index]), used_names, assigned_names }
     }
 
-    fn uses_name(&self, name: &str, from_version: u32) -> bool {
+    pub fn uses_name(&self, name: &str, from_version: u32) -> bool {
         self.used_names.get(name).is_some_and(|&max_version| from_version <= max_version)
     }
 }

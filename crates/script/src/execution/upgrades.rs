@@ -11,7 +11,7 @@ use vatline_model::{ErrorCode, Execution, Reference};
 
 use super::{Runner, Step, objects::Instance, scheduler::Purpose};
 use crate::{
-    application::Class,
+    application::{Class, FieldName},
     layout::{self, Descriptor, HEADER_COLUMN, Header},
     migrations::Upgrade,
     quickjs::{JsResult, Value},
@@ -110,6 +110,26 @@ impl<'a> Runner<'a> {
             field.content
         );
         Err(self.fail(ErrorCode::InvalidValue, message))
+    }
+
+    /// Fails if the code has been rolled back, and changing the field `name` would leave a newer field stale.
+    #[inline]
+    pub(super) fn check_derived_fields(&self, instance: &Instance, name: &FieldName) -> JsResult<()> {
+        let (class, stored) = (self.get_class(instance), instance.header.get());
+        if stored.generation != class.header.generation
+            && let Some(derived) =
+                class.generations.find_derived_field(stored.generation, &String::from_utf8_lossy(&name.column))
+        {
+            let (source, derived) = (self.describe_field(instance, name), format_field_name(&derived.name));
+            let message = format!(
+                "a change of {source} would leave {derived} stale, because the object has migrated to version {} and the \
+                 code has been rolled back; deploy code that maintains {derived}, or a higher version whose `migrate` \
+                 deletes it",
+                stored.version
+            );
+            return Err(self.fail_unless_outdated(ErrorCode::InvalidValue, message));
+        }
+        Ok(())
     }
 
     /// Implements [`vatline_model::InvocationKind::Upgrade`].

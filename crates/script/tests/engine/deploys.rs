@@ -224,6 +224,40 @@ fn each_object_migrates_once_through_rollbacks() {
 }
 
 #[test]
+fn rolled_back_code_cannot_leave_a_derived_field_stale() {
+    for (initializer, change, value) in [
+        ("0", "this.cents++", "this.cents"),
+        ("new Counter()", "await this.cents.add(1)", "await this.cents.get()"),
+        ("new PersistentMap<number, number>()", "this.cents.set(1, 1)", "await this.cents.getSize()"),
+    ] {
+        let first = format!(
+            "cents = {initializer}; label = ''; async pay() {{ {change}; }} rename() {{ this.label = 'new'; }}
+             getMills() {{ return this.mills; }}"
+        );
+        let second = format!("{first} mills = 0; async migrate() {{ this.mills = 10 * ({value}); }}");
+        let format_version = |version, members: &str| format_item(&format!("static version = {version}; {members}"));
+        let (mut cluster, migrated) = store_item(&first);
+        let unmigrated = cluster.create_item();
+        cluster.deploy(&format_version(2, &second));
+        expect_json(cluster.harness.call_on(migrated, "getMills", &[]), "0");
+
+        cluster.deploy(&format_version(2, &first));
+        let result = cluster.harness.call_on(migrated, "pay", &[]);
+        expect_failure(result, ErrorCode::InvalidValue, "a change of Item.cents would leave mills stale");
+        cluster.harness.call_on(migrated, "rename", &[]).unwrap();
+        cluster.harness.call_on(unmigrated, "pay", &[]).unwrap();
+
+        cluster.deploy(&format_version(3, &format!("{first} migrate() {{ delete this.mills; }}")));
+        cluster.harness.call_on(migrated, "pay", &[]).unwrap();
+        cluster.harness.call_on(unmigrated, "rename", &[]).unwrap();
+        cluster.deploy(&format_version(4, &second));
+        for item in [migrated, unmigrated] {
+            expect_json(cluster.harness.call_on(item, "getMills", &[]), "10");
+        }
+    }
+}
+
+#[test]
 fn a_rollback_that_cannot_read_migrated_objects_must_convert_them_back() {
     let (mut cluster, item) = store_item("cents = 5;");
     let untouched = cluster.create_item();
