@@ -1,5 +1,7 @@
 # The model of the commit protocol
 
+This is the model of the protocol of 0.1.0, which is in commit c142fa1. [The current one](short-commit.md#the-model) uses its reductions.
+
 ## Problem
 
 `Site` and `Learner` are plain values, so stateright can enumerate them. But a network that keeps every message for ever,

@@ -22,6 +22,7 @@ use vatline_model::{
         AdminRequest,
         backup::{BackupId, BackupRequest, CutState, PinnedReplica},
         directory::{Catalog, CatalogTimeline, ClusterStatus, DeployedCode, DirectoryRequest, MemberState, Membership},
+        transaction::{CutStatus, TransactionRequest},
     },
 };
 
@@ -30,6 +31,9 @@ const MAX_CONCURRENT_REQUESTS: usize = 256;
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(20);
 const SEAL_INTERVAL: Duration = Duration::from_millis(150);
+const MAX_CUT_COUNT: u32 = 5;
+/// How long the attempts that were running at a cut may take to be decided.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_LISTED_TIMELINES: usize = 12;
 
 /// The nodes that have pinned their replicas for one attempt.
@@ -86,7 +90,11 @@ impl Pins {
     }
 
     async fn broadcast<Reply: DeserializeOwned>(&self, request: BackupRequest) -> Vec<(NodeId, Result<Reply, Error>)> {
-        let (client, request) = (&self.client.with_timeout(NODE_TIMEOUT), &AdminRequest::Backup(request));
+        self.ask_nodes(&AdminRequest::Backup(request)).await
+    }
+
+    async fn ask_nodes<Reply: DeserializeOwned>(&self, request: &AdminRequest) -> Vec<(NodeId, Result<Reply, Error>)> {
+        let client = &self.client.with_timeout(NODE_TIMEOUT);
         let ask_node = |&node| async move { (node, client.send_admin_request(Destination::Node(node), request).await) };
         stream::iter(&self.nodes).map(ask_node).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
     }
@@ -96,7 +104,36 @@ impl Pins {
     }
 
     /// With `is_salvage`, a timeline without a majority is taken from its most recent replica.
-    pub async fn establish_cut(&mut self, is_salvage: bool) -> Result<Cut> {
+    ///
+    /// A restore commits each attempt whose votes are all in the cut, but this cluster can abort it after a failure. Such a
+    /// cut is replaced. It is still consistent and fresh, so the last one is kept, and lasting faults prevent no backup.
+    pub async fn choose_cut(&mut self, is_salvage: bool) -> Result<Cut> {
+        for _ in 1..MAX_CUT_COUNT {
+            let cut = self.establish_cut(is_salvage).await?;
+            if is_salvage || self.wait_for_decisions(cut.timestamp).await == CutStatus::Decided {
+                return Ok(cut);
+            }
+            self.release().await;
+            *self = Self::new(self.client.clone());
+        }
+        self.establish_cut(is_salvage).await
+    }
+
+    async fn wait_for_decisions(&self, cut: Timestamp) -> CutStatus {
+        let request = AdminRequest::Transaction(TransactionRequest::CheckCut { cut });
+        let read_status = async || {
+            let replies = self.ask_nodes(&request).await.into_iter();
+            replies.filter_map(|(_, reply)| reply.ok()).max().unwrap_or(CutStatus::Undecided)
+        };
+        let deadline = Instant::now() + DECISION_TIMEOUT;
+        while read_status().await == CutStatus::Undecided && Instant::now() < deadline {
+            sleep(SEAL_INTERVAL).await;
+        }
+        // An acceptor may have answered just before the abort that let the last participant answer `Decided`.
+        tokio::join!(read_status(), self.renew()).0
+    }
+
+    async fn establish_cut(&mut self, is_salvage: bool) -> Result<Cut> {
         let mut lost_timelines = BTreeSet::new();
         if is_salvage {
             let status: ClusterStatus = self.ask_directory(DirectoryRequest::GetStatus).await?;

@@ -131,7 +131,7 @@ async fn attempt_backup(
     report_progress: &dyn Fn(Progress),
 ) -> Result<Manifest> {
     let start_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let cut = pins.establish_cut(options.is_salvage).await?;
+    let cut = pins.choose_cut(options.is_salvage).await?;
     let renew_pins = async {
         loop {
             sleep(RENEWAL_INTERVAL).await;

@@ -18,6 +18,10 @@ impl ClosedIds {
         Self { horizon, ids: BTreeSet::new() }
     }
 
+    pub fn get_horizon(&self) -> Timestamp {
+        self.horizon
+    }
+
     pub fn contains(&self, id: AttemptId) -> bool {
         id.start <= self.horizon || self.ids.contains(&id)
     }

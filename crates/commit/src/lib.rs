@@ -1,36 +1,51 @@
-//! Paxos Commit (Gray and Lamport, "Consensus on Transaction Commit"), with timelines as participants and acceptors.
+//! Paxos Commit (Gray and Lamport, "Consensus on Transaction Commit"), with timelines as participants.
 //!
-//! A [`Site`] is the leader of one timeline, in both roles. A [`Learner`] is the executor's view of one attempt. Both
-//! are plain values without time or I/O, so a model checker can enumerate their states.
+//! | Role | Runs on | Job |
+//! |---|---|---|
+//! | Participant ([`Site`]) | Each timeline of the attempt | Logs its vote, and applies the decision |
+//! | Holder ([`Holder`]) | The executor's process, and usually two others | Accepts ballot 0, in memory |
+//! | Root ([`Site`]) | The participant that has the outcome | Logs a commit first, and remembers it for the others |
+//! | Acceptor ([`Site`]) | The root and two other timelines | Accepts higher ballots. It is not used while nothing fails |
 //!
-//! # Differences from the paper
-//! - An acceptor accepts all instances of an attempt at once, and a recovery uses one ballot for all of them. The
-//!   accepted values are therefore stored as one [`Decision`]: `Commit` stands for `Prepared` in every instance.
-//! - An `Aborted` vote goes only to the executor. Nobody but the participant can propose `Prepared` in its instance, so
-//!   a durable refusal already fixes the decision.
-//! - Attempts are forgotten; see the horizon in [`Site`].
+//! All are plain values without time or I/O, so a model checker can enumerate their states. Attempts that share contended
+//! cells use a [`stream`] instead.
 //!
-//! # Members and batches
-//! An attempt that needs a contended cell should not hold it while its other participants prepare. As a **member**, it
-//! prepares those first. Its last participant, the **linker**, then votes once for many members: it prepares a **batch**,
-//! whose descriptor lists them. A batch and its members are one Paxos instance with several names.
+//! # Ballot 0
+//! Each participant logs its vote and sends it to the descriptor's holders. A holder that has every vote votes in turn to
+//! the executor's process. Once that has every holder's vote, `Commit` is chosen and the client is answered, after one
+//! round of replication. The root then logs the commit and sends it to the other participants. An `Aborted` vote goes only
+//! to the executor, because a durable refusal already fixes the decision.
 //!
-//! - A linker puts a member into at most one batch, and no acceptor hears of a batch before its vote is durable.
-//! - A member's participant may not know its batch, and recovers under the member's name. An acceptor that knows the
-//!   batch refuses that, and the recovery starts again under the batch's name. So only `Abort` is chosen under a member's.
-//! - An acceptor that first hears of a batch takes over the promises and values that it has under its members' names.
-//! - Those records last until the linker has finished with the member, which it does only with its batch.
-//! - An acceptor that has a record of a member, or has forgotten it, accepts no ballot 0 of its batch.
+//! # Recovery
+//! A prepared participant first needs a decision that cannot contradict ballot 0. Any one of these gives it:
+//!
+//! | Evidence | Permits |
+//! |---|---|
+//! | A holder has every vote, or the root has polled every vote | `Commit` |
+//! | A holder is **fenced**, so that it takes no further vote | `Abort` |
+//! | A participant has finished while the root is still prepared | `Abort` |
+//! | An acceptor has accepted a decision | That one |
+//!
+//! Both can be permitted at once, so a Paxos ballot among the acceptors chooses. A holder that has lost its memory gives no
+//! evidence, which can delay a decision and never changes one.
+//!
+//! # Invariants
+//! - A vote is durable before it is sent, and nothing prepares below the horizon of [`Site`].
+//! - A holder is one process. After a restart, a node never answers for a tally of an earlier process.
+//! - Unless a recovery has chosen it, no participant applies a commit before it is durable at the root.
+//! - A [`Record`] stays until every participant has finished. After that the attempt reads as aborted, which has no effect,
+//!   because a decision applies only where the attempt is still prepared.
 
-mod acceptor;
 mod closed;
-mod learner;
+mod holder;
+pub mod legacy;
 mod messages;
-mod recovery;
+mod paxos;
 mod site;
 pub mod stream;
+mod tally;
 
-pub use acceptor::AcceptorRecord;
-pub use learner::{Conclusion, Learner};
+pub use holder::Holder;
 pub use messages::*;
-pub use site::{Admission, Effect, Gate, PreparedVote, Site};
+pub use paxos::{Acceptor, Answer, Ballot, Proposal, QUORUM_SIZE};
+pub use site::{Admission, Site};

@@ -1,13 +1,19 @@
-//! The identifiers and messages of the protocol.
-
-use std::sync::Arc;
+//! The identifiers, records, messages and effects of the protocol. [`PreparedVote`] and [`Record`] are part of the disk format.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::{Epoch, NodeId, TimelineId, Timestamp};
+use smallvec::SmallVec;
+use vatline_model::{NodeId, TimelineId, Timestamp};
 
-/// The number of acceptors that choose a value. The first `QUORUM_SIZE` acceptors receive the ballot-0 votes.
-pub const QUORUM_SIZE: usize = 2;
+use crate::{Acceptor, Answer, Ballot, Proposal};
+
+/// One run of a node, from its start to its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Process {
+    pub node: NodeId,
+    /// Random.
+    pub incarnation: u32,
+}
 
 /// Names one run of the protocol. Ordered by `start`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,8 +21,14 @@ pub struct AttemptId {
     /// A fresh reading of the executor's clock.
     pub start: Timestamp,
     pub executor: NodeId,
-    /// Random for each process, because the clock of a restarted node can repeat a reading.
+    /// That of the executor's [`Process`], because the clock of a restarted node can repeat a reading.
     pub incarnation: u32,
+}
+
+impl AttemptId {
+    pub fn get_process(self) -> Process {
+        Process { node: self.executor, incarnation: self.incarnation }
+    }
 }
 
 /// Distinct timelines in ascending order. Every participant stores the list and few read it, so it stays delta-encoded.
@@ -49,46 +61,28 @@ impl Participants {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Descriptor {
     pub id: AttemptId,
+    /// At least two.
     pub participants: Participants,
-    /// Distinct timelines.
+    /// Distinct timelines. The first is the root.
     pub acceptors: [TimelineId; 3],
-    pub role: Role,
+    /// Distinct processes, without the executor's. If there are none, the participants vote to the executor's.
+    pub holders: SmallVec<[Process; 2]>,
 }
 
 impl Descriptor {
-    /// Returns the members, if this is a batch.
-    pub fn links(&self) -> &[Link] {
-        if let Role::Batch(links) = &self.role { links } else { &[] }
+    pub fn get_root(&self) -> TimelineId {
+        self.acceptors[0]
     }
 
-    /// Iterates over every timeline that may be prepared until the decision, with the attempt that it has prepared and
-    /// the amendment that it applies on a commit.
-    pub(crate) fn iter_voters(&self) -> impl Iterator<Item = (AttemptId, TimelineId, Option<&Bytes>)> {
-        let linked = self.links().iter().flat_map(|link| {
-            link.participants.iter().map(|(timeline, amendment)| (link.member, *timeline, amendment.as_ref()))
-        });
-        self.participants.to_vec().into_iter().map(|timeline| (self.id, timeline, None)).chain(linked)
+    /// Returns the message that the executor sends after `conclusion`, and its recipients.
+    pub fn create_announcement(&self, conclusion: Conclusion) -> (CommitMessage, Vec<TimelineId>) {
+        let decide = |decision| CommitMessage::Decide { attempt: self.id, decision };
+        match conclusion {
+            Conclusion::Committed(timestamp) => (decide(Decision::Commit(timestamp)), vec![self.get_root()]),
+            Conclusion::Aborted => (decide(Decision::Abort), self.participants.to_vec()),
+            Conclusion::Unknown => (CommitMessage::Recover { attempt: self.id }, self.participants.to_vec()),
+        }
     }
-}
-
-/// How an attempt gets its decision. The crate's documentation explains members and batches.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Role {
-    Independent,
-    /// It shares the decision of the batch in which the participant `linker` links it. The others vote to the executor.
-    Member {
-        linker: TimelineId,
-    },
-    /// Its only participant is the linker of these members, and its acceptors are theirs.
-    Batch(Arc<[Link]>),
-}
-
-/// A member whose other participants have all voted `Prepared`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Link {
-    pub member: AttemptId,
-    /// All but the linker, each with the writes that replace those that it has prepared, if they differ.
-    pub participants: Vec<(TimelineId, Option<Bytes>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,93 +92,162 @@ pub enum Decision {
     Abort,
 }
 
-/// The default is ballot 0, which belongs to the participants. `epoch` keeps two leaders of one timeline apart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Ballot {
-    pub round: u32,
-    pub timeline: TimelineId,
-    pub epoch: Epoch,
+impl Decision {
+    /// Returns `None` for `Abort`.
+    pub fn get_timestamp(self) -> Option<Timestamp> {
+        if let Self::Commit(timestamp) = self { Some(timestamp) } else { None }
+    }
+}
+
+/// What the executor learns of its attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Conclusion {
+    /// Ballot 0 has chosen `Commit`.
+    Committed(Timestamp),
+    /// A participant has durably refused.
+    Aborted,
+    /// Ballot 0 will not settle the attempt, so its outcome has to be read from the root's log. A recovery reports only
+    /// this, because a late recovery of a forgotten attempt can choose anything.
+    Unknown,
+}
+
+/// The durable part of a `Prepared` vote.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PreparedVote {
+    pub descriptor: Descriptor,
+    pub participant_index: u32,
+    pub timestamp: Timestamp,
+}
+
+/// What the root or an acceptor stores until every participant has finished.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    pub attempt: AttemptId,
+    pub participants: Participants,
+    pub state: RecordState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RecordState {
+    /// The root has applied the commit. It then answers a proposal with the decision.
+    Committed(Timestamp),
+    Accepting(Box<Acceptor>),
+}
+
+/// One of the `count` voters whose votes complete a tally.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Voter {
+    pub index: u32,
+    pub count: u32,
+}
+
+/// `Prepared`, from one participant, or from a holder on behalf of all participants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    pub voter: Voter,
+    pub timestamp: Timestamp,
+}
+
+/// A message to one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum HolderMessage {
+    /// `holder` identifies the recipient among the descriptor's holders. It is `None` for the executor's process.
+    Vote { attempt: AttemptId, vote: Vote, holder: Option<Voter> },
+    /// Ends the tally, and asks for [`CommitMessage::Permit`].
+    Fence { attempt: AttemptId, participant: TimelineId },
 }
 
 /// A message to the leader of a timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CommitMessage {
-    /// The ballot-0 phase 2a message of one instance, with the value `Prepared`. An acceptor needs every vote, so only
-    /// the one with `participant_index` 0 carries the descriptor.
-    Vote {
-        attempt: AttemptId,
-        participant_index: u32,
-        timestamp: Timestamp,
-        descriptor: Option<Descriptor>,
-    },
-    Phase1a {
-        descriptor: Descriptor,
-        ballot: Ballot,
-    },
-    Phase1b {
-        attempt: AttemptId,
-        ballot: Ballot,
-        acceptor: TimelineId,
-        accepted: Option<(Ballot, Decision)>,
-    },
-    Phase2a {
-        descriptor: Descriptor,
-        ballot: Ballot,
-        decision: Decision,
-    },
-    Phase2b {
-        attempt: AttemptId,
-        ballot: Ballot,
-        acceptor: TimelineId,
-    },
-    /// The acceptor has promised a higher ballot.
-    Rejected {
-        attempt: AttemptId,
-        ballot: Ballot,
-        promised: Ballot,
-    },
-    /// The acceptor knows `member` as part of `batch`, so only a ballot of the batch can decide it.
-    Linked {
-        member: AttemptId,
-        ballot: Ballot,
-        batch: Descriptor,
-    },
     /// Applies only where the attempt is still prepared.
     Decide {
         attempt: AttemptId,
         decision: Decision,
-        amendment: Option<Bytes>,
-    },
-    /// Asks a participant to recover the attempt without waiting for its timeout.
-    Recover {
-        attempt: AttemptId,
     },
     /// `participant` is not prepared for the attempt and never will be again.
     Finished {
         attempt: AttemptId,
         participant: TimelineId,
     },
-    /// Asks a participant for `Finished`.
+    /// Asks a participant for `Finished`, on behalf of the record of `acceptor`.
     Inquire {
         attempt: AttemptId,
         acceptor: TimelineId,
     },
-    /// Every participant has finished.
-    Forget {
+    /// Asks a participant to recover the attempt without waiting for its timeout.
+    Recover {
         attempt: AttemptId,
+    },
+    /// Asks the root for `Decide`.
+    RequestDecision {
+        attempt: AttemptId,
+        participant: TimelineId,
+    },
+    /// Asks a participant for `Prepared` or `Finished`.
+    Poll {
+        attempt: AttemptId,
+        root: TimelineId,
+    },
+    Prepared {
+        attempt: AttemptId,
+        vote: Vote,
+    },
+    /// Asks an acceptor for `Permit`, in case another participant has had evidence that no longer exists.
+    RequestPermit {
+        attempt: AttemptId,
+        participant: TimelineId,
+    },
+    /// `decision` does not contradict ballot 0.
+    Permit {
+        attempt: AttemptId,
+        decision: Decision,
+    },
+    Propose {
+        attempt: AttemptId,
+        participants: Participants,
+        proposal: Proposal,
+    },
+    Answer {
+        attempt: AttemptId,
+        ballot: Ballot,
+        acceptor: TimelineId,
+        answer: Answer,
     },
 }
 
-/// A message to the executor of an attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Report {
-    /// The ballot-0 phase 2b message of all instances.
-    Accepted { acceptor: TimelineId, timestamp: Timestamp },
-    /// A durable `Prepared` vote for a member.
-    Prepared { participant_index: u32, timestamp: Timestamp },
-    /// A durable `Aborted` vote.
-    Refused,
-    /// A recovery has ended, or a timeline takes no more part in ballot 0. It says nothing of the decision, because a
-    /// late recovery of a forgotten attempt can choose anything.
-    Closed,
+/// The condition on which a message may leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Gate {
+    Open,
+    /// Once a log entry that follows all earlier effects is committed.
+    Commit,
+    /// Like `Commit`, but no client waits for the message, so both the entry and the message may be delayed.
+    DeferredCommit,
+}
+
+/// A message with its recipient.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Outgoing {
+    Timeline(TimelineId, CommitMessage),
+    Holder(Process, HolderMessage),
+    Executor(AttemptId, Conclusion),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Effect {
+    Send(Outgoing, Gate),
+    /// `is_new` is true if no record of the attempt is stored.
+    StoreRecord {
+        record: Record,
+        is_new: bool,
+    },
+    DeleteRecord {
+        attempt: AttemptId,
+    },
+    /// Delete the prepared vote, apply its writes if `decision` commits, and release its locks.
+    ApplyDecision {
+        attempt: AttemptId,
+        decision: Decision,
+    },
 }

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, time::Duration};
 use serde::Serialize;
 use vatline_model::{
     ErrorCode, Failure, InvocationKind, Now,
-    admin::transaction::{TransactionReport, TransactionRequest},
+    admin::transaction::{CutStatus, TransactionReport, TransactionRequest},
     client::ResponseBody,
 };
 
@@ -27,6 +27,17 @@ impl Transactions {
                 attempts.sort_by_key(|attempt| Reverse(attempt.age_ms));
                 attempts.truncate(limit as usize);
                 self.shared.respond(requester, encode_answer(&attempts));
+            }
+            TransactionRequest::CheckCut { cut } => {
+                let mut attempts = self.leaders.values().flat_map(|leader| leader.list_prepared(host.now));
+                let status = if self.shared.reversals.is_spanning(cut) {
+                    CutStatus::Reverted
+                } else if attempts.any(|attempt| attempt.start <= cut) {
+                    CutStatus::Undecided
+                } else {
+                    CutStatus::Decided
+                };
+                self.shared.respond(requester, encode_answer(&status));
             }
             TransactionRequest::ListDeadLetters { timeline, limit } => {
                 if timeline.is_some_and(|timeline| self.require_leadership(host, requester, timeline).is_none()) {

@@ -5,6 +5,7 @@
 //! - `leader`: one for each timeline that the node serves. It holds the locks, serves fetches, takes part in Paxos
 //!   Commit and ships messages.
 //! - `executor`: runs the transactions whose root is served here.
+//! - `tallies`: counts the votes of the attempts that have chosen this process as a holder.
 //! - `stream`: the sequencers, the mirror and the witness, through which transactions on hot rows commit.
 //! - `router` and `relay`: find the leader of a timeline, and the way to its node.
 //!
@@ -23,11 +24,14 @@ mod expiry;
 mod leader;
 mod outcomes;
 mod prefetch;
+mod processes;
 mod relay;
+mod reversals;
 mod router;
 mod shared;
 mod snapshot;
 mod stream;
+mod tallies;
 mod timers;
 mod wire;
 
@@ -37,6 +41,7 @@ pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use executor::{BackgroundJob, JobId, JobResult};
 
+use vatline_commit::Process;
 use vatline_model::{NodeId, Now, TimelineEvent, TimelineId, Timestamp, prefetch::PREFETCH_GROUP_SIZE};
 pub use wire::PeerMessage;
 
@@ -47,6 +52,7 @@ use crate::{
     prefetch::Inputs,
     shared::Shared,
     stream::{Sequencers, StreamMirror, StreamWitness},
+    tallies::Tallies,
     timers::Timer,
     wire::{Body, Reply, Request, Routed},
 };
@@ -65,6 +71,7 @@ pub struct Transactions {
     shared: Shared,
     leaders: Leaders,
     sequencers: Sequencers,
+    tallies: Tallies,
     mirror: StreamMirror,
     /// `None` unless this node leads the directory.
     witness: Option<StreamWitness>,
@@ -88,6 +95,7 @@ impl Transactions {
         let (shared, first_task) = (Shared::new(node, settings, draw_integer()), draw_integer());
         Self {
             executor: Executor::new(&shared.settings, first_task, random_bytes),
+            tallies: Tallies::new(shared.process),
             mirror: StreamMirror::new(shared.process),
             shared,
             leaders: Leaders::default(),
@@ -103,6 +111,8 @@ impl Transactions {
     pub fn handle_message(&mut self, host: &mut Host, sender: NodeId, message: PeerMessage) {
         self.shared.router.set_silent(sender, false);
         self.shared.clock.observe(host.now, message.clock);
+        let process = Process { node: sender, incarnation: message.incarnation };
+        self.shared.processes.record_message(host.now.monotonic, process);
         let Shared { relays, router, counters, .. } = &mut self.shared;
         counters.relayed_messages_total +=
             relays.handle_packet(host.now.monotonic, sender, message.packet, |source, body| {
@@ -176,6 +186,7 @@ impl Transactions {
     pub fn handle_peer_disconnect(&mut self, _host: &mut Host, node: NodeId) {
         self.shared.router.set_silent(node, true);
         self.shared.relays.handle_disconnect(node);
+        self.shared.processes.remove_node(node);
     }
 
     /// Fires timeouts and executes queued turns, for a bounded time. Call it before each flush of replication, and
@@ -188,6 +199,7 @@ impl Transactions {
         self.shared.relays.advance_time(host, &mut self.shared.router);
         self.review_queues(host);
         self.handle_inputs(host);
+        self.shared.discover_processes(host);
         while let Some(mut timers) = self.shared.timers.pop_due(host.now.monotonic) {
             self.drain_in_groups(host, &mut timers, Self::prefetch_timers, Self::handle_timer);
         }
@@ -264,7 +276,10 @@ impl Transactions {
             Body::Reply(Reply::Fetched { task, round, timeline, result }) => {
                 self.handle_fetched(host, task, round, timeline, result)
             }
-            Body::Reply(Reply::Report { attempt, report }) => self.handle_report(host, attempt, report),
+            Body::Holder { origin, incarnation, message } => {
+                self.tallies.handle_message(&mut self.shared, host, origin, incarnation, message)
+            }
+            Body::Reply(Reply::Concluded { attempt, conclusion }) => self.conclude_attempt(host, attempt, conclusion),
             Body::Reply(Reply::Refusal { attempt, timeline, refusal }) => {
                 self.handle_refusal(attempt, timeline, refusal)
             }
@@ -313,6 +328,7 @@ impl Transactions {
             Request::Fetch(fetch) => leader.handle_fetch(shared, host, routed.origin, fetch),
             Request::Prepare(prepare) => leader.handle_prepare(shared, host, prepare),
             Request::Commit(message) => leader.handle_commit_message(shared, host, message),
+            Request::Legacy(message) => leader.handle_legacy_message(shared, host, *message),
             Request::Release { priority, round } => leader.handle_release(shared, host, priority, round),
             Request::PrepareBranch(request) => leader.handle_branch_request(shared, host, request),
             Request::Branch(message) => leader.handle_branch_message(shared, host, message),
@@ -351,6 +367,7 @@ impl Transactions {
                     witness.handle_timer(&mut self.shared, host);
                 }
             }
+            Timer::ExpireTallies(horizon) => self.tallies.expire_tallies(horizon),
             Timer::ExpireResults => self.expire_results(host),
         }
     }

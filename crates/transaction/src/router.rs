@@ -95,10 +95,13 @@ impl Router {
     /// so nothing would probe that timeline, and every repetition would be answered to a leader that has failed.
     pub fn learn_sender(&mut self, routed: &Routed) {
         let timeline = match routed.request {
-            Request::Commit(CommitMessage::Phase1a { ballot, .. } | CommitMessage::Phase2a { ballot, .. }) => {
-                ballot.timeline
-            }
-            Request::Commit(CommitMessage::Inquire { acceptor, .. }) => acceptor,
+            Request::Commit(CommitMessage::Propose { proposal, .. }) => proposal.ballot.timeline,
+            Request::Commit(
+                CommitMessage::Inquire { acceptor: sender, .. }
+                | CommitMessage::Poll { root: sender, .. }
+                | CommitMessage::RequestDecision { participant: sender, .. }
+                | CommitMessage::RequestPermit { participant: sender, .. },
+            ) => sender,
             Request::Deliver { source, .. } => source,
             Request::Branch(ParticipantMessage::Confirm { ref stream, .. }) => stream.sequencer,
             Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Closed { .. })) => TimelineId::DIRECTORY,

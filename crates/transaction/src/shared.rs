@@ -14,7 +14,9 @@ use crate::{
     admission::Backpressure,
     clock::Clock,
     leader::Gated,
+    processes::Processes,
     relay::Relays,
+    reversals::Reversals,
     router::Router,
     timers::{Timer, Timers},
     wire::{Body, PeerMessage, Reply},
@@ -26,9 +28,11 @@ const NODES_PER_PROBE_DELAY: u32 = 50;
 pub(crate) struct Shared {
     pub node: NodeId,
     pub process: Process,
+    pub processes: Processes,
     pub relays: Relays,
     pub settings: Settings,
     pub clock: Clock,
+    pub reversals: Reversals,
     pub router: Router,
     pub timers: Timers,
     /// For jitter and load spreading only.
@@ -50,9 +54,11 @@ impl Shared {
         Self {
             node,
             process: Process { node, incarnation: random.random() },
+            processes: Processes::default(),
             relays: Relays::new(node, settings.min_hub_peer_count, random.random()),
             settings,
             clock: Clock::default(),
+            reversals: Reversals::default(),
             router: Router::default(),
             timers: Timers::default(),
             random,
@@ -67,14 +73,14 @@ impl Shared {
     }
 
     pub fn create_attempt_id(&mut self, now: Now) -> AttemptId {
-        AttemptId { start: self.clock.tick(now), executor: self.node, incarnation: self.process.incarnation as u32 }
+        AttemptId { start: self.clock.tick(now), executor: self.node, incarnation: self.process.incarnation }
     }
 
     pub fn send(&mut self, node: NodeId, body: Body, is_deferrable: bool) {
         if node == self.node {
             self.loopback.push_back(body);
         } else if let Some((node, packet)) = self.relays.route_message(node, body, is_deferrable) {
-            let message = PeerMessage { clock: self.clock.get_latest(), packet };
+            let message = PeerMessage { clock: self.clock.get_latest(), incarnation: self.process.incarnation, packet };
             self.outputs.push(Output::Send { node, message, is_deferrable });
         }
     }
@@ -102,9 +108,12 @@ impl Shared {
 
     /// Adds the packets of the relays that are due to the outputs.
     pub fn flush_relays(&mut self) {
-        let clock = self.clock.get_latest();
-        let create_output =
-            |(node, packet)| Output::Send { node, message: PeerMessage { clock, packet }, is_deferrable: false };
+        let (clock, incarnation) = (self.clock.get_latest(), self.process.incarnation);
+        let create_output = |(node, packet)| Output::Send {
+            node,
+            message: PeerMessage { clock, incarnation, packet },
+            is_deferrable: false,
+        };
         self.outputs.extend(self.relays.drain_packets().map(create_output));
     }
 

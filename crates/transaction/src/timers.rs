@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use vatline_commit::AttemptId;
-use vatline_model::{Epoch, TimelineId};
+use vatline_model::{Epoch, TimelineId, Timestamp};
 
 use crate::wire::{Priority, TaskId};
 
@@ -22,6 +22,8 @@ pub(crate) enum Timer {
         timer: LeaderTimer,
     },
     ExpireResults,
+    /// Carries the new horizon.
+    ExpireTallies(Timestamp),
     Sequencer {
         timeline: TimelineId,
         epoch: Epoch,
@@ -34,6 +36,9 @@ pub(crate) enum Timer {
 pub(crate) enum LeaderTimer {
     Recover(AttemptId),
     Inquire(AttemptId),
+    RecoverLegacy {
+        repeat_count: u32,
+    },
     InquireBranch {
         attempt: AttemptId,
         is_repeated: bool,

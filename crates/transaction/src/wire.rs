@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vatline_commit::{
-    AttemptId, CommitMessage, Descriptor, QUORUM_SIZE, Report,
+    AttemptId, CommitMessage, Conclusion, Descriptor, HolderMessage, legacy,
     stream::{LearnerMessage, MirrorMessage, ParticipantMessage, Process, SequencerMessage, Stream, WitnessMessage},
 };
 use vatline_model::{Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
@@ -38,6 +38,9 @@ pub(crate) struct Position {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
     pub(crate) clock: Timestamp,
+    /// That of the sender's [`Process`].
+    #[serde(with = "postcard::fixint::le")]
+    pub(crate) incarnation: u32,
     pub(crate) packet: Packet,
 }
 
@@ -50,6 +53,12 @@ pub(crate) enum Body {
     Probe {
         timeline: TimelineId,
         origin: NodeId,
+    },
+    /// For the process of the recipient that has `incarnation`.
+    Holder {
+        origin: NodeId,
+        incarnation: u32,
+        message: HolderMessage,
     },
     Mirror(MirrorMessage),
     MirrorInvitation {
@@ -121,6 +130,7 @@ pub(crate) enum Request {
         destination: TimelineId,
         position: Position,
     },
+    Legacy(Box<legacy::Message>),
 }
 
 /// A message to the node that sent a request.
@@ -132,11 +142,11 @@ pub(crate) enum Reply {
         timeline: TimelineId,
         result: FetchResult,
     },
-    Report {
+    Concluded {
         attempt: AttemptId,
-        report: Report,
+        conclusion: Conclusion,
     },
-    /// Explains the [`Report::Refused`] that follows once it is durable.
+    /// Explains the [`Conclusion::Aborted`] that follows once it is durable.
     Refusal {
         attempt: AttemptId,
         timeline: TimelineId,
@@ -209,7 +219,7 @@ pub(crate) enum FetchResult {
         /// Present for a snapshot.
         validity: Option<Box<Validity>>,
     },
-    /// The cells are locked by an attempt that cannot be resolved until one of these acceptors returns.
+    /// The cells are locked by an attempt that cannot be resolved until one of these timelines returns.
     InDoubt {
         acceptors: Vec<TimelineId>,
     },
@@ -234,9 +244,6 @@ pub(crate) struct Prepare {
     pub participant_index: u32,
     pub priority: Priority,
     pub work: Arc<Work>,
-    /// The leaders of the ballot-0 acceptors that are participants, and which the executor has thus just reached. Nothing
-    /// waits for an answer to a vote, so a participant would not notice that its own route leads to a failed node.
-    pub acceptor_leaders: [Option<NodeId>; QUORUM_SIZE],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

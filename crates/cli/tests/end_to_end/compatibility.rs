@@ -6,7 +6,7 @@ use serde_json::{Value as Json, json};
 
 use crate::{
     backup::{LEDGER_PATH, restore_cluster},
-    harness::{TestCluster, reserve_ports, wait_until},
+    harness::{TestCluster, wait_until},
 };
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.1.0.tar.gz");
@@ -59,17 +59,8 @@ impl Fixture {
 fn a_data_directory_and_an_archive_of_the_first_release_open() {
     let cluster = TestCluster::new();
     let fixture = Fixture::unpack(&cluster);
-    cluster.run(&["cluster", "init", "--hosts", "127.0.0.1", "--base-port", &reserve_ports(2).to_string()]);
-    let node_path = cluster.path.join("nodes/1");
-    for name in ["data", "cluster.key"] {
-        fs::rename(fixture.0.join(name), node_path.join(name)).unwrap();
-    }
-    let founding = fixture.read_text("founding.toml");
-    let config = fs::read_to_string(node_path.join("node.toml")).unwrap();
-    let old_id_line = founding.lines().next().unwrap();
-    let lines = config.lines().map(|line| if line.starts_with("cluster_id") { old_id_line } else { line });
-    let lines: Vec<_> = lines.chain(["[archive]", "location = '../../../archive'"]).collect();
-    fs::write(node_path.join("node.toml"), lines.join("\n")).unwrap();
+    let archive_config = "[archive]\nlocation = '../../../archive'";
+    cluster.adopt_data_directories(&fixture.0, &[fixture.0.join("data")], archive_config);
     cluster.run(&["cluster", "start"]);
 
     assert_eq!(["payer", "payee"].map(|name| fixture.read_state(&cluster, name)), [json!([-7, 0]), json!([7, 1])]);

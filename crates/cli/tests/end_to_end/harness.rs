@@ -1,9 +1,10 @@
 //! Starts clusters through the command line, and reaches them as users do.
 
 use std::{
+    fs,
     io::{self, Read, Write},
     net::TcpStream,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Command, Output},
     thread,
     time::{Duration, Instant},
@@ -63,6 +64,25 @@ impl TestCluster {
         let base_port = reserve_ports(2 * node_count).to_string();
         cluster.run(&["cluster", "start", "--nodes", &node_count.to_string(), "--base-port", &base_port]);
         cluster
+    }
+
+    /// Writes the configuration of a node for each of `data_paths`, which belong to the cluster whose `cluster.key` and
+    /// `founding.toml` are in `fixture`.
+    pub fn adopt_data_directories(&self, fixture: &Path, data_paths: &[PathBuf], extra_config: &str) {
+        let node_count = data_paths.len() as u16;
+        let options =
+            [format!("--nodes-per-host={node_count}"), format!("--base-port={}", reserve_ports(2 * node_count))];
+        self.run(&["cluster", "init", "--hosts", "127.0.0.1", &options[0], &options[1]]);
+        let founding = fs::read_to_string(fixture.join("founding.toml")).unwrap();
+        let old_id_line = founding.lines().next().unwrap();
+        for (node, data_path) in (1..).zip(data_paths) {
+            let node_path = self.path.join(format!("nodes/{node}"));
+            fs::rename(data_path, node_path.join("data")).unwrap();
+            fs::copy(fixture.join("cluster.key"), node_path.join("cluster.key")).unwrap();
+            let config = fs::read_to_string(node_path.join("node.toml")).unwrap();
+            let lines = config.lines().map(|line| if line.starts_with("cluster_id") { old_id_line } else { line });
+            fs::write(node_path.join("node.toml"), lines.chain([extra_config]).collect::<Vec<_>>().join("\n")).unwrap();
+        }
     }
 
     pub fn build_command(&self, arguments: &[&str]) -> Command {

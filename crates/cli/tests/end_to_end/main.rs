@@ -12,4 +12,5 @@ mod lifecycle;
 mod membership;
 #[cfg(target_os = "linux")]
 mod memory;
+mod undecided;
 mod upgrades;

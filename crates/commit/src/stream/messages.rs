@@ -7,16 +7,10 @@ use serde::{Deserialize, Serialize};
 use vatline_model::{NodeId, TimelineId, Timestamp};
 
 use crate::AttemptId;
+pub use crate::Process;
 
 /// Drawn like the id of an attempt, by the leader that opens the stream.
 pub type StreamId = AttemptId;
-
-/// One run of a node, from its start to its end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Process {
-    pub node: NodeId,
-    pub incarnation: u64,
-}
 
 /// What is fixed when a stream opens.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

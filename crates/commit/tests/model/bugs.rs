@@ -1,116 +1,125 @@
-//! Injected bugs, each of which must violate a property. They wrap the production [`Site`], which has no test switches.
+//! Breaks one rule at a time, and expects a counterexample.
 
-use vatline_commit::{CommitMessage, Decision, Effect, Gate, Site};
-use vatline_model::Timestamp;
+use vatline_commit::{Answer, CommitMessage, Conclusion, Decision, HolderMessage, Outgoing, Vote, Voter};
 
-use crate::leader::Leader;
+use crate::{
+    properties::*,
+    topology::{ROOT, Topology},
+    walk::{FaultSet, Walk},
+};
+
+const MAX_SEED_COUNT: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Bug {
-    /// Gated messages leave before their entry commits, so a deposed leader sends them too.
-    IgnoresGates,
-    /// Log entries do not carry a clock that reaches the attempt's start.
-    OmitsClock,
-    /// A gated message gets no log entry unless there is something to write.
-    SkipsEmptyEntries,
-    /// A new leader does not restore the acceptor records.
-    DropsAcceptorRecords,
-    /// The linker prepares a batch although another prepared batch has one of its members.
-    LinksTwice,
-    /// The linker starts the recovery of a batch before its vote is durable.
-    RecoversUndurableBatch,
-    /// An acceptor that knows a batch still takes part in ballots under the names of its members.
-    AcceptsMemberBallots,
-    /// An acceptor accepts ballot 0 of a batch despite its records of the members.
-    IgnoresMembersInBallot0,
-    /// An acceptor accepts ballot 0 of a batch after it has forgotten its records of the members.
-    IgnoresForgottenMembers,
-    /// An acceptor that first hears of a batch in a recovery does not take over its records of the members.
-    IgnoresMembersInRecovery,
-    /// The linker says that it has finished with a member whose batch is still prepared.
-    FinishesLinkedMember,
-    /// The linker aborts a batch, without a ballot, when it learns that one of the members has aborted.
-    AbortsBatchWithMember,
-    /// A participant applies a commit without its amendment.
-    DropsAmendments,
-    /// The linker never says that it has finished with a member.
-    NeverFinishesMember,
+    UngatedVote,
+    UngatedPolledVote,
+    UngatedRefusal,
+    UngatedFinished,
+    UngatedAnswer,
+    UngatedRootCommit,
+    UngatedRootAbort,
+    UngatedRootProposal,
+    EntryOmitsClock,
+    SuccessorDropsRecord,
+    RestartKeepsIncarnation,
+    CommitBypassesRoot,
+    OneHolderSuffices,
+    PermitIsDecision,
+    OneFinishedSuffices,
+    /// A participant other than the root takes another's `Finished` as evidence.
+    AnyParticipantPolls,
+    PromiseOmitsValue,
 }
 
-impl Leader {
-    /// Calls [`Site::handle_message`], with the deviations of the topology's bug.
-    pub fn deliver_message(&mut self, message: &CommitMessage, effects: &mut Vec<Effect>) {
-        use CommitMessage::*;
-        let topology = self.topology;
-        match (topology.bug, message) {
-            (Some(Bug::AcceptsMemberBallots), Phase1a { .. } | Phase2a { .. }) => {
-                self.site.handle_message(message.clone(), effects);
-                if let [Effect::Send { message: Linked { .. }, .. }] = effects[..] {
-                    *effects = self.answer_without_state(message);
-                }
-            }
-            (Some(Bug::IgnoresMembersInBallot0), Vote { descriptor: Some(batch), .. }) => {
-                let mut names = batch.links().iter().map(|link| link.member).chain([batch.id]);
-                if names.all(|name| self.site.can_link(name))
-                    && let Some(log) = &mut self.log
-                {
-                    batch.links().iter().for_each(|link| _ = log.records.remove(&link.member));
-                    self.restore_site(self.site.get_horizon());
-                }
-                self.site.handle_message(message.clone(), effects);
-            }
-            (Some(Bug::IgnoresMembersInRecovery), Phase1a { descriptor, .. } | Phase2a { descriptor, .. }) => {
-                // The members' records are dropped only if the batch's record replaces them.
-                let (mut site, mut mutated_effects) = (self.site.clone(), Vec::new());
-                for link in descriptor.links() {
-                    site.handle_message(Forget { attempt: link.member }, &mut mutated_effects);
-                }
-                site.handle_message(message.clone(), &mut mutated_effects);
-                if site.has_acceptor_record(descriptor.id) {
-                    (self.site, *effects) = (site, mutated_effects);
-                }
-            }
-            (Some(Bug::IgnoresForgottenMembers), Vote { attempt, .. }) => {
-                if self.log.is_some() && self.site.can_link(*attempt) {
-                    self.restore_site(self.site.get_horizon());
-                }
-                self.site.handle_message(message.clone(), effects);
-            }
-            (Some(Bug::FinishesLinkedMember), &Inquire { attempt, .. }) if self.find_batch(attempt).is_some() => {
-                *effects = self.answer_without_state(message);
-            }
-            (Some(Bug::AbortsBatchWithMember), &Decide { attempt, decision: Decision::Abort, .. }) => {
-                let attempt = self.find_batch(attempt).unwrap_or(attempt);
-                self.site.handle_message(Decide { attempt, decision: Decision::Abort, amendment: None }, effects);
-            }
-            (Some(Bug::DropsAmendments), &Decide { attempt, decision, .. }) => {
-                self.site.handle_message(Decide { attempt, decision, amendment: None }, effects);
-            }
-            (Some(Bug::NeverFinishesMember), &Inquire { attempt, .. }) if self.is_linker_of(attempt) => {}
-            _ => self.site.handle_message(message.clone(), effects),
+impl Bug {
+    /// Returns true if `packet` leaves although its entry never commits.
+    pub fn opens_gate(self, packet: &Outgoing) -> bool {
+        self == match packet {
+            Outgoing::Holder(..) => Self::UngatedVote,
+            Outgoing::Executor(_, Conclusion::Aborted) => Self::UngatedRefusal,
+            Outgoing::Timeline(_, CommitMessage::Prepared { .. }) => Self::UngatedPolledVote,
+            Outgoing::Timeline(_, CommitMessage::Finished { .. }) => Self::UngatedFinished,
+            Outgoing::Timeline(_, CommitMessage::Answer { .. }) => Self::UngatedAnswer,
+            Outgoing::Timeline(_, CommitMessage::Decide { decision: Decision::Abort, .. }) => Self::UngatedRootAbort,
+            Outgoing::Timeline(_, CommitMessage::Decide { .. }) => Self::UngatedRootCommit,
+            Outgoing::Timeline(_, CommitMessage::Propose { .. }) => Self::UngatedRootProposal,
+            _ => panic!("no bug opens the gate of packet={packet:?}"),
         }
     }
+}
 
-    /// Returns true if a message passes `gate` although its entry never commits.
-    pub fn is_gate_ignored(&self, effect: &Effect) -> bool {
-        match self.topology.bug {
-            Some(Bug::IgnoresGates) => true,
-            Some(Bug::RecoversUndurableBatch) => {
-                matches!(effect, Effect::Send { message: CommitMessage::Phase1a { .. }, gate: Gate::Commit, .. })
-            }
-            _ => false,
+/// Returns the packets whose delivery has the effect that a recipient with the topology's bug would give `packet`.
+pub fn corrupt_packet(topology: &Topology, mut packet: Outgoing) -> Vec<Outgoing> {
+    match (topology.bug, &mut packet) {
+        (Some(Bug::OneHolderSuffices), Outgoing::Holder(_, HolderMessage::Vote { vote, holder: None, .. })) => {
+            *vote = Vote { voter: Voter { index: 0, count: 1 }, ..*vote };
         }
+        (
+            Some(Bug::PromiseOmitsValue),
+            Outgoing::Timeline(_, CommitMessage::Answer { answer: Answer::Promised(accepted), .. }),
+        ) => *accepted = None,
+        (
+            Some(Bug::PermitIsDecision),
+            &mut Outgoing::Timeline(timeline, CommitMessage::Permit { attempt, decision }),
+        ) => {
+            packet = Outgoing::Timeline(timeline, CommitMessage::Decide { attempt, decision });
+        }
+        (
+            Some(Bug::OneFinishedSuffices),
+            &mut Outgoing::Timeline(timeline, CommitMessage::Finished { attempt, .. }),
+        ) => {
+            let create_packet =
+                |participant| Outgoing::Timeline(timeline, CommitMessage::Finished { attempt, participant });
+            return topology.iter_participants().map(create_packet).collect();
+        }
+        (Some(Bug::AnyParticipantPolls), &mut Outgoing::Timeline(_, CommitMessage::Finished { attempt, .. })) => {
+            let permit = CommitMessage::Permit { attempt, decision: Decision::Abort };
+            let others = topology.iter_participants().filter(|&timeline| timeline != ROOT);
+            return others.map(|timeline| Outgoing::Timeline(timeline, permit.clone())).chain([packet]).collect();
+        }
+        _ => {}
     }
+    vec![packet]
+}
 
-    pub fn create_empty_site(&self) -> Site {
-        Site::new(self.timeline, self.epoch, Timestamp::default(), None, None)
+/// Each search starts at the first counterexample of the current walks. After a change to them, it only takes longer.
+#[test]
+fn each_bug_violates_an_invariant() {
+    for (bug, invariant, first_seed) in [
+        (Bug::UngatedVote, VALIDITY, 281),
+        (Bug::UngatedPolledVote, VALIDITY, 38_754),
+        (Bug::UngatedRefusal, TRUE_CONCLUSION, 13_130),
+        (Bug::UngatedFinished, TRUE_CONCLUSION, 6_917),
+        (Bug::UngatedAnswer, AGREEMENT, 175_766),
+        (Bug::UngatedRootCommit, AGREEMENT, 25_790),
+        (Bug::UngatedRootAbort, AGREEMENT, 1_404),
+        (Bug::UngatedRootProposal, VALIDITY, 24_904),
+        (Bug::UngatedRootProposal, TRUE_CONCLUSION, 50_527),
+        (Bug::EntryOmitsClock, AT_MOST_ONCE, 9),
+        (Bug::SuccessorDropsRecord, AGREEMENT, 1_067),
+        (Bug::RestartKeepsIncarnation, TRUE_CONCLUSION, 559),
+        (Bug::CommitBypassesRoot, AGREEMENT, 745),
+        (Bug::OneHolderSuffices, TRUE_CONCLUSION, 1_710),
+        (Bug::PermitIsDecision, AGREEMENT, 2),
+        (Bug::OneFinishedSuffices, AGREEMENT, 67),
+        (Bug::AnyParticipantPolls, AGREEMENT, 2_079),
+        (Bug::PromiseOmitsValue, AGREEMENT, 1_018),
+    ] {
+        let topology = Topology::new(3, 2, Some(bug));
+        let seed =
+            (first_seed..MAX_SEED_COUNT).find(|&seed| !(invariant.holds)(&Walk::run(topology, seed).get_history()));
+        println!("bug={bug:?} seed={seed:?}");
+        assert!(seed.is_some(), "bug={bug:?} does not violate: {}", invariant.name);
     }
+}
 
-    /// Returns the messages with which a site that knows of no attempt answers `message`.
-    fn answer_without_state(&self, message: &CommitMessage) -> Vec<Effect> {
-        let mut effects = Vec::new();
-        self.create_empty_site().handle_message(message.clone(), &mut effects);
-        effects.retain(|effect| matches!(effect, Effect::Send { .. }));
-        effects
+/// This is why an attempt needs three holders, and shows that the check of progress can fail.
+#[test]
+fn loss_of_a_participant_and_of_every_holder_can_block() {
+    let topology = Topology::new(3, 2, None);
+    for timeline in topology.iter_participants() {
+        let faults = FaultSet { lost_timeline: Some(timeline), surviving_holder: None };
+        assert!((0..MAX_SEED_COUNT).any(|seed| !Walk::run(topology, seed).recover_under_faults(faults)));
     }
 }

@@ -22,10 +22,6 @@ impl<T: Eq + std::hash::Hash + Send + Sync> InternSet<T> {
         self.find_index(value).map_err(|index| self.0.insert(index, value)).is_err()
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(&T) -> bool) {
-        self.0.retain(|value| is_kept(value));
-    }
-
     fn find_index(&self, value: Intern<T>) -> Result<usize, usize> {
         self.0.binary_search_by_key(&ptr::from_ref(value.as_ref()), |other| ptr::from_ref(other.as_ref()))
     }

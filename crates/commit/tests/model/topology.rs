@@ -1,90 +1,58 @@
-//! The attempts of a model, and the timelines on which they run.
+//! The attempt, and the stateless executor that announces each of its conclusions.
 
-use bytes::Bytes;
-use vatline_commit::{AttemptId, Descriptor, Link, Participants, Role};
+use internment::Intern;
+use vatline_commit::{AttemptId, Conclusion, Descriptor, Outgoing, Participants, Process};
 use vatline_model::{NodeId, TimelineId, Timestamp};
 
-use crate::bugs::Bug;
+use crate::{bugs::Bug, set::InternSet};
 
-/// The timelines are numbered from 1.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub const ATTEMPT: AttemptId = AttemptId { start: Timestamp(10), executor: NodeId(0), incarnation: 0 };
+pub const ROOT: TimelineId = TimelineId(1);
+
+/// Every message that has been sent.
+pub type Network = InternSet<Outgoing>;
+
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Topology {
-    /// In the order of their starts. A batch is one that the linker may try to prepare, once its members have voted.
-    pub attempts: Vec<Descriptor>,
-    pub acceptors: [TimelineId; 3],
+    pub descriptor: Descriptor,
     pub bug: Option<Bug>,
 }
 
 impl Topology {
-    /// Returns one attempt whose participants are the timelines `1..=participant_count`.
-    pub fn new_independent(participant_count: u32, acceptors: [u32; 3]) -> Self {
-        let mut topology = Self::new(acceptors);
-        topology.add_attempt(1..=participant_count, Role::Independent);
-        topology
+    /// With two participants, the third acceptor is a witness.
+    pub fn new(participant_count: u32, holder_count: u32, bug: Option<Bug>) -> Intern<Self> {
+        let descriptor = Descriptor {
+            id: ATTEMPT,
+            participants: Participants::new((1..=participant_count).map(TimelineId)),
+            acceptors: [1, 2, 3].map(TimelineId),
+            holders: (1..=holder_count).map(|node| Process { node: NodeId(node), incarnation: 0 }).collect(),
+        };
+        Intern::new(Self { descriptor, bug })
     }
 
-    /// Each of `members` lists its participants other than `linker`, and each of `batches` lists indexes of `members`.
-    pub fn new_linked(linker: u32, acceptors: [u32; 3], members: &[&[u32]], batches: &[&[usize]]) -> Self {
-        let mut topology = Self::new(acceptors);
-        for participants in members {
-            let role = Role::Member { linker: TimelineId(linker) };
-            topology.add_attempt(participants.iter().copied().chain([linker]), role);
-        }
-        for (batch_index, member_indexes) in batches.iter().enumerate() {
-            let create_link = |&member_index: &usize| {
-                // Every amendment is distinct, and a member's second participant has none.
-                let amend = |(index, &id): (usize, &u32)| {
-                    let amendment = format!("batch {batch_index}, member {member_index}, timeline {id}");
-                    (TimelineId(id), (index != 1).then(|| Bytes::from(amendment)))
-                };
-                let participants = members[member_index].iter().enumerate().map(amend).collect();
-                Link { member: topology.attempts[member_index].id, participants }
-            };
-            let role = Role::Batch(member_indexes.iter().map(create_link).collect());
-            topology.add_attempt([linker], role);
-        }
-        topology
-    }
-
-    pub fn with_bug(self, bug: Bug) -> Self {
-        Self { bug: Some(bug), ..self }
-    }
-
-    pub fn get_descriptor(&self, attempt: AttemptId) -> &Descriptor {
-        self.attempts.iter().find(|descriptor| descriptor.id == attempt).expect("the attempt is in the topology")
-    }
-
-    pub fn iter_batches(&self) -> impl Iterator<Item = &Descriptor> {
-        self.attempts.iter().filter(|descriptor| !descriptor.links().is_empty())
+    pub fn iter_participants(&self) -> impl Iterator<Item = TimelineId> + use<> {
+        (1..=self.descriptor.participants.get_count() as u32).map(TimelineId)
     }
 
     pub fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> + use<> {
-        let participants = self.attempts.iter().flat_map(|descriptor| descriptor.participants.to_vec());
-        let last = participants.chain(self.acceptors).max().expect("there are three acceptors");
-        (1..=last.0).map(TimelineId)
+        (1..=self.descriptor.participants.get_count().max(3) as u32).map(TimelineId)
     }
 
-    fn new(acceptors: [u32; 3]) -> Self {
-        Self { attempts: Vec::new(), acceptors: acceptors.map(TimelineId), bug: None }
+    pub fn iter_processes(&self) -> impl Iterator<Item = Process> {
+        std::iter::once(ATTEMPT.get_process()).chain(self.descriptor.holders.iter().copied())
     }
 
-    fn add_attempt(&mut self, participants: impl IntoIterator<Item = u32>, role: Role) {
-        let mut participants: Vec<_> = participants.into_iter().map(TimelineId).collect();
-        participants.sort();
-        let id = AttemptId { start: Timestamp(self.attempts.len() as u64 + 1), executor: NodeId(1), incarnation: 0 };
-        let participants = Participants::new(participants);
-        self.attempts.push(Descriptor { id, participants, acceptors: self.acceptors, role });
+    /// Returns `packet`, and what the executor sends when it gets it.
+    pub fn add_announcement(&self, packet: Outgoing) -> Vec<Outgoing> {
+        let Outgoing::Executor(_, conclusion) = packet else { return vec![packet] };
+        let (message, mut recipients) = self.descriptor.create_announcement(conclusion);
+        if self.bug == Some(Bug::CommitBypassesRoot) && matches!(conclusion, Conclusion::Committed(_)) {
+            recipients = self.iter_participants().collect();
+        }
+        recipients.into_iter().map(|timeline| Outgoing::Timeline(timeline, message.clone())).chain([packet]).collect()
     }
 }
 
-/// Returns the participants that prepare the attempt under its own name, which the linker of a member does not.
-pub fn list_voters(descriptor: &Descriptor) -> Vec<TimelineId> {
-    let mut voters = descriptor.participants.to_vec();
-    voters.retain(|&timeline| descriptor.role != Role::Member { linker: timeline });
-    voters
-}
-
-/// Each vote has another timestamp, so that a wrong maximum shows.
-pub fn get_vote_timestamp(attempt: AttemptId, participant: TimelineId) -> Timestamp {
-    Timestamp(attempt.start.0 + 100 * u64::from(participant.0))
+pub fn get_vote_timestamp(participant: TimelineId) -> Timestamp {
+    Timestamp(ATTEMPT.start.0 + u64::from(participant.0))
 }

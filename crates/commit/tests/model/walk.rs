@@ -1,251 +1,219 @@
-//! Seeded random walks, for topologies and numbers of faults that are too large to enumerate.
-//!
-//! A walk has phases. As in swarm testing, each draws its own frequency for each kind of event. It also draws the classes
-//! of messages that it delays until a later phase, because the bugs of this protocol need one timeline to miss one
-//! attempt for a long time. After the last phase, the timers alone must decide and forget every attempt.
+//! Seeded random executions, without a bound on ballots or leader changes.
 
-use std::{collections::VecDeque, hash::BuildHasher, mem};
+use std::{collections::VecDeque, ops::Range};
 
 use internment::Intern;
 use rand::{
     Rng, SeedableRng,
     rngs::SmallRng,
-    seq::{IndexedRandom, IteratorRandom, SliceRandom},
+    seq::{IndexedRandom, IteratorRandom},
 };
-use rustc_hash::FxBuildHasher;
-use vatline_commit::Report;
+use vatline_commit::{CommitMessage, HolderMessage, Outgoing, Process};
 use vatline_model::TimelineId;
 
 use crate::{
-    leader::{Input, Leader},
-    network::{Network, Packet},
-    properties::{FORGOTTEN, History},
-    topology::Topology,
+    actor::{Actor, Input},
+    properties::*,
+    topology::{Network, Topology},
 };
 
-const PHASE_COUNT: usize = 4;
-/// A ballot can be rejected once for each member that another participant recovers, and inquiries follow the decisions.
-const MAX_TIMER_ROUND_COUNT: usize = 8;
+const MAX_STEP_COUNT: usize = 400;
+const STEPS_PER_DELAY: usize = 100;
+const CLASS_COUNT: usize = 12;
+const RECOVERY_ROUND_COUNT: usize = 4;
 
+/// The timelines other than `lost_timeline` are available, and no holder but `surviving_holder` is.
 #[derive(Clone, Copy, Debug)]
-enum Event {
-    Prepare,
-    Refuse,
-    Deliver,
-    /// Delivers any message that was ever sent.
-    Redeliver,
-    StartRecovery,
-    Inquire,
-    RaiseHorizon,
-    ChangeLeader,
-    /// An executor gives up on ballot 0.
-    TimeOut,
+pub struct FaultSet {
+    pub lost_timeline: Option<TimelineId>,
+    pub surviving_holder: Option<Process>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct MessageFaults {
-    loss_percent: u32,
-    /// Selects the delayed classes.
-    salt: u64,
-    /// Of the classes of messages that have one receiver and one attempt.
-    delayed_attempt_percent: u32,
-    /// Of the classes that also have one kind.
-    delayed_kind_percent: u32,
-}
-
-impl MessageFaults {
-    fn is_delayed(&self, packet: &Packet) -> bool {
-        let Packet::Message(receiver, message) = packet else { return false };
-        let is_selected = |kind, percent| {
-            let class = FxBuildHasher.hash_one((self.salt, receiver, packet.get_attempt(), kind));
-            SmallRng::seed_from_u64(class).random_ratio(percent, 100)
-        };
-        is_selected(None, self.delayed_attempt_percent)
-            || is_selected(Some(mem::discriminant(message)), self.delayed_kind_percent)
+impl FaultSet {
+    fn is_available(self, actor: &Actor) -> bool {
+        match actor {
+            Actor::Leader(leader) => actor.get_log().is_some() && Some(leader.timeline) != self.lost_timeline,
+            Actor::Holder(process, _) => Some(*process) == self.surviving_holder,
+        }
     }
 }
 
+#[derive(Clone, Copy)]
+enum Step {
+    DeliverPending,
+    DeliverAgain,
+    ChangeLeader,
+    Input(Input),
+}
+
+#[derive(Clone)]
 pub struct Walk {
     topology: Intern<Topology>,
-    random: SmallRng,
-    /// The current leader of timeline `n` is at index `n - 1`. The deposed leaders follow.
-    leaders: Vec<Leader>,
+    actors: Vec<Actor>,
     network: Network,
-    /// Every message in the order of sending, and those that are still to be delivered.
-    sent: Vec<Intern<Packet>>,
-    in_flight: VecDeque<Intern<Packet>>,
-    /// Until the end of the phase.
-    delayed: Vec<Intern<Packet>>,
-    faults: MessageFaults,
-    /// The index of the leader of each step, and its input or `None` for its replacement.
-    trace: Vec<(usize, Option<Input>)>,
+    /// The packets of `network`, in an order that does not depend on their addresses.
+    sent: Vec<Intern<Outgoing>>,
+    /// The holders that have not dropped their tally.
+    intact_holders: Vec<Process>,
 }
 
 impl Walk {
-    /// Returns the state at the end of the walk. A violation of an invariant lasts until then.
     pub fn run(topology: Intern<Topology>, seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
         let mut walk = Self {
             topology,
-            random: SmallRng::seed_from_u64(seed),
-            leaders: topology.iter_timelines().map(|timeline| Leader::new(timeline, topology)).collect(),
+            actors: Actor::create_all(&topology),
             network: Network::default(),
             sent: Vec::new(),
-            in_flight: VecDeque::new(),
-            delayed: Vec::new(),
-            faults: MessageFaults::default(),
-            trace: Vec::new(),
+            intact_holders: topology.iter_processes().collect(),
         };
-        (0..PHASE_COUNT).for_each(|_| walk.run_phase());
-        walk.set_faults(MessageFaults::default());
-        for _ in 0..MAX_TIMER_ROUND_COUNT {
-            walk.fire_timers(topology.iter_timelines().count());
-            if (FORGOTTEN.holds)(&walk.get_history()) {
-                break;
+        // Each walk has its own mix, so that some get far without a given fault.
+        let mut draw_weight = |max_weight| max_weight * *[0, 0, 1, 3].choose(&mut rng).unwrap();
+        let steps = [
+            (Step::DeliverPending, 100),
+            (Step::Input(Input::Prepare { is_valid: true }), 10 + draw_weight(20)),
+            (Step::Input(Input::ContinueRecovery), 1 + draw_weight(6)),
+            (Step::DeliverAgain, draw_weight(15)),
+            (Step::ChangeLeader, draw_weight(2)),
+            (Step::Input(Input::Prepare { is_valid: false }), draw_weight(1)),
+            (Step::Input(Input::Inquire), draw_weight(3)),
+            (Step::Input(Input::RaiseHorizon), draw_weight(1)),
+            (Step::Input(Input::RestartHolder), draw_weight(3)),
+        ];
+        let (delay_probability, delivery_probability) = (rng.random_range(0.0..0.4), rng.random_range(0.7..1.0));
+        let (mut pending, mut is_delayed) = (Vec::<Intern<Outgoing>>::new(), [false; CLASS_COUNT]);
+        for step_index in 0..rng.random_range(0..MAX_STEP_COUNT) {
+            if step_index % STEPS_PER_DELAY == 0 {
+                is_delayed.fill_with(|| rng.random_bool(delay_probability));
+            }
+            let actor_index = rng.random_range(0..walk.actors.len());
+            let packet = match steps.choose_weighted(&mut rng, |&(_, weight)| weight).unwrap().0 {
+                Step::DeliverPending => {
+                    let is_due = |&index: &usize| !list_classes(&pending[index]).iter().any(|&class| is_delayed[class]);
+                    (0..pending.len()).filter(is_due).choose(&mut rng).map(|index| pending.swap_remove(index))
+                }
+                Step::DeliverAgain => walk.sent.choose(&mut rng).copied(),
+                Step::ChangeLeader => {
+                    if let Some((successor, deposed)) = walk.actors[actor_index].change_leader(&topology) {
+                        walk.actors[actor_index] = successor;
+                        walk.actors.push(deposed);
+                    }
+                    None
+                }
+                Step::Input(input) => {
+                    pending.extend(walk.apply_input(actor_index, input));
+                    None
+                }
+            };
+            for index in 0..walk.actors.len() {
+                if let Some(packet) = packet.filter(|packet| walk.actors[index].is_recipient(packet))
+                    && rng.random_bool(delivery_probability)
+                {
+                    pending.extend(walk.apply_input(index, Input::Deliver(packet)));
+                }
             }
         }
         walk
     }
 
     pub fn get_history(&self) -> History<'_> {
-        let logs = self.leaders.iter().filter_map(|leader| leader.log.as_ref()).collect();
+        let logs = self.actors.iter().filter_map(Actor::get_log).collect();
         History { topology: &self.topology, logs, network: &self.network }
     }
 
-    pub fn format_trace(&self) -> String {
-        let format_step = |(leader_index, input): &(usize, Option<Input>)| match input {
-            Some(input) => format!("leader {leader_index}: {input:?}\n"),
-            None => format!("leader {leader_index} is deposed\n"),
-        };
-        self.trace.iter().map(format_step).collect()
-    }
-
-    fn run_phase(&mut self) {
-        let salt = self.random.random();
-        let mut draw_one = |values: &[u32]| *values.choose(&mut self.random).expect("there are values");
-        let events = [
-            (Event::Deliver, draw_one(&[64, 128])),
-            (Event::Prepare, draw_one(&[16, 64])),
-            (Event::Redeliver, draw_one(&[0, 0, 16])),
-            (Event::Refuse, draw_one(&[0, 0, 0, 2])),
-            (Event::StartRecovery, draw_one(&[0, 4, 16])),
-            (Event::Inquire, draw_one(&[0, 8, 32])),
-            (Event::RaiseHorizon, draw_one(&[0, 0, 0, 4])),
-            (Event::ChangeLeader, draw_one(&[0, 0, 2, 8])),
-            (Event::TimeOut, draw_one(&[0, 0, 2])),
-        ];
-        let (event_count, timer_round_count) = (draw_one(&[20, 60, 120]), draw_one(&[0, 0, 2]));
-        let faults = MessageFaults {
-            loss_percent: draw_one(&[0, 0, 20]),
-            salt,
-            delayed_attempt_percent: draw_one(&[0, 20, 30]),
-            delayed_kind_percent: draw_one(&[0, 10, 25]),
-        };
-        // Faults that last for several phases let an attempt run from its prepare to its forgetting.
-        if self.trace.is_empty() || self.random.random_bool(0.5) {
-            self.set_faults(faults);
-        }
-        for _ in 0..event_count {
-            let (event, _) = *events.choose_weighted(&mut self.random, |event| event.1).expect("a weight is positive");
-            self.apply_event(event);
-        }
-        (0..timer_round_count).for_each(|_| self.fire_timers(self.leaders.len()));
-    }
-
-    fn set_faults(&mut self, faults: MessageFaults) {
-        self.faults = faults;
-        self.delayed.shuffle(&mut self.random);
-        mem::take(&mut self.delayed).into_iter().for_each(|message| self.transmit_message(message));
-    }
-
-    /// Returns `None` if the event is not possible.
-    fn apply_event(&mut self, event: Event) -> Option<()> {
-        let topology = self.topology;
-        let descriptor = topology.attempts.choose(&mut self.random)?;
-        let attempt = descriptor.id;
-        let participant = *descriptor.participants.to_vec().choose(&mut self.random)?;
-        let any_timeline = topology.iter_timelines().choose(&mut self.random)?;
-        let (timeline, input) = match event {
-            Event::Prepare | Event::Refuse => {
-                let is_chosen = |request: &Input| {
-                    matches!(request, Input::Prepare { is_valid: true, .. }) == matches!(event, Event::Prepare)
-                };
-                let requests = self.network.list_requests(&topology, participant);
-                (participant, requests.into_iter().filter(is_chosen).choose(&mut self.random)?)
-            }
-            Event::Deliver => {
-                let index = (0..self.in_flight.len()).choose(&mut self.random)?;
-                address_delivery(self.in_flight.swap_remove_back(index)?)
-            }
-            Event::Redeliver => address_delivery(
-                *self.sent.choose(&mut self.random).filter(|message| !self.faults.is_delayed(message))?,
-            ),
-            Event::StartRecovery => (participant, Input::StartRecovery(attempt)),
-            Event::Inquire => (*topology.acceptors.choose(&mut self.random)?, Input::Inquire(attempt)),
-            Event::RaiseHorizon => (any_timeline, Input::RaiseHorizon(attempt.start)),
-            Event::ChangeLeader => {
-                let index = get_current_index(any_timeline);
-                self.leaders.push(self.leaders[index].depose());
-                self.leaders[index] = self.leaders[index].elect_successor();
-                self.trace.push((index, None));
-                return Some(());
-            }
-            Event::TimeOut => {
-                self.send_packet(Intern::new(Packet::Report(attempt, Report::Closed)));
-                return Some(());
-            }
-        };
-        let indexes = (0..self.leaders.len()).filter(|&index| self.leaders[index].timeline == timeline);
-        let any_index = indexes.choose(&mut self.random)?;
-        let index = if self.random.random_bool(0.3) { get_current_index(timeline) } else { any_index };
-        self.apply_input(index, input);
-        Some(())
-    }
-
-    /// Fires each timer of the first `leader_count` leaders, and after each delivers all messages to those leaders.
-    fn fire_timers(&mut self, leader_count: usize) {
-        let topology = self.topology;
-        for leader_index in 0..leader_count {
-            let attempts = topology.attempts.iter().map(|descriptor| descriptor.id);
-            for timer in attempts.flat_map(|attempt| [Input::StartRecovery(attempt), Input::Inquire(attempt)]) {
-                self.apply_input(leader_index, timer);
-                while let Some((receiver, input)) = self.in_flight.pop_front().map(address_delivery) {
-                    for index in 0..leader_count {
-                        if self.leaders[index].timeline == receiver {
-                            self.apply_input(index, input);
-                        }
+    /// Fires the timers of the available actors in turn, on a reliable network. Returns true if none stays prepared.
+    pub fn recover_under_faults(&mut self, faults: FaultSet) -> bool {
+        let indexes: Vec<_> =
+            (0..self.actors.len()).filter(|&index| faults.is_available(&self.actors[index])).collect();
+        for timer in [Input::ContinueRecovery; RECOVERY_ROUND_COUNT].into_iter().chain([Input::Inquire]) {
+            for &index in &indexes {
+                let mut pending = VecDeque::from(self.apply_input(index, timer));
+                while let Some(packet) = pending.pop_front() {
+                    if let Some(&index) = indexes.iter().find(|&&index| self.actors[index].is_recipient(&packet)) {
+                        pending.extend(self.apply_input(index, Input::Deliver(packet)));
                     }
                 }
             }
         }
+        indexes.iter().filter_map(|&index| self.actors[index].get_log()).all(|log| log.vote.is_none())
     }
 
-    fn apply_input(&mut self, leader_index: usize, input: Input) {
-        self.trace.push((leader_index, Some(input)));
-        self.leaders[leader_index].handle_input(input).into_iter().for_each(|packet| self.send_packet(packet));
-    }
-
-    fn send_packet(&mut self, packet: Intern<Packet>) {
-        let responses = self.network.send(packet, &self.topology);
-        for message in responses.into_iter().chain([packet]).filter(|packet| matches!(**packet, Packet::Message(..))) {
-            self.sent.push(message);
-            self.transmit_message(message);
+    /// Returns the packets for other actors.
+    fn apply_input(&mut self, actor_index: usize, input: Input) -> Vec<Intern<Outgoing>> {
+        if let (Actor::Holder(process, _), Input::RaiseHorizon | Input::RestartHolder) =
+            (&self.actors[actor_index], input)
+        {
+            self.intact_holders.retain(|other| other != process);
         }
+        let packets = self.actors[actor_index].handle_input(&self.topology, input);
+        let mut packets: Vec<_> = packets.into_iter().map(Intern::new).collect();
+        packets.retain(|&packet| {
+            let is_for_actor = !matches!(*packet, Outgoing::Executor(..));
+            if self.network.insert(packet) && is_for_actor {
+                self.sent.push(packet);
+            }
+            is_for_actor
+        });
+        packets
     }
 
-    fn transmit_message(&mut self, message: Intern<Packet>) {
-        if self.faults.is_delayed(&message) {
-            self.delayed.push(message);
-        } else if !self.random.random_ratio(self.faults.loss_percent, 100) {
-            self.in_flight.push_back(message);
+    /// Returns the fault sets under which the attempt must be decided: any one timeline with all holders but one, or
+    /// everything but the participants.
+    fn list_tolerated_faults(&self) -> Vec<FaultSet> {
+        let witness = self.topology.iter_timelines().nth(self.topology.iter_participants().count());
+        let mut sets = vec![FaultSet { lost_timeline: witness, surviving_holder: None }];
+        for lost_timeline in self.topology.iter_timelines().map(Some) {
+            let holders = self.intact_holders.iter().copied().map(Some);
+            sets.extend(holders.map(|surviving_holder| FaultSet { lost_timeline, surviving_holder }));
         }
+        sets
     }
 }
 
-fn get_current_index(timeline: TimelineId) -> usize {
-    timeline.0 as usize - 1
+/// Returns a class for the kind of `packet`, and one for its recipient. Delaying whole classes reaches the orders that rare
+/// bugs need far sooner than delaying single packets.
+fn list_classes(packet: &Outgoing) -> [usize; 2] {
+    let kind = match packet {
+        Outgoing::Holder(_, HolderMessage::Vote { .. }) => 0,
+        Outgoing::Holder(_, HolderMessage::Fence { .. }) => 1,
+        Outgoing::Timeline(_, CommitMessage::Decide { .. }) => 2,
+        Outgoing::Timeline(_, CommitMessage::Permit { .. }) => 3,
+        Outgoing::Timeline(_, CommitMessage::RequestDecision { .. } | CommitMessage::Recover { .. }) => 4,
+        Outgoing::Timeline(_, CommitMessage::Poll { .. }) => 5,
+        _ => CLASS_COUNT,
+    };
+    let recipient = if let Outgoing::Timeline(timeline, _) = packet { 5 + timeline.0 as usize } else { kind };
+    [kind.min(recipient), recipient]
 }
 
-fn address_delivery(packet: Intern<Packet>) -> (TimelineId, Input) {
-    let Packet::Message(receiver, _) = *packet else { unreachable!("packet={packet:?} is not a message") };
-    (receiver, Input::Deliver(packet))
+fn check_walks(seeds: Range<u64>) {
+    for (participant_count, holder_count) in [(2, 0), (2, 2), (3, 2), (4, 3)] {
+        let topology = Topology::new(participant_count, holder_count, None);
+        let mut goals = vec![BALLOT_0_COMMITS, REFUSAL_ABORTS, RECOVERY_COMMITS, RECOVERY_ABORTS];
+        for seed in seeds.clone() {
+            let walk = Walk::run(topology, seed);
+            for faults in walk.list_tolerated_faults() {
+                let mut walk = walk.clone();
+                assert!(walk.recover_under_faults(faults), "seed={seed} of {topology:?} is blocked by {faults:?}");
+                walk.recover_under_faults(FaultSet { lost_timeline: None, surviving_holder: None });
+                let history = walk.get_history();
+                for Condition { name, holds } in INVARIANTS.into_iter().chain([FORGOTTEN]) {
+                    assert!(holds(&history), "seed={seed} of {topology:?} with {faults:?} violates: {name}");
+                }
+                goals.retain(|goal| !(goal.holds)(&history));
+            }
+        }
+        assert_eq!(goals.first().map(|goal| goal.name), None, "a goal is not reached with {topology:?}");
+    }
+}
+
+#[test]
+fn walks_are_safe_and_end_under_every_tolerated_fault_set() {
+    check_walks(0..5000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn many_walks_are_safe_and_end_under_every_tolerated_fault_set() {
+    check_walks(5000..500_000);
 }

@@ -73,5 +73,6 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(transaction.max_outbox_messages, [4, 16]);
     vary!(transaction.max_delivery_messages, [1, 2]);
     vary!(transaction.max_outcome_runs, [2, 4]);
+    vary!(transaction.tally_retention, to_durations([300, 2000]));
     settings
 }

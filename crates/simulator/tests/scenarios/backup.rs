@@ -13,6 +13,7 @@ use vatline_model::{
         AdminRequest,
         backup::{BackupId, BackupRequest, CutState, PinnedReplica, RowPage},
         directory::{Catalog, DirectoryRequest},
+        transaction::{CutStatus, TransactionRequest},
     },
     client::ResponseBody,
 };
@@ -77,7 +78,7 @@ fn submit_load(simulation: &mut Simulation) -> Vec<Vec<TaskId>> {
 pub fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Backup, Violation> {
     let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
     let mut steps_until_crash = simulation.rng.random_range(0..4 * nodes.len());
-    let mut disturb_cluster = |simulation: &mut Simulation| {
+    let disturb_cluster = |simulation: &mut Simulation| {
         let node = nodes[simulation.rng.random_range(0..nodes.len())];
         let skew = simulation.rng.random_range(Duration::ZERO..Duration::from_millis(300));
         simulation.set_wall_clock_origin(node, WALL_CLOCK_ORIGIN + skew);
@@ -86,6 +87,15 @@ pub fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Back
             simulation.cluster.crash_node(node, Crash::Process);
         }
     };
+    take_disturbed_backup(simulation, catalog, disturb_cluster)
+}
+
+fn take_disturbed_backup(
+    simulation: &mut Simulation,
+    catalog: Catalog,
+    mut disturb_cluster: impl FnMut(&mut Simulation),
+) -> Result<Backup, Violation> {
+    let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
     let mut cut = Timestamp::default();
     for &node in &nodes {
         cut = cut.max(ask_node(simulation, node, BackupRequest::Begin { id: ID })?.unwrap_or_default());
@@ -109,6 +119,11 @@ pub fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Back
         simulation.run_for(Duration::from_millis(20))?;
     }
     Ok(Backup { cut, catalog, pages })
+}
+
+fn read_catalog(simulation: &mut Simulation) -> Result<Catalog, Violation> {
+    let request = DirectoryRequest::ReadCatalog { first_timeline: TimelineId::DIRECTORY, is_cached: false };
+    simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(request))
 }
 
 fn decode_rows(page: &RowPage) -> Vec<(Key, Row)> {
@@ -153,8 +168,7 @@ fn check_backup(seed: u64) -> Result<u64, Violation> {
     let mut simulation = Simulation::new(seed, options);
     simulation.deploy(3)?;
     simulation.run_for(Duration::from_secs(2))?;
-    let request = DirectoryRequest::ReadCatalog { first_timeline: TimelineId::DIRECTORY, is_cached: false };
-    let catalog = simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(request))?;
+    let catalog = read_catalog(&mut simulation)?;
     if seed.is_multiple_of(3) {
         simulation.cluster.network.noise = Noise { loss: 0.005, duplication: 0.02, lateness: 0.02 };
     }
@@ -185,4 +199,32 @@ fn a_restored_cut_has_whole_transactions_and_every_acknowledged_one() {
     let seed_count = std::env::var("BACKUP_SEED_COUNT").map_or(60, |text| text.parse().unwrap());
     let check_seed = |seed| check_backup(seed).unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
     assert!((0..seed_count).map(check_seed).sum::<u64>() > 0, "no cut had a prepared attempt");
+}
+
+#[test]
+fn nodes_report_a_cut_whose_restore_commits_a_call_that_they_have_aborted() {
+    let reverted_count = std::cell::Cell::new(0);
+    sweep_frames(submit_transfer, |simulation, &Interruption { program, sender, .. }| {
+        simulation.cluster.crash_node(sender, Crash::PowerLoss);
+        let task = simulation.clients.submit_outcome_request(simulation.time(), program);
+        // The catalog is that of an equal cluster, because the directory may have no leader now.
+        let backup = take_disturbed_backup(simulation, read_catalog(&mut start_cluster()?)?, |_| {})?;
+        let outcome = simulation.wait_for_task(task, TIMEOUT)?;
+        simulation.run_for(Duration::from_secs(2))?;
+
+        let request = AdminRequest::Transaction(TransactionRequest::CheckCut { cut: backup.cut });
+        let mut status = CutStatus::Decided;
+        for node in simulation.cluster.list_nodes().filter(|&node| node != sender) {
+            status = status.max(simulation.request_admin(Route::Node(node), &request)?);
+        }
+        assert_ne!(status, CutStatus::Undecided);
+        let mut restored = restore_backup(2, backup)?;
+        restored.run_for(Duration::from_secs(3))?;
+        if get_length(&mut restored, B, 0)? == 1 && outcome == (ResponseBody::Outcome { is_committed: false }) {
+            assert_eq!(status, CutStatus::Reverted);
+            reverted_count.update(|count| count + 1);
+        }
+        Ok(())
+    });
+    assert!(reverted_count.get() > 0, "no restore differed from its cluster");
 }

@@ -14,6 +14,7 @@ mod deploys;
 mod disks;
 mod founding;
 mod group_commit;
+mod holders;
 mod messages;
 mod peak;
 mod stream_faults;

@@ -1,7 +1,8 @@
 //! Chooses the three acceptors of an attempt.
 //!
-//! Two are participants, so that an attempt whose participants are healthy always resolves. No two should lose their
-//! majorities together, which they cannot through two failures if they share at most one node.
+//! Only a recovery uses them. The first is the root and the second another participant, so that an attempt whose
+//! participants are healthy always resolves. No two should lose their majorities together, which they cannot through two
+//! failures if they share at most one node.
 
 use rand::Rng;
 use smallvec::SmallVec;
@@ -17,16 +18,14 @@ pub(super) fn choose_acceptors(
     shared: &mut Shared,
     host: &Host,
     participants: &[TimelineId],
-    own: TimelineId,
+    root: TimelineId,
 ) -> Option<[TimelineId; 3]> {
     let (before, after) = participants.split_at(shared.random.random_range(0..participants.len()));
-    let others = after.iter().chain(before).copied().filter(|&timeline| timeline != own);
-    let mut candidates: SmallVec<[TimelineId; MAX_CANDIDATES + 1]> = others.take(MAX_CANDIDATES).collect();
-    // The votes and reports of the executor's own timeline need no frame.
-    candidates.insert(0, own);
-    let mut chosen = SmallVec::<[TimelineId; 3]>::new();
+    let others = after.iter().chain(before).copied().filter(|&timeline| timeline != root);
+    let candidates = others.take(MAX_CANDIDATES);
+    let mut chosen = SmallVec::<[TimelineId; 3]>::from_slice(&[root]);
     while chosen.len() < 3 {
-        let mut best = choose_independent(shared, host, &chosen, candidates.iter().copied());
+        let mut best = choose_independent(shared, host, &chosen, candidates.clone());
         if best.is_none_or(|(risk, _)| risk > 0 && chosen.len() == 2) {
             let witnesses = draw_witnesses(shared, host)?;
             best = best
@@ -61,9 +60,7 @@ fn choose_independent(
         };
         let is_usable = !replicas.is_empty() && shared.router.get_health(candidate) == Health::Healthy;
         let risk = if is_usable {
-            // The votes for a hub would wait at its relays.
-            let is_busy = replicas.iter().any(|&node| shared.relays.is_hub(node));
-            2 * chosen.iter().map(count_shared_nodes).max().unwrap_or(0).saturating_sub(1) + usize::from(is_busy)
+            chosen.iter().map(count_shared_nodes).max().unwrap_or(0).saturating_sub(1)
         } else {
             usize::MAX
         };

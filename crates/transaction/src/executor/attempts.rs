@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use vatline_commit::{AttemptId, Conclusion, Descriptor, Learner, Participants, QUORUM_SIZE, Report, Role};
+use vatline_commit::{AttemptId, Conclusion, Descriptor, Participants};
 use vatline_model::TimelineId;
 
-use super::acceptors::choose_acceptors;
+use super::{acceptors::choose_acceptors, holders::choose_holders};
 use crate::{
     Host, Transactions,
     cells::Works,
@@ -17,9 +17,9 @@ use crate::{
 };
 
 pub(super) struct Attempt {
-    learner: Learner,
+    descriptor: Descriptor,
     owner: TaskId,
-    /// The timelines that ballot 0 needs, each with the route of its prepare.
+    /// The participants, each with the route of its prepare.
     routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
     started_at: Duration,
@@ -47,11 +47,8 @@ impl Transactions {
             return Err(Vec::new());
         };
         let id = self.shared.create_attempt_id(host.now);
-        let descriptor =
-            Descriptor { id, participants: Participants::new(participants), acceptors, role: Role::Independent };
-        let acceptor_leaders = std::array::from_fn(|index| {
-            works.contains_key(&acceptors[index]).then(|| self.shared.router.choose_node(host, acceptors[index]))?
-        });
+        let holders = choose_holders(&mut self.shared, host, &participants);
+        let descriptor = Descriptor { id, participants: Participants::new(participants), acceptors, holders };
         let mut routes = Vec::with_capacity(works.len());
         for (index, (&timeline, work)) in works.iter().enumerate() {
             let prepare = Prepare {
@@ -59,19 +56,10 @@ impl Transactions {
                 participant_index: index as u32,
                 priority,
                 work: work.clone(),
-                acceptor_leaders,
             };
             routes.push((timeline, self.shared.send_request(host, timeline, Request::Prepare(prepare), false)));
         }
-        let witnesses = acceptors[..QUORUM_SIZE].iter().filter(|acceptor| !works.contains_key(acceptor));
-        routes.extend(witnesses.map(|&witness| (witness, None)));
-        let attempt = Attempt {
-            learner: Learner::new(descriptor),
-            owner,
-            routes,
-            refusals: Vec::new(),
-            started_at: host.now.monotonic,
-        };
+        let attempt = Attempt { descriptor, owner, routes, refusals: Vec::new(), started_at: host.now.monotonic };
         self.executor.attempts.insert(id, attempt);
         self.shared.schedule(host.now, self.shared.settings.probe_delay, Timer::Attempt(id));
         Ok(id)
@@ -83,14 +71,7 @@ impl Transactions {
         }
     }
 
-    pub(crate) fn handle_report(&mut self, host: &mut Host, id: AttemptId, report: Report) {
-        let Some(attempt) = self.executor.attempts.get_mut(&id) else { return };
-        if let Some(conclusion) = attempt.learner.handle_report(report) {
-            self.conclude_attempt(host, id, conclusion);
-        }
-    }
-
-    /// Gives up on ballot 0 when a timeline that it needs has failed, instead of leaving the locks to their timeout.
+    /// Gives up on ballot 0 when a timeline or a holder that it needs has failed, instead of leaving the locks to their timeout.
     pub(crate) fn handle_attempt_timer(&mut self, host: &mut Host, id: AttemptId) {
         let Some(attempt) = self.executor.attempts.get(&id) else { return };
         let shared = &mut self.shared;
@@ -100,6 +81,9 @@ impl Transactions {
             has_failed |= shared.probe_timeline(host, timeline) != Health::Healthy;
             has_failed |= route.is_some_and(|route| shared.is_route_broken(route));
         }
+        for &holder in &attempt.descriptor.holders {
+            has_failed |= !shared.check_process(host, holder);
+        }
         if has_failed {
             self.conclude_attempt(host, id, Conclusion::Unknown);
         } else {
@@ -108,14 +92,14 @@ impl Transactions {
     }
 
     /// Removes the attempt, tells its participants, and continues its transaction.
-    fn conclude_attempt(&mut self, host: &mut Host, id: AttemptId, conclusion: Conclusion) {
-        let Attempt { learner, owner, refusals, .. } =
-            self.executor.attempts.remove(&id).expect("the attempt is running");
+    pub(crate) fn conclude_attempt(&mut self, host: &mut Host, id: AttemptId, conclusion: Conclusion) {
+        let Some(Attempt { descriptor, owner, refusals, .. }) = self.executor.attempts.remove(&id) else { return };
         if let Conclusion::Committed(timestamp) = conclusion {
             self.shared.clock.observe(host.now, timestamp);
         }
-        for (timeline, message) in learner.announce(conclusion, &[]) {
-            self.shared.send_request(host, timeline, Request::Commit(message), false);
+        let (message, recipients) = descriptor.create_announcement(conclusion);
+        for timeline in recipients {
+            self.shared.send_request(host, timeline, Request::Commit(message.clone()), false);
         }
         let transaction = self.executor.waiting.remove(&owner).expect("the owner of an attempt waits for it");
         self.conclude_transaction(host, transaction, conclusion, refusals);

@@ -13,6 +13,7 @@ mod background;
 mod backlog;
 mod fetching;
 mod guesses;
+mod holders;
 mod job_queue;
 mod queries;
 mod repeats;

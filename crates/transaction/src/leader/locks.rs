@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
 use vatline_commit::{
-    AttemptId, PreparedVote,
+    AttemptId,
     stream::{Stream, StreamId},
 };
 use vatline_model::{Key, KeyRange, KeySpace, NodeId, Scan, TimelineId, Timestamp};
@@ -152,9 +152,8 @@ impl Locks {
         })
     }
 
-    pub fn insert_prepared(&mut self, vote: &PreparedVote, work: Arc<Work>, now: Duration) {
-        let holder = Holder::new(work, vote.timestamp, now);
-        self.insert(Owner::Prepared(vote.descriptor.id), holder);
+    pub fn insert_prepared(&mut self, attempt: AttemptId, voted_at: Timestamp, work: Arc<Work>, now: Duration) {
+        self.insert(Owner::Prepared(attempt), Holder::new(work, voted_at, now));
     }
 
     pub fn insert(&mut self, owner: Owner, holder: Holder) {

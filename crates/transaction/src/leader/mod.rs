@@ -13,7 +13,7 @@ mod dead_letters;
 mod fetch;
 mod history;
 mod inbox;
-mod linked_amendment;
+mod legacy;
 mod locks;
 mod outbox;
 mod pacing;
@@ -37,7 +37,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 pub(crate) use validate::{Freshness, Obstacle};
 use vatline_commit::{
-    AttemptId, Gate, Site,
+    AttemptId, Gate, Outgoing, Process, Site,
     stream::{Envelope, Participant, SequencerMessage},
 };
 use vatline_model::{
@@ -80,6 +80,7 @@ pub(crate) struct Leader {
     /// No entry of an earlier epoch has a higher timestamp.
     election_clock: Timestamp,
     site: Site,
+    legacy_site: Option<Box<vatline_commit::legacy::Site>>,
     branches: Participant,
     locks: Locks,
     /// For the prepared attempts that are being recovered, when the next ballot starts.
@@ -112,21 +113,22 @@ impl Leader {
         let range = KeyRange { start: Key::new(KeySpace::Prepared), end: Key::new(KeySpace::Timer) };
         let rows = host.timelines.scan_rows(timeline, &Scan::forward(range, u32::MAX));
         let select = |space| rows.iter().filter(move |(key, _)| key.is_in(space)).map(|(_, row): &(Key, Row)| row);
-        let select_prepared = |tag| {
-            rows.iter()
-                .filter(move |(key, _)| key.is_in(KeySpace::Prepared) && get_attempt_tag(key) == tag)
-                .map(|(_, row)| row)
+        let select_tagged = |space, tag| {
+            rows.iter().filter(move |(key, _)| key.is_in(space) && get_attempt_tag(key) == tag).map(|(_, row)| row)
         };
-        let prepared: Vec<participant::PreparedRecord> = select_prepared(None).filter_map(decode_row).collect();
+        let prepared: Vec<participant::PreparedRecord> =
+            select_tagged(KeySpace::Prepared, Some(participant::ATTEMPT_TAG)).filter_map(decode_row).collect();
         let branches: Vec<branches::BranchRecord> =
-            select_prepared(Some(branches::BRANCH_TAG)).filter_map(decode_row).collect();
-        let accepted: Vec<vatline_commit::AcceptorRecord> = select(KeySpace::Acceptor).filter_map(decode_row).collect();
+            select_tagged(KeySpace::Prepared, Some(branches::BRANCH_TAG)).filter_map(decode_row).collect();
+        let records: Vec<vatline_commit::Record> =
+            select_tagged(KeySpace::Acceptor, Some(participant::ATTEMPT_TAG)).filter_map(decode_row).collect();
         let votes = prepared.iter().map(|record| record.vote.clone());
         let mut leader = Self {
             timeline,
             epoch,
             election_clock: clock,
-            site: Site::new(timeline, epoch, clock, votes, accepted.iter().cloned()),
+            site: Site::new(timeline, epoch, clock, votes, records.iter().cloned()),
+            legacy_site: None,
             branches: Participant::new(timeline, clock, branches.iter().map(|record| record.vote.clone())),
             locks: Locks::default(),
             recovery_deadlines: BTreeMap::new(),
@@ -146,7 +148,7 @@ impl Leader {
         };
         for record in prepared {
             let attempt = record.vote.descriptor.id;
-            leader.locks.insert_prepared(&record.vote, record.work, host.now.monotonic);
+            leader.locks.insert_prepared(attempt, record.vote.timestamp, record.work, host.now.monotonic);
             leader.schedule(shared, host, Duration::ZERO, LeaderTimer::Recover(attempt));
         }
         for record in branches {
@@ -154,8 +156,14 @@ impl Leader {
             leader.lock_branch(host, record, attempt);
             leader.schedule(shared, host, Duration::ZERO, LeaderTimer::InquireBranch { attempt, is_repeated: true });
         }
-        for record in accepted {
-            leader.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(record.descriptor.id));
+        for record in records {
+            // The last leader may not have sent the decision.
+            leader.schedule(shared, host, Duration::ZERO, LeaderTimer::Inquire(record.attempt));
+        }
+        let legacy_prepared: Vec<_> = select_tagged(KeySpace::Prepared, None).filter_map(decode_row).collect();
+        let legacy_records: Vec<_> = select_tagged(KeySpace::Acceptor, None).filter_map(decode_row).collect();
+        if !legacy_prepared.is_empty() || !legacy_records.is_empty() {
+            leader.start_legacy_site(shared, host, legacy_prepared, legacy_records);
         }
         for size in select(KeySpace::Channel).filter_map(decode_row) {
             leader.restore_channel(shared, host, size);
@@ -180,7 +188,7 @@ impl Leader {
     }
 
     pub fn is_busy(&self) -> bool {
-        // A deferred message only lets an acceptor forget, and the acceptor inquires if it is lost.
+        // A deferred message only lets a timeline delete a record, and that timeline inquires if it is lost.
         let is_awaited = |(_, gated): &(_, Gated)| !matches!(gated, Gated::Send { is_deferrable: true, .. });
         !self.locks.is_empty() || self.snapshot_reads.has_pending_reply() || self.gated.iter().any(is_awaited)
     }
@@ -203,6 +211,7 @@ impl Leader {
     pub fn handle_timer(&mut self, shared: &mut Shared, host: &mut Host, timer: LeaderTimer) {
         match timer {
             LeaderTimer::Recover(attempt) => self.recover_attempt(shared, host, attempt),
+            LeaderTimer::RecoverLegacy { repeat_count } => self.recover_legacy_attempts(shared, host, repeat_count),
             LeaderTimer::Inquire(attempt) => self.inquire_attempt(shared, host, attempt),
             LeaderTimer::ExpireReservation(priority) => self.expire_reservation(shared, host, priority),
             LeaderTimer::Reship(destination) => self.reship_messages(shared, host, destination),
@@ -281,6 +290,20 @@ impl Leader {
 }
 
 impl Gated {
+    pub fn from_outgoing(shared: &Shared, outgoing: Outgoing, is_deferrable: bool) -> Self {
+        match outgoing {
+            Outgoing::Timeline(timeline, message) => {
+                Self::Send { timeline, request: Request::Commit(message), is_deferrable }
+            }
+            Outgoing::Holder(Process { node, incarnation }, message) => {
+                Self::Body(node, Body::Holder { origin: shared.node, incarnation, message })
+            }
+            Outgoing::Executor(attempt, conclusion) => {
+                Self::Reply(attempt.executor, Reply::Concluded { attempt, conclusion })
+            }
+        }
+    }
+
     pub fn release(self, shared: &mut Shared, host: &mut Host) {
         match self {
             Self::Respond(requester, body) => shared.respond(requester, body),

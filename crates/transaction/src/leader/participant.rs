@@ -2,12 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_commit::{Admission, AttemptId, CommitMessage, Decision, Effect, Gate, PreparedVote, Report};
-use vatline_model::{KeySpace, Now, Row, TimelineId, Timestamp, Urgency, admin::transaction::PreparedAttempt};
+use vatline_commit::{
+    Admission, AttemptId, CommitMessage, Conclusion, Decision, Descriptor, Effect, Gate, HolderMessage, Outgoing,
+    PreparedVote, RecordState,
+};
+use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, admin::transaction::PreparedAttempt};
 
-use super::{Freshness, Gated, Leader, linked_amendment::apply_linked_amendment, locks::Owner};
+use super::{Freshness, Gated, Leader, locks::Owner};
 use crate::{
     Host,
     cells::Work,
@@ -18,6 +20,17 @@ use crate::{
     wire::{Body, Prepare, Reply, Request, Routed},
 };
 
+/// Follows the id in the keys of a [`PreparedRecord`] and of a [`vatline_commit::Record`].
+pub(super) const ATTEMPT_TAG: u8 = 3;
+
+pub(super) fn get_prepared_key(attempt: AttemptId) -> Key {
+    get_attempt_key(KeySpace::Prepared, attempt).with_suffix(&[ATTEMPT_TAG])
+}
+
+pub(super) fn get_record_key(attempt: AttemptId) -> Key {
+    get_attempt_key(KeySpace::Acceptor, attempt).with_suffix(&[ATTEMPT_TAG])
+}
+
 /// The value of a row in [`KeySpace::Prepared`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct PreparedRecord {
@@ -27,13 +40,10 @@ pub(super) struct PreparedRecord {
 
 impl Leader {
     pub fn handle_prepare(&mut self, shared: &mut Shared, host: &mut Host, prepare: Prepare) {
-        let Prepare { descriptor, participant_index, priority, work, acceptor_leaders } = prepare;
-        for (acceptor, leader) in descriptor.acceptors.into_iter().zip(acceptor_leaders) {
-            if let Some(leader) = leader.filter(|_| acceptor != self.timeline) {
-                shared.router.suggest_leader(acceptor, leader);
-            }
-        }
+        let Prepare { descriptor, participant_index, priority, work } = prepare;
         let attempt = descriptor.id;
+        // Nothing waits for `Finished`, so this node would not notice that its route to the root leads to a failed node.
+        shared.router.suggest_leader(descriptor.get_root(), attempt.executor);
         let mut effects = Vec::new();
         host.timelines.close_full_batch(self.timeline);
         self.raise_horizon(shared, host);
@@ -44,9 +54,8 @@ impl Leader {
                 Ok(()) => {
                     let vote = PreparedVote { descriptor, participant_index, timestamp: shared.clock.tick(host.now) };
                     let record = PreparedRecord { vote, work };
-                    let key = get_attempt_key(KeySpace::Prepared, attempt);
-                    host.timelines.insert_row(self.timeline, key, encode_row(&record));
-                    self.locks.insert_prepared(&record.vote, record.work, host.now.monotonic);
+                    host.timelines.insert_row(self.timeline, get_prepared_key(attempt), encode_row(&record));
+                    self.locks.insert_prepared(attempt, record.vote.timestamp, record.work, host.now.monotonic);
                     self.site.vote_prepared(record.vote, &mut effects);
                     self.schedule(shared, host, timeout, LeaderTimer::Recover(attempt));
                 }
@@ -63,7 +72,10 @@ impl Leader {
         let mut effects = Vec::new();
         host.timelines.close_full_batch(self.timeline);
         self.raise_horizon(shared, host);
-        let requested = if let CommitMessage::Recover { attempt } = message { Some(attempt) } else { None };
+        let requested = match message {
+            CommitMessage::Recover { attempt } | CommitMessage::RequestDecision { attempt, .. } => Some(attempt),
+            _ => None,
+        };
         self.site.handle_message(message, &mut effects);
         self.execute_effects(shared, host, effects);
         if let Some(attempt) = requested.filter(|attempt| !self.recovery_deadlines.contains_key(attempt)) {
@@ -79,7 +91,7 @@ impl Leader {
         }
         shared.counters.recoveries_total += 1;
         let mut effects = Vec::new();
-        self.site.start_recovery(attempt, &mut effects);
+        self.site.continue_recovery(attempt, &mut effects);
         self.execute_effects(shared, host, effects);
         self.schedule_next_ballot(shared, host, attempt);
     }
@@ -87,8 +99,15 @@ impl Leader {
     /// Prepares for the failure of a ballot that has just started.
     fn schedule_next_ballot(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId) {
         let Some(vote) = self.site.get_vote(attempt) else { return };
-        for acceptor in vote.descriptor.acceptors {
-            shared.probe_timeline(host, acceptor);
+        let Descriptor { participants, acceptors, .. } = vote.descriptor.clone();
+        // The root polls the participants. Any other needs their health only to name the cause of a lasting doubt.
+        let needs_participants = if acceptors[0] == self.timeline {
+            self.site.is_polling(attempt)
+        } else {
+            self.lacks_evidence(shared, host.now, attempt)
+        };
+        for timeline in needs_participants.then(|| participants.to_vec()).into_iter().flatten().chain(acceptors) {
+            shared.probe_timeline(host, timeline);
         }
         let interval = self.compute_recovery_interval(shared, host, attempt);
         self.recovery_deadlines.insert(attempt, host.now.monotonic + interval);
@@ -108,13 +127,13 @@ impl Leader {
     }
 
     pub(super) fn inquire_attempt(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId) {
-        if !self.site.has_acceptor_record(attempt) {
+        if !self.site.has_record(attempt) {
             return;
         }
         let mut effects = Vec::new();
         self.site.inquire(attempt, &mut effects);
         for effect in &effects {
-            if let Effect::Send { timeline, .. } = effect {
+            if let Effect::Send(Outgoing::Timeline(timeline, _), _) = effect {
                 shared.probe_timeline(host, *timeline);
             }
         }
@@ -122,7 +141,13 @@ impl Leader {
         self.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(attempt));
     }
 
-    /// Returns the unavailable acceptors of the attempt that `owner` is, if they are a majority.
+    /// Returns true if the recovery of `attempt` has found no holder for a long time, so that it needs every participant.
+    fn lacks_evidence(&mut self, shared: &Shared, now: Now, attempt: AttemptId) -> bool {
+        let holder = self.locks.get_holder(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
+        self.site.is_polling(attempt) && now.monotonic > holder.time + shared.settings.unavailability_timeout
+    }
+
+    /// Returns the unavailable timelines without which the attempt that `owner` is cannot be decided.
     pub(super) fn find_lost_acceptors(&mut self, shared: &Shared, now: Now, owner: Owner) -> Option<Vec<TimelineId>> {
         let holder = self.locks.get_holder(owner)?;
         if let Some(lock) = &holder.stream {
@@ -133,10 +158,23 @@ impl Leader {
             return (is_overdue && !lost.is_empty()).then_some(lost);
         }
         let Owner::Prepared(attempt) = owner else { return None };
-        let acceptors = self.site.get_vote(attempt)?.descriptor.acceptors.into_iter();
-        let lost: Vec<_> =
-            acceptors.filter(|&acceptor| shared.router.get_health(acceptor) == Health::Unavailable).collect();
-        (lost.len() >= vatline_commit::QUORUM_SIZE).then_some(lost)
+        let (mut participants, mut acceptors) = self.list_timelines(attempt)?;
+        let is_lost = |timeline: &TimelineId| shared.router.get_health(*timeline) == Health::Unavailable;
+        participants.retain(is_lost);
+        acceptors.retain(is_lost);
+        if acceptors.len() >= vatline_commit::QUORUM_SIZE {
+            return Some(acceptors);
+        }
+        (!participants.is_empty() && self.lacks_evidence(shared, now, attempt)).then_some(participants)
+    }
+
+    /// Returns the participants and the acceptors of `attempt`, if it is prepared here outside a stream.
+    fn list_timelines(&self, attempt: AttemptId) -> Option<(Vec<TimelineId>, Vec<TimelineId>)> {
+        if let Some(PreparedVote { descriptor, .. }) = self.site.get_vote(attempt) {
+            return Some((descriptor.participants.to_vec(), descriptor.acceptors.to_vec()));
+        }
+        let instance = self.legacy_site.as_ref()?.get_instance(attempt)?;
+        Some((instance.participants.to_vec(), instance.acceptors.to_vec()))
     }
 
     pub fn list_prepared(&self, now: Now) -> impl Iterator<Item = PreparedAttempt> {
@@ -146,10 +184,7 @@ impl Leader {
                     BTreeSet::from([self.timeline, lock.stream.sequencer]).into_iter().collect(),
                     vec![TimelineId::DIRECTORY],
                 ),
-                None => {
-                    let descriptor = &self.site.get_vote(attempt)?.descriptor;
-                    (descriptor.participants.to_vec(), descriptor.acceptors.to_vec())
-                }
+                None => self.list_timelines(attempt)?,
             };
             Some(PreparedAttempt {
                 timeline: self.timeline,
@@ -163,14 +198,15 @@ impl Leader {
 
     /// Spares executors their timeout for the votes that end with this leadership.
     pub(super) fn notify_executors(&self, shared: &mut Shared) {
-        let mut unaccepted: Vec<AttemptId> = self.site.iter_tallied_attempts().collect();
         let mut unsent = BTreeSet::new();
         for (_, gated) in &self.gated {
             match gated {
-                Gated::Send { request: Request::Commit(CommitMessage::Vote { attempt, .. }), .. } => {
+                Gated::Body(_, Body::Holder { message: HolderMessage::Vote { attempt, .. }, .. }) => {
                     unsent.insert(*attempt);
                 }
-                Gated::Reply(_, Reply::Report { attempt, .. }) => unaccepted.push(*attempt),
+                &Gated::Reply(executor, Reply::Concluded { attempt, .. }) => {
+                    shared.reply(executor, Reply::Concluded { attempt, conclusion: Conclusion::Unknown });
+                }
                 &Gated::Reply(executor, Reply::BranchPrepared { attempt, timeline, .. }) => {
                     let refusal = crate::wire::Refusal::Conflict(Vec::new());
                     shared.reply(executor, Reply::StreamRefusal { attempt, timeline, refusal });
@@ -178,21 +214,12 @@ impl Leader {
                 _ => {}
             }
         }
-        for attempt in unaccepted {
-            shared.reply(attempt.executor, Reply::Report { attempt, report: Report::Closed });
-        }
         // To the next leader this is a duplicate of the prepare, which the network could also have made.
         for (attempt, holder) in self.locks.iter_prepared().filter(|(attempt, _)| unsent.contains(attempt)) {
             let Some(PreparedVote { descriptor, participant_index, .. }) = self.site.get_vote(attempt).cloned() else {
                 continue;
             };
-            let prepare = Prepare {
-                descriptor,
-                participant_index,
-                priority: attempt,
-                work: holder.work.clone(),
-                acceptor_leaders: Default::default(),
-            };
+            let prepare = Prepare { descriptor, participant_index, priority: attempt, work: holder.work.clone() };
             let routed = Routed {
                 timeline: self.timeline,
                 origin: attempt.executor,
@@ -209,7 +236,7 @@ impl Leader {
     }
 
     pub fn get_acceptor_record_count(&self) -> usize {
-        self.site.get_acceptor_record_count()
+        self.site.get_record_count() + self.legacy_site.as_ref().map_or(0, |site| site.get_record_count())
     }
 
     fn raise_horizon(&mut self, shared: &mut Shared, host: &Host) {
@@ -224,26 +251,17 @@ impl Leader {
     fn execute_effects(&mut self, shared: &mut Shared, host: &mut Host, effects: Vec<Effect>) {
         for effect in effects {
             match effect {
-                Effect::Send { timeline, message, gate } => {
-                    let is_deferrable = gate == Gate::DeferredCommit;
-                    self.pass_gate(
-                        shared,
-                        host,
-                        gate,
-                        Gated::Send { timeline, request: Request::Commit(message), is_deferrable },
-                    );
+                Effect::Send(outgoing, gate) => {
+                    let gated = Gated::from_outgoing(shared, outgoing, gate == Gate::DeferredCommit);
+                    self.pass_gate(shared, host, gate, gated);
                 }
-                Effect::Report { attempt, report, gate } => {
-                    self.pass_gate(
-                        shared,
-                        host,
-                        gate,
-                        Gated::Reply(attempt.executor, Reply::Report { attempt, report }),
-                    );
-                }
-                Effect::StoreAcceptorRecord { record, is_new } => {
-                    let attempt = record.descriptor.id;
-                    let key = get_attempt_key(KeySpace::Acceptor, attempt);
+                Effect::StoreRecord { record, is_new } => {
+                    let (attempt, key) = (record.attempt, get_record_key(record.attempt));
+                    if let RecordState::Accepting(acceptor) = &record.state
+                        && let Some((_, Decision::Abort)) = acceptor.accepted
+                    {
+                        shared.reversals.record_abort(attempt.start, shared.clock.tick(host.now));
+                    }
                     if is_new {
                         host.timelines.insert_row(self.timeline, key, encode_row(&record));
                         self.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(attempt));
@@ -251,16 +269,14 @@ impl Leader {
                         host.timelines.write_row(self.timeline, key, encode_row(&record));
                     }
                 }
-                Effect::DeleteAcceptorRecord { attempt } => {
-                    host.timelines.write_row(
-                        self.timeline,
-                        get_attempt_key(KeySpace::Acceptor, attempt),
-                        Row::default(),
-                    );
+                Effect::DeleteRecord { attempt } => {
+                    host.timelines.write_row(self.timeline, get_record_key(attempt), Row::default());
                     self.request_commit(shared, host, Urgency::Deferred);
                 }
-                Effect::ApplyDecision { attempt, decision, amendment } => {
-                    self.apply_decision(shared, host, attempt, decision, amendment)
+                Effect::ApplyDecision { attempt, decision } => {
+                    self.recovery_deadlines.remove(&attempt);
+                    host.timelines.write_row(self.timeline, get_prepared_key(attempt), Row::default());
+                    self.release_prepared(shared, host, attempt, decision.get_timestamp(), |_| None);
                 }
             }
         }
@@ -272,22 +288,5 @@ impl Leader {
             Gate::Commit => self.after_commit(shared, host, Urgency::Immediate, gated),
             Gate::DeferredCommit => self.after_commit(shared, host, Urgency::Deferred, gated),
         }
-    }
-
-    fn apply_decision(
-        &mut self,
-        shared: &mut Shared,
-        host: &mut Host,
-        attempt: AttemptId,
-        decision: Decision,
-        amendment: Option<Bytes>,
-    ) {
-        self.recovery_deadlines.remove(&attempt);
-        host.timelines.write_row(self.timeline, get_attempt_key(KeySpace::Prepared, attempt), Row::default());
-        let committed_at = if let Decision::Commit(timestamp) = decision { Some(timestamp) } else { None };
-        self.release_prepared(shared, host, attempt, committed_at, |work| {
-            *work = Arc::new(apply_linked_amendment(work, &amendment?));
-            None
-        });
     }
 }

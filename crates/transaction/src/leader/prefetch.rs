@@ -1,10 +1,14 @@
 //! What [`crate::prefetch`] loads of one leader.
 
 use vatline_commit::CommitMessage;
-use vatline_model::{Key, KeySpace, RowAddress, prefetch::prefetch_queue_ends};
+use vatline_model::{Key, RowAddress, prefetch::prefetch_queue_ends};
 
-use super::{Leader, locks::Owner};
-use crate::{cells::Work, codec::get_attempt_key, prefetch::RowList, wire::Request};
+use super::{
+    Leader,
+    locks::Owner,
+    participant::{get_prepared_key, get_record_key},
+};
+use crate::{cells::Work, prefetch::RowList, wire::Request};
 
 /// A larger request is not dominated by its first misses.
 const MAX_ROWS_PER_REQUEST: usize = 8;
@@ -23,7 +27,7 @@ impl Leader {
     pub fn list_used_rows(&self, request: &Request, rows: &mut RowList) {
         let locate = |key: Key| RowAddress { timeline: self.timeline, key };
         let mut add_prepared = |attempt, work: &Work| {
-            rows.push(locate(get_attempt_key(KeySpace::Prepared, attempt)));
+            rows.push(locate(get_prepared_key(attempt)));
             rows.extend(work.rows.iter().take(MAX_ROWS_PER_REQUEST).map(|(key, _)| locate(key.clone())));
             rows.extend(work.outcomes.first().map(|write| locate(write.id.get_outcome_key())));
         };
@@ -33,11 +37,7 @@ impl Leader {
             Request::Commit(CommitMessage::Decide { attempt, .. }) => {
                 self.locks.get_work(Owner::Prepared(attempt)).inspect(|work| add_prepared(attempt, work));
             }
-            Request::Commit(
-                CommitMessage::Vote { attempt, .. }
-                | CommitMessage::Finished { attempt, .. }
-                | CommitMessage::Forget { attempt },
-            ) => rows.push(locate(get_attempt_key(KeySpace::Acceptor, attempt))),
+            Request::Commit(CommitMessage::Finished { attempt, .. }) => rows.push(locate(get_record_key(attempt))),
             _ => {}
         }
     }

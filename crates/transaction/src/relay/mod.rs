@@ -190,6 +190,11 @@ impl Relays {
         }
     }
 
+    /// Makes `node` send a packet directly to this one.
+    pub fn send_check(&mut self, node: NodeId) {
+        self.packets.push((node, Packet::Check));
+    }
+
     pub fn handle_disconnect(&mut self, node: NodeId) {
         self.paths.retain(|&hub, path| hub != node && path.relay != node);
         self.hub.iter_mut().for_each(|hub| hub.remove_relay(node));

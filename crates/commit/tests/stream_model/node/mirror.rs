@@ -36,7 +36,7 @@ impl MirrorNode {
                 self.handle_message(message.clone(), outbox);
             }
             Input::Fault(Fault::Restart | Fault::Deposal) => {
-                self.process.incarnation = u64::from(!outbox.topology.has_bug(Bug::ReusesIncarnation));
+                self.process.incarnation = u32::from(!outbox.topology.has_bug(Bug::ReusesIncarnation));
                 self.mirror = Mirror::new(self.process);
                 self.refused_streams.clear();
             }

@@ -353,6 +353,8 @@ impl SequencingTimeline {
                     self.open.pending_count -= usize::from(is_open(stored.stream.id));
                     if is_applied {
                         host.timelines.close_full_batch(timeline);
+                    } else {
+                        shared.reversals.record_abort(holder.start, shared.clock.tick(host.now));
                     }
                     host.timelines.write_row(timeline, get_pending_key(holder), Row::default());
                     leader.release_prepared(shared, host, holder, is_applied.then_some(holder.start), |_| None);
