@@ -41,7 +41,7 @@ pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use executor::{BackgroundJob, JobId, JobResult};
 
-use vatline_commit::Process;
+use vatline_commit::{Process, stream::MirrorMessage};
 use vatline_model::{NodeId, Now, TimelineEvent, TimelineId, Timestamp, prefetch::PREFETCH_GROUP_SIZE};
 pub use wire::PeerMessage;
 
@@ -117,6 +117,10 @@ impl Transactions {
         counters.relayed_messages_total +=
             relays.handle_packet(host.now.monotonic, sender, message.packet, |source, body| {
                 router.set_silent(source, false);
+                if let Body::Mirror(MirrorMessage::Fence(_)) = body {
+                    // Nothing here waits for the witness, so nothing else would correct the route of the answer.
+                    router.suggest_leader(TimelineId::DIRECTORY, source);
+                }
                 self.inputs.messages.push(body);
             });
     }
