@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    NodeId, TimelineId,
+    ErrorCode, NodeId, TimelineId,
     admin::{AdminRequest, directory::DirectoryRequest, transaction::TransactionReport},
 };
 use vatline_simulator::{
@@ -11,7 +11,7 @@ use vatline_simulator::{
     checker::Violation,
     clients::{Route, TaskId},
     cluster::{ClusterOptions, Crash},
-    workload::Step,
+    workload::{Field, Step},
 };
 
 use crate::{
@@ -435,6 +435,28 @@ fn calls_that_commit_alone_do_not_drive_the_others_out_of_the_stream() -> TestRe
     expect_commits_within(&mut simulation, &tasks[500..], 50 * MILLISECOND)?;
     expect_at_most("unstreamed_count", streamed_count + 1000 - count_streamed_commits(&simulation), 10);
     expect_at_most("attempt_count", count_attempts(&simulation) - attempt_count, 1500);
+    simulation.verify()
+}
+
+#[test]
+fn amount_that_depends_on_the_hot_value_cannot_exceed_its_escrow() -> TestResult {
+    let mut simulation = start_separated_cluster()?;
+    let (source, payer) = (Field { index: 1, ..get_field(HOT, 0) }, get_buyer(1));
+    let (from, to) = (get_field(payer, 250), get_field(payer, 251));
+    simulation.generator.accounts = vec![from, to];
+    let withdraw = |amount| Step::TransferCounters { from, to, amount };
+    let select = Step::Select { source, alternatives: vec![withdraw(8), withdraw(1)] };
+    let tasks =
+        [1, 1 + BUYER_COUNT].map(|index| submit_purchase(&mut simulation, index, Duration::ZERO, vec![select.clone()]));
+    // Both prepare the amount 1. A call outside the stream then leaves too little for the amount 8.
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) >= 4)?);
+    let hot_leader = get_first_leader(&simulation, HOT);
+    simulation.cluster.set_paused(hot_leader, true);
+    let (_, withdrawal) = simulation.submit_call(payer, vec![withdraw(15)]);
+    expect_commit_within(&mut simulation, withdrawal, 100 * MILLISECOND)?;
+    simulation.cluster.set_paused(hot_leader, false);
+    let errors: Vec<_> = wait_for_errors(&mut simulation, &tasks)?.into_iter().flatten().collect();
+    assert_eq!(errors, [ErrorCode::CounterOutOfBounds]);
     simulation.verify()
 }
 

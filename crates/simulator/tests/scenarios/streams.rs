@@ -15,7 +15,7 @@ use vatline_simulator::{
     checker::Violation,
     clients::{Route, TaskId},
     cluster::{ClusterOptions, Crash},
-    workload::{Field, Observation, ProgramId, Record, Step},
+    workload::{Field, Observation, ProgramId, Record, Set, Step},
 };
 
 use crate::{
@@ -337,4 +337,23 @@ fn restored_backup_has_whole_purchases_and_every_acknowledged_one() -> TestResul
     }
     assert!(recovery_count > 0, "no cut had a prepared attempt");
     Ok(())
+}
+
+#[test]
+fn scan_sees_an_entry_whose_key_depends_on_the_hot_value() -> TestResult {
+    let mut simulation = start_streaming_cluster(1)?;
+    let (source, timeline) = (Field { index: 1, ..get_field(HOT, 0) }, get_buyer(1));
+    for index in 0..60_u8 {
+        let insert = |slot: u64| Step::Insert { set: Set::Rows(timeline), element: slot << 32 | u64::from(index) };
+        let select = Step::Select { source, alternatives: (0..16).map(insert).collect() };
+        let delay = CALL_INTERVAL * u32::from(index);
+        submit_purchase(&mut simulation, index, delay, vec![select]);
+        for (start, end) in (0..16).map(|slot| (slot << 32, (slot + 1) << 32)) {
+            let scan = Step::Scan { timeline, start, end, limit: 100, is_reverse: false, is_removing: false };
+            let query = simulation.generator.create_program(vec![scan, Step::Read(source)]);
+            simulation.clients.submit_query(&simulation.cluster, simulation.time() + delay, timeline, &query);
+        }
+    }
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.verify()
 }
