@@ -204,7 +204,14 @@ pub(crate) enum FetchMode {
     Latest,
     /// Like `Latest`, once the locks of `footprint` are free, and keeping them from younger transactions for a time.
     /// Hot rows are left out unless `is_alone`, because the transaction will join their stream.
-    Reserve { priority: Priority, footprint: Arc<Work>, duration_ms: u32, is_alone: bool },
+    Reserve {
+        priority: Priority,
+        footprint: Arc<Work>,
+        duration_ms: u32,
+        is_alone: bool,
+        /// The stream of its last attempt, whose locks it shares.
+        stream: Option<Arc<Stream>>,
+    },
     /// The committed state at one timestamp.
     Snapshot(Box<SnapshotRequest>),
 }

@@ -263,16 +263,6 @@ impl RowWork {
         (!columns.is_empty() || blocks(self, other) || blocks(other, self)).then_some(columns)
     }
 
-    /// Returns the counters that one side may overwrite while the other relies on their escrow.
-    pub fn find_escrow_conflict(&self, other: &Self) -> Option<Vec<Key>> {
-        let find = |adding: &Self, writing: &Self| {
-            let mut bounded = adding.cells.iter().filter(|cell| cell.write.is_bounded());
-            let cell = bounded.find(|cell| writing.get_cell(&cell.column).is_some_and(CellWork::is_exclusive))?;
-            Some(vec![cell.column.clone()])
-        };
-        find(self, other).or_else(|| find(other, self))
-    }
-
     pub fn is_read(&self) -> bool {
         self.is_read_whole || self.cells.iter().any(|cell| cell.is_read)
     }

@@ -187,7 +187,7 @@ impl Transactions {
             refusal_score: 0,
             window: None,
             sequenced_rows: Default::default(),
-            uncovered_works: Default::default(),
+            last_submission: None,
             reserved: Vec::new(),
             exact_rows: Vec::new(),
             started_at: host.now.monotonic,

@@ -141,7 +141,7 @@ impl Transactions {
     fn submit(
         &mut self,
         host: &mut Host,
-        transaction: Box<Transaction>,
+        mut transaction: Box<Transaction>,
         mut workspace: Workspace,
         verdict: Verdict,
         freshness: Freshness,
@@ -188,13 +188,16 @@ impl Transactions {
         }
         match self.find_stream(host, &transaction, &works) {
             Some(destination) => self.join_stream(host, transaction, destination, works, inputs),
-            None => match self.start_attempt(host, transaction.id, root, transaction.priority, &works) {
-                Ok(_) => {
-                    self.shared.counters.attempts_total += 1;
-                    self.suspend(host, transaction, Phase::Committing { verdict, works });
+            None => {
+                transaction.last_submission = None;
+                match self.start_attempt(host, transaction.id, root, transaction.priority, &works) {
+                    Ok(_) => {
+                        self.shared.counters.attempts_total += 1;
+                        self.suspend(host, transaction, Phase::Committing { verdict, works });
+                    }
+                    Err(refusals) => self.retry(host, transaction, &works, refusals),
                 }
-                Err(refusals) => self.retry(host, transaction, &works, refusals),
-            },
+            }
         }
     }
 }

@@ -99,6 +99,11 @@ impl Transactions {
                 footprint: footprint.clone(),
                 duration_ms: extension.as_millis() as u32,
                 is_alone: !transaction.can_join_stream(),
+                stream: transaction
+                    .last_submission
+                    .as_ref()
+                    .filter(|_| transaction.can_join_stream())
+                    .map(|last| last.stream.clone()),
             };
             round.send(
                 &mut self.shared,

@@ -138,8 +138,8 @@ struct Transaction {
     refusal_score: u32,
     /// The rows on which a sequencer has found its locks insufficient. Its next execution prefers them.
     sequenced_rows: BTreeMap<RowAddress, Row>,
-    /// What it had locked then.
-    uncovered_works: Works,
+    /// Its latest attempt, if that was streamed and has ended.
+    last_submission: Option<std::sync::Arc<crate::stream::Submission>>,
     /// The sequencer against whose window it counts.
     window: Option<TimelineId>,
     /// The timelines where it may hold a reservation.

@@ -129,7 +129,7 @@ impl Transactions {
             }
             transaction.window = Some(sequencer);
         }
-        let range_row_count = self.widen_locks(host, &mut transaction, &mut works, sequencer);
+        let range_row_count = self.widen_locks(host, &mut transaction, &mut works);
         inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
         if inputs.is_empty() {
             // Without a version, the vote brings the row.
@@ -198,17 +198,11 @@ impl Transactions {
     }
 
     /// Adds the locks that earlier attempts have lacked. Returns [`crate::stream::Widening::range_row_count`].
-    fn widen_locks(
-        &mut self,
-        host: &Host,
-        transaction: &mut Transaction,
-        works: &mut Works,
-        sequencer: TimelineId,
-    ) -> Option<u32> {
+    fn widen_locks(&mut self, host: &Host, transaction: &mut Transaction, works: &mut Works) -> Option<u32> {
         let (hints, method) = (&mut self.executor.hot_hints, &transaction.invocation.method);
         let mut widening = hints.get_widening(host.now, method);
-        if !transaction.uncovered_works.is_empty() {
-            widening.merge_locks(works, &std::mem::take(&mut transaction.uncovered_works), sequencer);
+        if let Some(last) = transaction.last_submission.as_ref().filter(|_| !transaction.sequenced_rows.is_empty()) {
+            widening.merge_locks(works, &last.branches);
             hints.set_widening(host.now, method, widening.clone());
         }
         if !(widening.counter_columns.is_empty() && transaction.exact_rows.is_empty()) {
@@ -299,7 +293,7 @@ impl Transactions {
             sequenced_rows.insert(address, row);
         }
         transaction.invalidate_cache();
-        (transaction.sequenced_rows, transaction.uncovered_works) = (sequenced_rows, works.clone());
+        transaction.sequenced_rows = sequenced_rows;
         self.resume(host, transaction);
     }
 
@@ -447,7 +441,10 @@ impl super::Executor {
         let owner = self.streamed_attempts.remove(&attempt).and_then(|task| self.waiting.remove(&task));
         let mut transaction = owner.expect("the attempt is running");
         match std::mem::replace(&mut transaction.phase, Phase::Ready) {
-            Phase::Streaming(streamed) => (transaction, streamed),
+            Phase::Streaming(streamed) => {
+                transaction.last_submission = Some(streamed.submission.clone());
+                (transaction, streamed)
+            }
             phase => unreachable!("the owner of a streamed attempt has phase={phase:?}"),
         }
     }

@@ -8,7 +8,7 @@ use vatline_model::{Key, NodeId, Row, Scan};
 use super::{
     Leader, LockRequest,
     history::Change,
-    locks::{Holder, Owner, Waiter},
+    locks::{Holder, Owner, StreamLock, Waiter},
 };
 use crate::{
     Host,
@@ -38,7 +38,7 @@ impl Leader {
     pub fn handle_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
         match fetch.mode {
             FetchMode::Latest => self.reply_latest(shared, host, origin, &fetch),
-            FetchMode::Reserve { priority, ref footprint, duration_ms, .. } => {
+            FetchMode::Reserve { priority, ref footprint, duration_ms, ref stream, .. } => {
                 if !self.admit_step(priority, ReservationStep { round: fetch.round, is_release: false }) {
                     return;
                 }
@@ -48,8 +48,12 @@ impl Leader {
                     priority,
                     footprint.clone(),
                     Duration::from_millis(duration_ms.into()),
+                    stream.clone(),
                 );
-                for conflict in self.locks.list_conflicts(LockRequest::new(footprint, priority)) {
+                for conflict in self.locks.list_conflicts(LockRequest {
+                    stream: stream.as_ref().map(|stream| stream.id),
+                    ..LockRequest::new(footprint, priority)
+                }) {
                     if let Some((key, columns)) = conflict.row {
                         self.record_conflict(shared, host, key, columns);
                     }
@@ -74,10 +78,12 @@ impl Leader {
         priority: Priority,
         work: Arc<Work>,
         extension: Duration,
+        stream: Option<Arc<vatline_commit::stream::Stream>>,
     ) -> Vec<Waiter> {
         let previous = self.locks.remove(Owner::Reserved(priority));
         let duration = shared.settings.reservation_timeout + extension;
-        let holder = Holder::new(work, priority.start, host.now.monotonic + duration);
+        let stream = stream.map(|stream| StreamLock { stream, priority: None, ranges: Vec::new() });
+        let holder = Holder { stream, ..Holder::new(work, priority.start, host.now.monotonic + duration) };
         self.locks.insert(Owner::Reserved(priority), holder);
         self.schedule(shared, host, duration, LeaderTimer::ExpireReservation(priority));
         previous.map(|holder| holder.waiters).unwrap_or_default()
@@ -165,11 +171,14 @@ impl Leader {
                 Ok(()) => return,
                 Err(blocker) => Some(blocker),
             },
-            FetchMode::Reserve { priority, ref footprint, .. } => {
+            FetchMode::Reserve { priority, ref footprint, ref stream, .. } => {
                 // If the reservation has expired or was released, its executor repeats the fetch or needs it no more.
                 let Some(holder) = self.locks.get_holder(Owner::Reserved(priority)) else { return };
                 let reserved = holder.work.clone();
-                let mut conflicts = self.locks.list_conflicts(LockRequest::new(&reserved, priority));
+                let mut conflicts = self.locks.list_conflicts(LockRequest {
+                    stream: stream.as_ref().map(|stream| stream.id),
+                    ..LockRequest::new(&reserved, priority)
+                });
                 if conflicts.is_empty() && !Arc::ptr_eq(&reserved, footprint) {
                     // It does not reserve its hot rows, and still waits for what would make their stream refuse it again.
                     let is_obstacle = |holder: &Holder| {

@@ -6,8 +6,8 @@
 //! end, so there is no deadlock, and the oldest transaction always gets its locks. A reservation outlives
 //! the attempts that it protects, so that nothing slips in between an aborted attempt and the next.
 //!
-//! Branches and pending batches of one stream share their locks on application rows. A streamed request may wait for a
-//! prepared holder, if that one is older or waits for no lock itself.
+//! The branches, pending batches and reservations of one stream share their locks on application rows. A streamed
+//! request may wait for a prepared holder, if that one is older or waits for no lock itself.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -196,13 +196,18 @@ impl Locks {
         self.rows.get(key).into_iter().flatten().map(|lock| (lock.owner, lock.get_row()))
     }
 
-    /// Iterates over the locks of `stream` on `key`, oldest first.
+    /// Iterates over the prepared locks of `stream` on `key`, oldest first.
     pub fn iter_stream_row<'a>(
         &'a self,
         stream: StreamId,
         key: &Key,
     ) -> impl DoubleEndedIterator<Item = &'a RowWork> + use<'a> {
-        self.rows.get(key).into_iter().flatten().filter(move |lock| lock.stream == Some(stream)).map(RowLock::get_row)
+        self.rows
+            .get(key)
+            .into_iter()
+            .flatten()
+            .filter(move |lock| lock.stream == Some(stream) && matches!(lock.owner, Owner::Prepared(_)))
+            .map(RowLock::get_row)
     }
 
     /// Iterates over the prepared locks on `key`, apart from the pending batches of `stream`.
@@ -274,11 +279,8 @@ impl Locks {
         };
         let row_conflicts = work.rows.iter().filter_map(|(key, row)| {
             let conflicts = self.rows.get(key).into_iter().flatten().filter_map(|lock| {
-                let columns = if is_shared(lock.stream) && key[0] >= KeySpace::Object as u8 {
-                    lock.is_branch.then(|| row.find_escrow_conflict(lock.get_row()))?
-                } else {
-                    row.find_conflict(lock.get_row())
-                }?;
+                (!is_shared(lock.stream) || key[0] < KeySpace::Object as u8).then_some(())?;
+                let columns = row.find_conflict(lock.get_row())?;
                 is_blocker(lock.owner).then_some((lock.owner, columns))
             });
             // The youngest blocker is chosen, so that waiters form a chain and a release wakes few of them.

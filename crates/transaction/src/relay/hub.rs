@@ -13,7 +13,7 @@ const MIN_RELAY_COUNT: usize = 3;
 /// A relay writes its packets one after another, so a burst for more nodes is shared between relays.
 const MAX_DESTINATIONS_PER_PACKET: usize = 16;
 /// A longer round trip is a stall, or a distant node.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(16);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Copy, Debug)]
 struct LeaseState {
@@ -91,7 +91,8 @@ impl Hub {
         let candidates = peers.iter().filter(|node| !self.is_relay(**node)).choose_multiple(random, missing_count);
         self.relays
             .extend(candidates.into_iter().map(|&node| (node, LeaseState { is_confirmed: false, requested_at: now })));
-        let forwarding_interval = self.get_packet_interval() * self.relays.len() as u32;
+        // With more relays, the wait and this node's packets both grow by the square root.
+        let forwarding_interval = self.get_packet_interval() * (MIN_RELAY_COUNT * self.relays.len()).isqrt() as u32;
         let request = Packet::Lease { message_rate, forwarding_interval, sent_at: now };
         packets.extend(self.relays.keys().map(|&node| (node, request.clone())));
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vatline_model::{Key, KeyRange, KeySpace, Row, TimelineId};
+use vatline_model::{Key, KeyRange, KeySpace, Row, RowAddress};
 
 use super::PreparedBranch;
 use crate::cells::{Addition, CellWork, RowBase, RowWork, Work, Works, Write};
@@ -15,6 +15,32 @@ impl PreparedBranch {
         self.work.scans.iter().map(|scan| &scan.range).chain(&self.snapshot.ranges)
     }
 
+    fn covers_range(&self, read: &KeyRange) -> bool {
+        self.iter_ranges().any(|range| range.start <= read.start && read.end <= range.end)
+    }
+
+    /// Turns the additions to exclusively locked counters into puts of their sums. `inputs` are the rows that were read.
+    ///
+    /// Such a counter may be shared with a branch that relies on escrow, and whose snapshot lacks additions from outside
+    /// the stream. A put replaces that snapshot, so the branch's execution checks its bounds against the true value.
+    pub(super) fn resolve_additions(&self, executed: &mut Work, inputs: &[(RowAddress, Row)]) {
+        for (key, row) in &mut executed.rows {
+            for cell in &mut row.cells {
+                if let Write::Add(addition @ Addition { bounds: Some(_), .. }) = cell.write
+                    && self
+                        .work
+                        .get_row(key)
+                        .and_then(|row| row.get_cell(&cell.column))
+                        .is_some_and(|locked| locked.is_exclusive() && locked.is_read)
+                    && let Some((_, input)) =
+                        inputs.iter().find(|(address, _)| address.timeline == self.timeline && address.key == *key)
+                {
+                    cell.write = Write::Put(Some(addition.apply(input.get_column(&cell.column))));
+                }
+            }
+        }
+    }
+
     /// Returns true if the branch's locks and snapshot are enough for `executed`.
     pub(super) fn covers(&self, executed: &Work) -> bool {
         let covers_row = |(key, row): &(Key, RowWork)| {
@@ -24,10 +50,8 @@ impl PreparedBranch {
                 // The lock on its channel protects a dead letter.
                 || key.is_in(KeySpace::DeadLetter)
         };
-        let covers_range =
-            |read: &KeyRange| self.iter_ranges().any(|range| range.start <= read.start && read.end <= range.end);
         executed.rows.iter().all(covers_row)
-            && executed.scans.iter().all(|scan| covers_range(&scan.range))
+            && executed.scans.iter().all(|scan| self.covers_range(&scan.range))
             && executed.iter_destinations().all(|timeline| self.work.iter_destinations().any(|other| other == timeline))
     }
 }
@@ -42,7 +66,7 @@ impl RowWork {
             let is_writable = match (&cell.write, locked.map(|locked| &locked.write)) {
                 (Write::None, _) => true,
                 (Write::Add(addition), Some(Write::Add(escrow))) => covers_addition(key, escrow, addition),
-                (Write::Add(addition), _) => is_exclusive && (is_known || addition.bounds.is_none()),
+                (Write::Add(addition), _) => is_exclusive && addition.bounds.is_none(),
                 (Write::Lock | Write::Put(_), _) => is_exclusive,
             };
             is_writable && (is_known || !cell.is_read)
@@ -86,13 +110,17 @@ pub(crate) struct Widening {
 
 impl Widening {
     /// Adds the locks of `previous`, which were not enough, to `works`, and learns from the difference.
-    pub fn merge_locks(&mut self, works: &mut Works, previous: &Works, sequencer: TimelineId) {
+    pub fn merge_locks(&mut self, works: &mut Works, previous: &[PreparedBranch]) {
         let mut has_new_entry = false;
-        for (&timeline, previous) in previous.iter().filter(|(timeline, _)| **timeline != sequencer) {
-            let work = Arc::make_mut(works.entry(timeline).or_default());
-            has_new_entry |=
-                work.rows.iter().any(|(key, _)| key.is_in(KeySpace::Entry) && previous.get_row(key).is_none())
-                    || work.scans.iter().any(|scan| previous.scans.iter().all(|other| other.range != scan.range));
+        for branch @ PreparedBranch { timeline, work: previous, .. } in previous {
+            let work = Arc::make_mut(works.entry(*timeline).or_default());
+            let mut entries = work.rows.iter().map(|(key, _)| key).filter(|key| key.is_in(KeySpace::Entry));
+            // A branch without entries was a wrong prediction of another kind, such as a failure.
+            has_new_entry |= (!previous.scans.is_empty()
+                || previous.rows.iter().any(|(key, _)| key.is_in(KeySpace::Entry)))
+                && (entries.any(|key| {
+                    previous.get_row(key).is_none() && !branch.snapshot.ranges.iter().any(|range| range.contains(key))
+                }) || work.scans.iter().any(|scan| !branch.covers_range(&scan.range)));
             for (key, old) in previous.rows.iter().filter(|(key, _)| key[0] >= KeySpace::Object as u8) {
                 let index = work.rows.binary_search_by(|(other, _)| other.cmp(key)).unwrap_or_else(|index| {
                     work.rows.insert(index, (key.clone(), RowWork { base: old.base, ..RowWork::default() }));

@@ -86,7 +86,8 @@ impl FormingBatch {
 
         let mut amended = Vec::with_capacity(branches.len());
         for branch in branches {
-            let work = works.remove(&branch.timeline).unwrap_or_default();
+            let mut work = works.remove(&branch.timeline).unwrap_or_default();
+            branch.resolve_additions(&mut work, &inputs);
             let replace = || branch.covers(&work).then(|| Amendment::from_replacement(&work));
             let Some(mut amendment) = Amendment::from_values(&branch.work, &work).or_else(replace) else {
                 return Err(Refusal::Uncovered(inputs).into());
