@@ -159,7 +159,7 @@ fn one_timeline_call_has_bounded_cost() {
 #[test]
 fn ordinary_purchase_has_bounded_cost() {
     let cost = measure_isolated_cost(create_purchase);
-    assert_within_bounds(cost, Cost { trip_count: 9.0, frame_count: 58.0, entry_count: 9.0 });
+    assert_within_bounds(cost, Cost { trip_count: 9.0, frame_count: 53.0, entry_count: 9.0 });
 }
 
 #[test]
@@ -191,10 +191,10 @@ fn query_of_a_hot_row_has_bounded_trips() {
 
 #[test]
 fn hot_purchase_on_9_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 28.0, entry_count: 3.4 });
+    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.4 });
 }
 
 #[test]
 fn hot_purchase_on_30_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 20.0, frame_count: 29.0, entry_count: 3.5 });
+    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 20.0, frame_count: 23.0, entry_count: 3.5 });
 }
