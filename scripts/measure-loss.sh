@@ -2,7 +2,7 @@
 # Runs `bench furlong` on a local cluster in its own network namespace, with packet loss and then with UDP blocked.
 # It needs root, nftables and Python 3.
 #
-# Usage: [MTU=1500] [NODE_COUNT=9] [RATE=1000] scripts/measure-loss.sh VATLINE_BINARY
+# Usage: [MTU=1500] [CLUSTER_SIZE=9] [RATE=1000] scripts/measure-loss.sh VATLINE_BINARY
 set -euo pipefail
 
 if [[ -z ${IS_IN_NAMESPACE:-} ]]; then
@@ -16,7 +16,7 @@ trap '"$vatline" cluster stop >/dev/null 2>&1; rm -rf "$work_directory"' EXIT
 # Without segmentation offload, each TCP segment is a packet that can be lost.
 ip link set lo up mtu "${MTU:-1500}" gso_max_segs 1
 nft 'add table inet loss; add chain inet loss input { type filter hook input priority 0; }'
-"$vatline" cluster start --nodes "${NODE_COUNT:-9}" >/dev/null 2>&1
+"$vatline" cluster start --nodes "${CLUSTER_SIZE:-9}" >/dev/null 2>&1
 
 run_bench() {
   "$vatline" bench furlong --scale 0.01 --rate "${RATE:-1000}" --warmup 0 --duration "$1" --json 2>/dev/null
