@@ -6,7 +6,7 @@ use vatline_model::{ErrorCode, client::ResponseBody};
 use vatline_simulator::{
     Simulation,
     cluster::{Crash, WALL_CLOCK_ORIGIN},
-    workload::{BALANCE_LIMIT, Set, Step},
+    workload::{BALANCE_LIMIT, Observation, Set, Step},
 };
 
 use crate::support::*;
@@ -180,5 +180,22 @@ fn addition_that_cannot_join_a_batch_waits_for_the_escrow_of_a_hot_counter() -> 
     );
     simulation.end_faults();
     assert_eq!(wait_for_errors(&mut simulation, &[prepared, waiting])?, [None, Some(ErrorCode::CounterOutOfBounds)]);
+    simulation.verify()
+}
+
+#[test]
+fn query_sees_an_acknowledged_write_of_a_leader_whose_clock_is_ahead() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let leader = simulation.find_leader(B)?;
+    for length in 1..=3 {
+        simulation.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + Duration::from_millis(50) * length);
+        let (_, task) = simulation.submit_call(B, vec![append(B, 0)]);
+        expect_commit(&mut simulation, task)?;
+        let observations = simulation.run_query(A, vec![read(B, 0)])?;
+        assert!(
+            matches!(observations[..], [Observation::Read { value, .. }] if value.length == length),
+            "{observations:?}"
+        );
+    }
     simulation.verify()
 }
