@@ -21,9 +21,10 @@ const TIMELINE_STATES = [
 ];
 
 /** @param {NodeSummary} node @returns {[Severity, string]} */
-export function describeNodeState({ state, is_reachable }) {
+export function describeNodeState({ state, is_reachable, degradation }) {
   if (state === "joining") return ["info", "joining"];
   if (!is_reachable) return ["critical", state === "dead" ? "dead" : "unreachable"];
+  if (degradation) return ["warning", degradation.replace("_", " ")];
   return state === "draining" ? ["info", "draining"] : ["good", "up"];
 }
 
@@ -31,6 +32,7 @@ export function describeNodeState({ state, is_reachable }) {
 export function renderProblems(overview) {
   const { unavailable_timelines: unavailable, under_replicated_timelines: underReplicated } = overview;
   const lostNodes = overview.nodes.filter((node) => describeNodeState(node)[0] === "critical").map((node) => node.id);
+  const degradedNodes = overview.nodes.filter((node) => node.degradation).map((node) => node.id);
   const degradedCount = underReplicated.length - unavailable.length;
   return [
     unavailable.length > 0 &&
@@ -58,6 +60,13 @@ export function renderProblems(overview) {
           " unreachable.",
         ),
         degradedCount > 0 && ` Under-replicated and still committing: ${formatCount(degradedCount, "timeline")}.`,
+      ),
+    degradedNodes.length > 0 &&
+      renderBanner(
+        "warning",
+        h("b", {}, `${formatCount(degradedNodes.length, "node")} degraded: `),
+        linkIds(degradedNodes, linkNode, 8),
+        ". Other replicas lead the timelines of a degraded node until it recovers.",
       ),
   ].filter(Boolean);
 }

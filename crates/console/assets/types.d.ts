@@ -10,6 +10,7 @@ export interface NodeSummary {
   failure_domain: string;
   state: "joining" | "active" | "dead" | "draining";
   is_reachable: boolean;
+  degradation: "slow_network" | "slow_disk" | "stalls" | "cut_links" | null;
   replica_count: number;
   leader_count: number | null;
   deploy: number | null;

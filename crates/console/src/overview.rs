@@ -116,6 +116,7 @@ impl Sampler {
             "failure_domain": node.member.failure_domain,
             "state": node.state,
             "is_reachable": node.is_reachable,
+            "degradation": node.degradation,
             "replica_count": node.replica_count,
             "leader_count": node.leader_count,
             "deploy": node.deploy,

@@ -105,6 +105,7 @@ fn describe_node(
         working_timelines,
         led_timelines: context.led_timelines.iter().copied().collect(),
         has_map: context.map.version() > Version(0),
+        degradation: replicator.get_degradation(),
         missing_timelines: hosting.list_missing_timelines(context, replicator),
         deploy: context.map.deploy_number(),
         transactions,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    DeployNumber, Failure, LeaderStatus, NodeId, ObjectId, TimelineId,
+    Degradation, DeployNumber, Failure, LeaderStatus, NodeId, ObjectId, TimelineId,
     admin::{
         directory::{Application, Member, Progress},
         transaction::TransactionReport,
@@ -186,6 +186,7 @@ pub struct StatusAnswer {
     /// The timelines that the sender should host, and of which only another node can give it a replica. Ascending.
     pub missing_timelines: Vec<TimelineId>,
     pub has_map: bool,
+    pub degradation: Option<Degradation>,
     pub deploy: DeployNumber,
     pub transactions: TransactionReport,
 }

@@ -3,11 +3,32 @@
 //!
 //! Followers know nothing of transactions. Everything that must survive a leader is a row.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{ErrorCode, Key, NodeId, Now, ObjectId, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp};
+
+/// Why a node that is alive is so much worse than its peers that they do its work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Degradation {
+    SlowNetwork,
+    SlowDisk,
+    Stalls,
+    CutLinks,
+}
+
+impl fmt::Display for Degradation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::SlowNetwork => "slow network",
+            Self::SlowDisk => "slow disk",
+            Self::Stalls => "stalls",
+            Self::CutLinks => "cut links",
+        })
+    }
+}
 
 /// Identifies one period of leadership. It is unique and increasing within a timeline: the log index of an entry that
 /// the leader committed before it began to serve.
@@ -132,11 +153,16 @@ pub trait Timelines {
     /// Returns true if the failure detector watches `node` and currently suspects it.
     fn is_suspected(&self, node: NodeId) -> bool;
 
+    /// Returns the failure detector's verdict on this node.
+    fn get_degradation(&self) -> Option<Degradation> {
+        None
+    }
+
+    /// Tells the failure detector how many running nodes this one reaches only through a third.
+    fn set_cut_link_count(&mut self, _cut_link_count: u32) {}
+
     /// Returns the time since the Unix epoch: `now.wall`, unless the clocks of the peers show that it is wrong.
     fn get_wall_time(&self, now: Now) -> Duration {
         now.wall
     }
-
-    /// Transfers the leadership of `timeline`, if another replica can take it now.
-    fn request_handover(&mut self, _timeline: TimelineId) {}
 }

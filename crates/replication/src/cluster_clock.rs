@@ -20,6 +20,14 @@ pub(crate) struct ClockSample {
     recipient_monotonic_us: i64,
 }
 
+impl ClockSample {
+    /// Returns the delay of this sample plus that of the last one in the other direction, given its monotonic `arrival`.
+    pub fn compute_round_trip(&self, arrival: Duration) -> Option<Duration> {
+        let lower_bound_us = u64::try_from(self.recipient_monotonic_us).ok().filter(|&bound_us| bound_us > 0)?;
+        arrival.checked_sub(Duration::from_micros(lower_bound_us))
+    }
+}
+
 /// Bounds of a wall clock minus this node's monotonic clock.
 #[derive(Clone, Copy)]
 struct OffsetBounds {

@@ -161,9 +161,14 @@ impl Context {
             || (self.outbox.checkpointing_bytes > 0 && self.has_rows_for_checkpoint())
     }
 
+    /// Returns the total of row reads and log records.
+    pub fn count_operations(&self) -> u64 {
+        self.cache_account.hit_count + self.cache_account.miss_count + self.outbox.record_count
+    }
+
     /// Call it once per tick.
     pub fn record_activity(&mut self) {
-        let count = self.cache_account.hit_count + self.cache_account.miss_count + self.outbox.record_count;
+        let count = self.count_operations();
         let is_active =
             count.abs_diff(std::mem::replace(&mut self.operation_count, count)) >= MIN_ACTIVE_OPERATION_COUNT;
         self.idle_time = if is_active { Duration::ZERO } else { self.idle_time + self.config.tick_interval };

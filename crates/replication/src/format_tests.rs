@@ -90,6 +90,7 @@ fn build_messages() -> Vec<NodeMessage> {
         is_stopping: false,
         is_watching: true,
         clock: Default::default(),
+        health: Default::default(),
     };
     let header =
         Some(SnapshotHeader { leader_term: 5, recipient: MEMBER, state: AppliedState::new(build_membership()) });

@@ -18,6 +18,7 @@ mod checkpoint_job;
 mod cluster_clock;
 mod config;
 mod context;
+mod degradation;
 mod entry;
 mod entry_log;
 mod export;

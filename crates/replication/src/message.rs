@@ -11,6 +11,7 @@ use vatline_model::{TimelineId, Timestamp, append_encoded};
 use crate::{
     Incarnation, Member, Membership,
     cluster_clock::ClockSample,
+    degradation::HealthReport,
     entry_log::AppliedState,
     identity::{Boot, Witness},
 };
@@ -338,6 +339,7 @@ pub(crate) struct Heartbeat {
     /// The sender watches the recipient, and needs its heartbeats.
     pub is_watching: bool,
     pub clock: ClockSample,
+    pub health: HealthReport,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,8 +3,10 @@
 //! A peer is suspected if its connection was reset, if it is silent, or if its heartbeats report that it cannot hear
 //! this node or that its disk is stalled. One-way partitions are therefore seen from both ends. Silence is counted in
 //! ticks, not in time, so that a pause of this node does not make it suspect everyone.
+//!
+//! A node that is alive can still be degraded; see [`crate::degradation`].
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -12,6 +14,7 @@ use vatline_model::NodeId;
 
 use crate::{
     Incarnation, Member, Membership,
+    degradation::{DegradationDetector, HealthReport},
     identity::{Boot, Witness},
     message::Heartbeat,
     record::StoredPeer,
@@ -36,6 +39,8 @@ pub(crate) struct Peer {
     pub silent_tick_count: u32,
     /// For how many more ticks the peer gets heartbeats because it watches this node.
     pub watcher_tick_count: u32,
+    pub round_trip: Option<Duration>,
+    pub health: HealthReport,
     is_starting: bool,
     reports_unhealthy: bool,
     heartbeat_number: u64,
@@ -43,7 +48,7 @@ pub(crate) struct Peer {
 
 impl Peer {
     /// Takes in a heartbeat of the accepted boot, or of a new one that has answered the challenge.
-    pub fn accept_heartbeat(&mut self, heartbeat: &Heartbeat, rng: &mut SmallRng) {
+    pub fn accept_heartbeat(&mut self, now: Duration, heartbeat: &Heartbeat, rng: &mut SmallRng) {
         if self.boot != Some(heartbeat.boot) {
             self.boot = Some(heartbeat.boot);
             self.challenge = rng.random();
@@ -57,6 +62,8 @@ impl Peer {
         }
         self.heartbeat_number = heartbeat.number;
         self.echo = heartbeat.challenge;
+        self.round_trip = heartbeat.clock.compute_round_trip(now);
+        self.health = heartbeat.health;
         self.reports_unhealthy = !heartbeat.is_healthy;
         self.is_starting = heartbeat.is_starting;
         self.is_stopping = heartbeat.is_stopping;
@@ -81,6 +88,7 @@ pub(crate) struct Peers {
     suspicion_tick_count: u32,
     peers: FxHashMap<NodeId, Peer>,
     awaited_count: usize,
+    pub own_health: DegradationDetector,
     /// Peers that have just become watched, and have not been sent a heartbeat.
     pub newly_watched: Vec<NodeId>,
     /// A membership has changed, so some watched peers may no longer share a timeline.
@@ -94,6 +102,7 @@ impl Peers {
             suspicion_tick_count,
             awaited_count: stored.values().filter(|stored| stored.is_awaited).count(),
             peers: stored.into_iter().map(|(node, stored)| (node, Peer { stored, ..Peer::default() })).collect(),
+            own_health: DegradationDetector::default(),
             newly_watched: Vec::new(),
             is_watch_set_stale: false,
         }
@@ -158,6 +167,14 @@ impl Peers {
 
     pub fn is_suspected(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|peer| peer.is_suspected)
+    }
+
+    /// `node` can be this one.
+    pub fn is_degraded(&self, node: NodeId) -> bool {
+        if node == self.own_node {
+            return self.own_health.report.degradation.is_some();
+        }
+        self.get(node).is_some_and(|peer| peer.is_watched && peer.health.degradation.is_some())
     }
 
     /// Returns true if `node` is running, and will take part as soon as it has checked its disk.

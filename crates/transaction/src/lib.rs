@@ -110,12 +110,13 @@ impl Transactions {
     /// Queues `message` for the next [`Self::run`].
     pub fn handle_message(&mut self, host: &mut Host, sender: NodeId, message: PeerMessage) {
         self.shared.router.set_silent(sender, false);
+        self.shared.router.set_degraded(sender, message.is_degraded);
         self.shared.clock.observe(host.now, message.clock);
         let process = Process { node: sender, incarnation: message.incarnation };
         self.shared.processes.record_message(host.now.monotonic, process);
         let Shared { relays, router, counters, .. } = &mut self.shared;
         counters.relayed_messages_total +=
-            relays.handle_packet(host.now.monotonic, sender, message.packet, |source, body| {
+            relays.handle_packet(host.now.monotonic, sender, message.packet, router, |router, source, body| {
                 router.set_silent(source, false);
                 if let Body::Mirror(MirrorMessage::Fence(_)) = body {
                     // Nothing here waits for the witness, so nothing else would correct the route of the answer.
@@ -189,6 +190,7 @@ impl Transactions {
 
     pub fn handle_peer_disconnect(&mut self, _host: &mut Host, node: NodeId) {
         self.shared.router.set_silent(node, true);
+        self.shared.router.detours.remove_relay(node);
         self.shared.relays.handle_disconnect(node);
         self.shared.processes.remove_node(node);
     }
@@ -197,6 +199,8 @@ impl Transactions {
     /// again after events were delivered. Returns true if more turns are ready, and the outputs can wait for them.
     pub fn run(&mut self, host: &mut Host) -> bool {
         self.shared.node_count = host.placement.get_node_count();
+        self.shared.is_degraded = host.timelines.get_degradation().is_some();
+        host.timelines.set_cut_link_count(self.shared.router.detours.count_cut_links());
         if self.expiry.is_none() {
             self.expire_results(host);
         }

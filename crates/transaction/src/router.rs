@@ -20,6 +20,7 @@ use vatline_model::{LeaderStatus, NodeId, TimelineId};
 
 use crate::{
     Host,
+    relay::Detours,
     shared::Shared,
     timers::Timer,
     wire::{Body, Reply, Request, Routed, SequencerRequest},
@@ -44,6 +45,7 @@ pub(crate) enum Health {
 pub(crate) struct Route {
     node: NodeId,
     relay: Option<NodeId>,
+    is_detoured: bool,
 }
 
 #[derive(Debug)]
@@ -61,6 +63,8 @@ struct Probe {
     next_round_at: Duration,
     /// The node that was thought to lead, until it answers.
     silent_leader: Option<NodeId>,
+    /// A leader that has not answered, and a follower that hears it.
+    detour_candidate: Option<(NodeId, NodeId)>,
     /// Since when replicas have reported nothing but a missing majority.
     no_quorum_since: Option<Duration>,
     health: Health,
@@ -74,6 +78,9 @@ pub(crate) struct Router {
     probes: BTreeMap<TimelineId, Probe>,
     /// Nodes that disconnected or ignored a probe, and have sent nothing since.
     silent_nodes: FxHashSet<NodeId>,
+    /// Nodes whose latest message said that they are degraded.
+    degraded_nodes: FxHashSet<NodeId>,
+    pub detours: Detours,
     /// For timelines that this node hosts and does not serve, the nodes that have probed them, and when the last did.
     watchers: BTreeMap<TimelineId, (BTreeSet<NodeId>, Duration)>,
 }
@@ -89,6 +96,18 @@ impl Router {
 
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.silent_nodes.contains(&node)
+    }
+
+    pub fn set_degraded(&mut self, node: NodeId, is_degraded: bool) {
+        if !is_degraded {
+            self.degraded_nodes.remove(&node);
+        } else if self.degraded_nodes.insert(node) {
+            self.hints.retain(|_, hint| hint.leader != node);
+        }
+    }
+
+    pub fn is_degraded(&self, node: NodeId) -> bool {
+        self.degraded_nodes.contains(&node)
     }
 
     /// Notes the leader that sent `routed`, if the answer goes to its timeline. Nothing waits for such an answer here,
@@ -127,8 +146,21 @@ impl Router {
         self.probes.get(&timeline).map_or(Health::Healthy, |probe| probe.health)
     }
 
-    /// Returns false if `node` seems to have failed.
+    /// Returns true if `node` may serve this one as a relay, a mirror or a holder.
     pub fn is_usable(&self, host: &Host, node: NodeId) -> bool {
+        self.is_reachable(host, node) && !self.is_degraded(node) && self.detours.get_relay(node).is_none()
+    }
+
+    /// Returns true if the relay of `route` has failed, or a detour has replaced its link.
+    fn is_path_broken(&self, route: Route) -> bool {
+        match route.relay {
+            Some(relay) => self.is_silent(relay),
+            None => !route.is_detoured && self.detours.get_relay(route.node).is_some(),
+        }
+    }
+
+    /// Returns false if `node` seems to have failed.
+    pub fn is_reachable(&self, host: &Host, node: NodeId) -> bool {
         !self.is_silent(node) && !host.timelines.is_suspected(node)
     }
 
@@ -138,9 +170,11 @@ impl Router {
             return Some(leader);
         }
         let replicas = host.placement.get_replicas(timeline);
-        let mut candidates =
-            self.hints.get(&timeline).map(|hint| hint.leader).into_iter().chain(replicas.iter().copied());
-        candidates.find(|&node| self.is_usable(host, node)).or(replicas.first().copied())
+        let hint = self.hints.get(&timeline).map(|hint| hint.leader).filter(|&node| self.is_reachable(host, node));
+        let mut reachable = replicas.iter().copied().filter(|&node| self.is_reachable(host, node));
+        hint.or_else(|| reachable.clone().find(|&node| !self.is_degraded(node)))
+            .or_else(|| reachable.next())
+            .or(replicas.first().copied())
     }
 }
 
@@ -161,18 +195,18 @@ impl Shared {
             return None;
         };
         self.send(node, Body::Request(routed), is_deferrable);
-        Some(Route { node, relay: self.relays.get_relay(node) })
+        let is_detoured = self.router.detours.get_relay(node).is_some();
+        Some(Route { node, relay: self.relays.get_relay(node), is_detoured })
     }
 
     /// Returns true if a request that took `route` should be repeated, because it would now go elsewhere.
     pub fn has_better_route(&self, host: &Host, timeline: TimelineId, route: Route) -> bool {
-        Some(route.node) != self.router.choose_node(host, timeline)
-            || route.relay.is_some_and(|relay| self.router.is_silent(relay))
+        Some(route.node) != self.router.choose_node(host, timeline) || self.router.is_path_broken(route)
     }
 
     /// Returns true if a request that took `route` has probably been lost.
     pub fn is_route_broken(&self, route: Route) -> bool {
-        self.router.is_silent(route.node) || route.relay.is_some_and(|relay| self.router.is_silent(relay))
+        self.router.is_silent(route.node) || self.router.is_path_broken(route)
     }
 
     /// Handles a request for a timeline that this node does not serve.
@@ -253,6 +287,12 @@ impl Shared {
             if is_first_answer {
                 probe.next_round_at = now + self.settings.probe_delay;
             }
+            probe.detour_candidate = match status {
+                LeaderStatus::Known(leader) if leader != reporter && ![leader, reporter].contains(&self.node) => {
+                    Some((leader, reporter))
+                }
+                _ => probe.detour_candidate.filter(|&(leader, _)| leader != reporter),
+            };
             match status {
                 LeaderStatus::NoQuorum => probe.no_quorum_since = probe.no_quorum_since.or(Some(now)),
                 LeaderStatus::Known(_) | LeaderStatus::Electing => probe.no_quorum_since = None,
@@ -309,6 +349,12 @@ impl Shared {
         if is_round_due {
             probe.next_round_at = now + round_interval;
         }
+        let detour = probe.detour_candidate.take_if(|_| probe.health != Health::Healthy);
+        // A hub is reached through its relays, which are checked separately.
+        if let Some((leader, follower)) = detour.filter(|&(leader, _)| !self.relays.is_hub(leader)) {
+            self.router.detours.open_detour(now, leader, follower);
+            self.send(leader, Body::Probe { timeline, origin: self.node }, false);
+        }
         self.schedule(host.now, interval, Timer::Probe { timeline, started_at });
         if is_round_due {
             self.probe_replicas(host, timeline, asked_node);
@@ -346,6 +392,7 @@ impl Shared {
             requested_at: now,
             next_round_at: now,
             silent_leader,
+            detour_candidate: None,
             no_quorum_since: None,
             health: Health::Healthy,
             parked: Vec::new(),

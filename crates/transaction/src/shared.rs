@@ -45,6 +45,7 @@ pub(crate) struct Shared {
     pub long_query_deadline: Duration,
     pub history_bytes: usize,
     pub node_count: usize,
+    pub is_degraded: bool,
     pub backpressure: Backpressure,
 }
 
@@ -68,6 +69,7 @@ impl Shared {
             long_query_deadline: Duration::ZERO,
             history_bytes: 0,
             node_count: 0,
+            is_degraded: false,
             backpressure: Backpressure::default(),
         }
     }
@@ -80,7 +82,12 @@ impl Shared {
         if node == self.node {
             self.loopback.push_back(body);
         } else if let Some((node, packet)) = self.relays.route_message(node, body, is_deferrable) {
-            let message = PeerMessage { clock: self.clock.get_latest(), incarnation: self.process.incarnation, packet };
+            let message = PeerMessage {
+                clock: self.clock.get_latest(),
+                incarnation: self.process.incarnation,
+                is_degraded: self.is_degraded,
+                packet,
+            };
             self.outputs.push(Output::Send { node, message, is_deferrable });
         }
     }
@@ -111,16 +118,16 @@ impl Shared {
         let (clock, incarnation) = (self.clock.get_latest(), self.process.incarnation);
         let create_output = |(node, packet)| Output::Send {
             node,
-            message: PeerMessage { clock, incarnation, packet },
+            message: PeerMessage { clock, incarnation, is_degraded: self.is_degraded, packet },
             is_deferrable: false,
         };
         self.outputs.extend(self.relays.drain_packets().map(create_output));
     }
 
-    /// Sends the pending messages for suspected nodes through a third node.
+    /// Sends the pending messages whose links may be cut through a third node.
     pub fn detour_outputs(&mut self, host: &Host) {
         for output in &mut self.outputs {
-            if let Output::Send { node, message, is_deferrable: false } = output {
+            if let Output::Send { node, message, .. } = output {
                 self.relays.detour_packet(host, &self.router, node, &mut message.packet);
             }
         }

@@ -41,6 +41,8 @@ pub struct PeerMessage {
     /// That of the sender's [`Process`].
     #[serde(with = "postcard::fixint::le")]
     pub(crate) incarnation: u32,
+    /// The failure detector's verdict on the sender, for the nodes that get none of its heartbeats.
+    pub(crate) is_degraded: bool,
     pub(crate) packet: Packet,
 }
 

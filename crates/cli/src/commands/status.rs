@@ -46,7 +46,9 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
     ))?;
 
     let is_complete = is_complete || status.nodes.len() <= MAX_LISTED_NODES;
-    let is_listed = |node: &&NodeStatus| is_complete || !node.is_reachable || node.state != MemberState::Active;
+    let is_listed = |node: &&NodeStatus| {
+        is_complete || !node.is_reachable || node.degradation.is_some() || node.state != MemberState::Active
+    };
     let rows: Vec<_> = status.nodes.iter().filter(is_listed).map(build_node_row).collect();
     if !rows.is_empty() {
         print_line("")?;
@@ -85,7 +87,7 @@ fn build_node_row(node: &NodeStatus) -> Vec<String> {
         node.member.id.to_string(),
         node.member.peer_address.clone(),
         if node.member.failure_domain.is_empty() { "-".into() } else { node.member.failure_domain.clone() },
-        state.into(),
+        node.degradation.map_or(state.into(), |cause| format!("{state}, degraded: {cause}")),
         node.replica_count.to_string(),
         format_count(node.leader_count.map(u64::from)),
         format_count(report.map(|report| report.single_timeline_commits_total + report.cross_timeline_commits_total)),

@@ -58,7 +58,8 @@ impl Shedder {
         if let Some(answers) = self.survey.and_then(|id| exchanges.take_answers(context, replicator, id)) {
             self.survey = None;
             let peer_loads = answers.into_iter().filter_map(|(node, answer)| match answer {
-                Answer::Load(load) => Some((node, load)),
+                // A degraded node has little load, and can take none.
+                Answer::Load(load) if replicator.degraded_peers().all(|other| other != node) => Some((node, load)),
                 _ => None,
             });
             self.compare_loads(context, exchanges, replicator, &peer_loads.collect());
@@ -86,9 +87,11 @@ impl Shedder {
             return;
         }
         let mut command = self.isolation.choose_command(context, &self.meter, peer_loads);
-        // While a peer is down, loads are not what they will be.
-        let is_peer_down =
-            replicator.suspected_peers().any(|node| context.map.get_state(node) == Some(MemberState::Active));
+        // While a peer is down or degraded, loads are not what they will be.
+        let is_peer_down = replicator
+            .suspected_peers()
+            .chain(replicator.degraded_peers())
+            .any(|node| context.map.get_state(node) == Some(MemberState::Active));
         let is_saturated = self.meter.get_node_load().latest >= SATURATING_LOAD;
         let cool_down = if is_saturated { SATURATED_COOL_DOWN } else { COOL_DOWN };
         let is_cooling_down = self.shed_at.is_some_and(|time| context.now < time + cool_down);

@@ -78,6 +78,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             is_reachable: answer.is_some(),
             replica_count: replica_counts.get(&membership.member.id).copied().unwrap_or(0),
             leader_count: answer.map(|answer| answer.led_timelines.len() as u32),
+            degradation: answer.and_then(|answer| answer.degradation),
             deploy: answer.map(|answer| answer.deploy),
             transactions: answer.map(|answer| answer.transactions.clone()),
         }

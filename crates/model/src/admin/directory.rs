@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::transaction::{ContendedCell, TransactionReport};
-use crate::{ClassId, DeployNumber, NodeId, Reference, TimelineId, Token};
+use crate::{ClassId, Degradation, DeployNumber, NodeId, Reference, TimelineId, Token};
 
 /// The maximum size of a compiled application, in bytes.
 pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
@@ -165,6 +165,7 @@ pub struct NodeStatus {
     pub replica_count: u32,
     /// The remaining fields are `None` if the node is unreachable.
     pub leader_count: Option<u32>,
+    pub degradation: Option<Degradation>,
     pub deploy: Option<DeployNumber>,
     pub transactions: Option<TransactionReport>,
 }

@@ -70,6 +70,9 @@ pub struct ReplicationReport {
     pub leaderless_replica_count: u64,
     pub peer_count: u64,
     pub suspected_peer_count: u64,
+    /// 1 while this node has a [`crate::Degradation`], and otherwise 0.
+    pub degraded: u64,
+    pub cut_link_count: u64,
     pub cache_bytes: u64,
     /// Log records that wait for a sync.
     pub unsynced_bytes: u64,
@@ -82,6 +85,7 @@ pub struct ReplicationReport {
     pub elections_total: u64,
     pub leadership_transfers_total: u64,
     pub suspicions_total: u64,
+    pub degradations_total: u64,
     pub entries_proposed_total: u64,
     pub entry_bytes_proposed_total: u64,
     pub entries_applied_total: u64,

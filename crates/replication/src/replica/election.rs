@@ -51,7 +51,7 @@ impl Replica {
     }
 
     /// Returns the number of available voters that campaign before `id`. The preferred leader is first. The order of
-    /// the others rotates with the timeline, which spreads the leaderships of a failed node.
+    /// the others rotates with the timeline, which spreads the leaderships of a failed node. Degraded nodes are last.
     fn get_rank(&self, context: &Context, id: ReplicaId) -> u32 {
         let membership = self.membership();
         let mut voters: smallvec::SmallVec<[_; 6]> = (membership.members.iter())
@@ -62,7 +62,9 @@ impl Replica {
             .collect();
         let rotation = self.timeline.0 as usize % voters.len().max(1);
         voters.rotate_left(rotation);
-        voters.sort_by_key(|voter| membership.target.first() != Some(&voter.node));
+        voters.sort_by_key(|voter| {
+            (context.peers.is_degraded(voter.node), membership.target.first() != Some(&voter.node))
+        });
         voters.iter().take_while(|voter| **voter != id).count() as u32
     }
 

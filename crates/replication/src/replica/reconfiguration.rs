@@ -118,11 +118,16 @@ impl Replica {
         true
     }
 
-    pub fn request_any_transfer(&mut self, context: &mut Context) {
+    /// Returns the first successor in the order of the target nodes, where other nodes look first. Degraded ones are last.
+    pub fn choose_successor(&self, context: &Context) -> Option<NodeId> {
         let target = &self.membership().target;
-        let get_position =
-            |member: &&Member| target.iter().position(|node| *node == member.id.node).unwrap_or(usize::MAX);
-        if let Some(node) = self.successors(context).min_by_key(get_position).map(|member| member.id.node) {
+        let get_position = |node| target.iter().position(|&other| other == node).unwrap_or(usize::MAX);
+        let nodes = self.successors(context).map(|member| member.id.node);
+        nodes.min_by_key(|&node| (context.peers.is_degraded(node), get_position(node)))
+    }
+
+    fn request_any_transfer(&mut self, context: &mut Context) {
+        if let Some(node) = self.choose_successor(context) {
             self.request_transfer(context, node);
         }
     }
@@ -178,7 +183,8 @@ impl Replica {
                 self.propose_batch(context);
                 // Entries and acknowledgements may be deferred.
                 self.list_available_voters(context).into_iter().for_each(|voter| self.probe_follower(context, voter));
-                let deadline = context.now + context.config.transfer_timeout;
+                let deadline =
+                    context.now + context.config.transfer_timeout + context.peers.own_health.get_transfer_delay();
                 self.get_change().transfer = Some(Transfer::Draining { successor, deadline });
                 context.queues.timers.push(Reverse((deadline, self.timeline)));
                 (successor, deadline)

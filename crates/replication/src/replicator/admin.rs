@@ -69,6 +69,8 @@ impl Replicator {
             leaderless_replica_count: leaderless.count() as u64,
             peer_count: context.peers.iter().filter(|(_, peer)| peer.is_watched).count() as u64,
             suspected_peer_count: self.suspected_peers().count() as u64,
+            degraded: context.peers.is_degraded(context.config.node).into(),
+            cut_link_count: self.measurements.cut_link_count.into(),
             cache_bytes: context.cache_account.byte_count as u64,
             cache_hits_total: context.cache_account.hit_count,
             cache_misses_total: context.cache_account.miss_count,

@@ -66,6 +66,7 @@ impl Replicator {
             is_stopping: context.is_stopping,
             is_watching: peer.is_watched,
             clock: self.liveness.clock.create_sample(node),
+            health: context.peers.own_health.report,
         };
         context.outbox.send_message_after(self.boot_sequence, node, NodeMessage::Heartbeat(Box::new(heartbeat)));
     }
@@ -102,7 +103,7 @@ impl Replicator {
         if heartbeat.is_watching {
             peer.watcher_tick_count = context.config.suspicion_tick_count;
         }
-        peer.accept_heartbeat(heartbeat, &mut context.rng);
+        peer.accept_heartbeat(context.now, heartbeat, &mut context.rng);
         context.peers.set_awaited(sender, false);
         let is_heard_again = !was_heard && context.peers.get(sender).is_some_and(|peer| context.peers.is_heard(peer));
         if is_new_boot || is_new_watcher || is_heard_again {
@@ -180,6 +181,7 @@ impl Replicator {
             self.send_heartbeat(node, None);
         }
         if self.context.now >= self.liveness.next_tick_time {
+            self.assess_own_health(self.context.now - self.liveness.next_tick_time);
             self.liveness.next_tick_time = self.context.now + self.context.config.tick_interval;
             self.handle_tick();
             self.liveness.deferral_deadline = Some(self.context.now);

@@ -7,6 +7,7 @@ mod creation;
 mod liveness;
 mod recovery;
 mod rows;
+mod self_assessment;
 mod snapshot;
 
 use std::{borrow::Cow, cmp::Reverse, collections::BTreeMap, mem, sync::Arc, time::Duration};
@@ -49,6 +50,7 @@ pub struct Replicator {
     /// The record of the current boot, which heartbeats wait for.
     boot_sequence: LogSequence,
     liveness: liveness::Liveness,
+    measurements: self_assessment::Measurements,
     creations: creation::Creations,
     checkpoints: checkpoint::Checkpoints,
     snapshots: snapshot::Snapshots,
@@ -219,6 +221,7 @@ impl Replicator {
     pub fn handle_log_sync(&mut self, now: Now, durable: LogSequence) {
         self.begin_input(now);
         self.context.outbox.handle_sync(durable);
+        self.measurements.record_log_sync(now.monotonic, durable);
         self.context.followers.record_own_sync(&self.context.config, self.context.now, durable);
         if self.context.fence_ceiling.handle_sync(durable) {
             let mut timelines = mem::take(&mut self.context.queues.uncovered_leaders);
@@ -327,7 +330,9 @@ impl Replicator {
     pub fn poll_log_batch(&mut self) -> Option<LogBatch> {
         self.context.outbox.has_open_batch().then(|| {
             self.log_peers();
-            self.context.outbox.take_batch()
+            let Context { now, outbox, .. } = &mut self.context;
+            self.measurements.record_log_batch(*now, outbox.last_sequence(), outbox.get_unsynced_bytes());
+            outbox.take_batch()
         })
     }
 
@@ -379,7 +384,8 @@ impl Replicator {
     /// while it sends a snapshot of `timeline`, which the next leader would start again.
     pub fn transfer_leadership(&mut self, timeline: TimelineId, node: NodeId) -> bool {
         let replica = self.replicas.get_mut(&timeline).filter(|_| !self.snapshots.outgoing.has_session(timeline));
-        replica.is_some_and(|replica| replica.request_transfer(&mut self.context, node))
+        !self.context.peers.is_degraded(node)
+            && replica.is_some_and(|replica| replica.request_transfer(&mut self.context, node))
     }
 
     /// Hands over all leaderships and takes no new ones.

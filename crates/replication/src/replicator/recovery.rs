@@ -163,6 +163,7 @@ impl Replicator {
             inbox: Vec::new(),
             boot_sequence: LogSequence::default(),
             liveness: Default::default(),
+            measurements: Default::default(),
             creations: Default::default(),
             checkpoints,
             snapshots: Default::default(),

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use vatline_model::{
-    BatchNumber, Key, LeaderStatus, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timelines, Timestamp,
-    TurnRecord, Urgency,
+    BatchNumber, Degradation, Key, LeaderStatus, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timelines,
+    Timestamp, TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -139,18 +139,19 @@ impl Timelines for Replicator {
             || self.replicas.get(&timeline).is_some_and(|replica| replica.get_uncommitted_bytes() > max_bytes)
     }
 
-    /// It does not wait for a snapshot, because this leader may be unable to finish one.
-    fn request_handover(&mut self, timeline: TimelineId) {
-        if let Some(replica) = self.replicas.get_mut(&timeline) {
-            replica.request_any_transfer(&mut self.context);
-        }
-    }
-
-    /// A node suspects itself while its disk is stalled.
     fn get_wall_time(&self, now: Now) -> Duration {
         self.liveness.clock.get_wall_time(now, self.context.config.max_clock_error)
     }
 
+    fn get_degradation(&self) -> Option<Degradation> {
+        self.context.peers.own_health.report.degradation
+    }
+
+    fn set_cut_link_count(&mut self, cut_link_count: u32) {
+        self.measurements.cut_link_count = cut_link_count;
+    }
+
+    /// A node suspects itself while its disk is stalled.
     fn is_suspected(&self, node: NodeId) -> bool {
         self.context.peers.is_suspected(node) || (self.context.is_disk_stalled && node == self.context.config.node)
     }

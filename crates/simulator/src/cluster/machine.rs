@@ -77,6 +77,8 @@ pub struct Machine {
     pub processor: Option<Processor>,
     /// While true, the requests of clients are lost.
     pub is_unreachable_by_clients: bool,
+    /// Added to each log sync.
+    pub sync_delay: Duration,
     /// While true, log syncs and checkpoints do not complete.
     pub(super) is_disk_stalled: bool,
     /// True once the disk may have been damaged on purpose. Otherwise a report of damage is a bug.
@@ -147,6 +149,7 @@ impl Machine {
             is_unreachable_by_clients: false,
             is_disk_stalled: false,
             may_be_damaged: false,
+            sync_delay: Duration::ZERO,
             is_powered: true,
             start_count: 0,
             process: None,

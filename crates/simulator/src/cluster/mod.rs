@@ -417,7 +417,7 @@ impl Cluster {
             return self.handle_disk_error(node);
         }
         process.unwritten_batches.clear();
-        let delay = self.draw_sync_time();
+        let delay = self.draw_sync_time() + self.get_machine(node).sync_delay;
         self.schedule(node, delay, ProcessEvent::SyncLog);
     }
 

@@ -7,6 +7,7 @@
 //! A node that gets a message of a hub through a relay sends its own the same way, and a hub answers
 //! a direct message with an empty one through a relay. Relays keep no state that safety depends on, and may reorder messages.
 
+mod detours;
 mod hub;
 mod leases;
 mod traffic;
@@ -17,7 +18,13 @@ use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
 use vatline_model::{NodeId, TimelineId};
 
-use self::{hub::Hub, leases::Leases, traffic::Traffic};
+pub(crate) use self::detours::Detours;
+use self::{
+    detours::{Content, DetouredMessage},
+    hub::Hub,
+    leases::Leases,
+    traffic::Traffic,
+};
 use crate::{Host, router::Router, wire::Body};
 
 /// After this time a node sends directly again, which lets the hub spread its peers over its current relays.
@@ -44,6 +51,7 @@ pub(crate) enum Packet {
     },
     Check,
     Checked,
+    Detoured(DetouredMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,14 +143,15 @@ impl Relays {
         now: Duration,
         sender: NodeId,
         packet: Packet,
-        mut deliver: impl FnMut(NodeId, Body),
+        router: &mut Router,
+        mut deliver: impl FnMut(&mut Router, NodeId, Body),
     ) -> u64 {
         self.now = now;
         let mut relayed_count = 0;
         match packet {
             Packet::Direct(body) => {
                 self.record_arrival(sender, sender, &body);
-                deliver(sender, body);
+                deliver(router, sender, body);
             }
             Packet::Relayed(messages) => {
                 for message in messages {
@@ -157,8 +166,19 @@ impl Relays {
                     }
                     if let Some(body) = message.body {
                         self.record_arrival(message.source, sender, &body);
-                        deliver(message.source, body);
+                        deliver(router, message.source, body);
                     }
+                }
+            }
+            Packet::Detoured(message) if message.destination != self.node => {
+                relayed_count += 1;
+                self.packets.push((message.destination, Packet::Detoured(message)));
+            }
+            Packet::Detoured(message) => {
+                let source = message.source;
+                if let Some(body) = router.detours.handle_message(now, sender, message, &mut self.packets) {
+                    self.record_arrival(source, sender, &body);
+                    deliver(router, source, body);
                 }
             }
             Packet::Lease { message_rate, forwarding_interval, sent_at } => {
@@ -176,6 +196,7 @@ impl Relays {
             Packet::NotLeased { hub } => self.paths.retain(|&node, path| (node, path.relay) != (hub, sender)),
             Packet::Check => self.packets.push((sender, Packet::Checked)),
             Packet::Checked => {
+                router.detours.handle_direct_answer(now, sender);
                 self.paths.values_mut().filter(|path| path.relay == sender).for_each(|path| path.check_deadline = None);
             }
         }
@@ -204,6 +225,7 @@ impl Relays {
     pub fn advance_time(&mut self, host: &Host, router: &mut Router) {
         let now = host.now.monotonic;
         self.now = now;
+        router.detours.send_checks(now, self.node, &mut self.packets);
         for (_, path) in self.paths.extract_if(.., |_, path| now >= path.check_deadline.unwrap_or(path.expires_at)) {
             if path.check_deadline.is_some() {
                 router.set_silent(path.relay, true);
@@ -217,6 +239,7 @@ impl Relays {
         let hub = self.hub.get_or_insert_default();
         if hub.is_renewal_due(now) {
             let mut peers = host.placement.list_nodes();
+            peers.iter().filter(|&&node| router.is_degraded(node)).for_each(|&node| hub.remove_relay(node));
             peers.retain(|&node| node != self.node && router.is_usable(host, node) && !self.paths.contains_key(&node));
             hub.renew_leases(now, self.traffic.get_message_rate(now), &peers, &mut self.random, &mut self.packets);
             if is_announcing {
@@ -239,19 +262,23 @@ impl Relays {
         self.hub.as_ref().and_then(Hub::get_deadline).into_iter().chain(self.leases.get_deadline()).min()
     }
 
-    /// Sends `packet` through a third node if `node` is suspected, because only the link may have failed.
+    /// Sends `packet` through a third node if `node` has a detour, or is suspected, because only the link may have failed.
     pub fn detour_packet(&mut self, host: &Host, router: &Router, node: &mut NodeId, packet: &mut Packet) {
-        if !matches!(packet, Packet::Direct(_)) || !host.timelines.is_suspected(*node) {
+        if !matches!(packet, Packet::Direct(_)) {
             return;
         }
-        let candidates = host.placement.get_replicas(TimelineId::DIRECTORY).iter().copied();
-        if let Some(relay) =
-            candidates.filter(|&relay| relay != self.node && router.is_usable(host, relay)).choose(&mut self.random)
+        let mut relay = router.detours.get_relay(*node);
+        if relay.is_none() && host.timelines.is_suspected(*node) {
+            let candidates = host.placement.get_replicas(TimelineId::DIRECTORY).iter().copied();
+            relay = candidates
+                .filter(|&relay| relay != self.node && router.is_reachable(host, relay))
+                .choose(&mut self.random);
+        }
+        if let Some(relay) = relay
             && let Packet::Direct(body) = std::mem::replace(packet, Packet::Check)
         {
-            let destination = std::mem::replace(node, relay);
-            let message = RelayedMessage { source: self.node, destination, is_return_path: false, body: Some(body) };
-            *packet = Packet::Relayed(vec![message]);
+            let (destination, content) = (std::mem::replace(node, relay), Content::Body(Box::new(body)));
+            *packet = Packet::Detoured(DetouredMessage { source: self.node, destination, content });
         }
     }
 

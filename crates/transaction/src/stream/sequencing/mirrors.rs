@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use vatline_commit::stream::{Process, Stream};
 use vatline_model::{NodeId, TimelineId};
 
-use crate::{Host, shared::Shared, wire::Body};
+use crate::{Host, router::Router, shared::Shared, wire::Body};
 
 const MIRROR_COUNT: usize = 3;
 const MAX_INVITATION_COUNT: usize = 5;
@@ -21,9 +21,15 @@ struct Rank {
     survives_witness: bool,
     /// Those without a replica of the sequencer, up to [`MIRROR_COUNT`].
     remote_count: usize,
+    has_no_degraded_node: bool,
 }
 
-fn rank_mirrors(host: &Host, sequencer: TimelineId, nodes: impl Iterator<Item = NodeId> + Clone) -> Rank {
+fn rank_mirrors(
+    router: &Router,
+    host: &Host,
+    sequencer: TimelineId,
+    nodes: impl Iterator<Item = NodeId> + Clone,
+) -> Rank {
     let [sequencer, witness] = [sequencer, TimelineId::DIRECTORY].map(|timeline| host.placement.get_replicas(timeline));
     let count = nodes.clone().count();
     let count_shared = |replicas: &[NodeId]| nodes.clone().filter(|node| replicas.contains(node)).count();
@@ -32,6 +38,7 @@ fn rank_mirrors(host: &Host, sequencer: TimelineId, nodes: impl Iterator<Item = 
         survives_sequencer: count_survivors(sequencer) >= Stream::get_fence_quorum_size(count),
         survives_witness: count_survivors(witness) >= Stream::get_append_quorum_size(count),
         remote_count: (count - count_shared(sequencer)).min(MIRROR_COUNT),
+        has_no_degraded_node: !nodes.clone().any(|node| router.is_degraded(node)),
     }
 }
 
@@ -50,8 +57,10 @@ fn plan_mirrors(shared: &mut Shared, host: &Host, sequencer: TimelineId) -> (Vec
     nodes.sort_by_key(|node| (is_replica(node), *node != shared.node, is_witness(node)));
     let count = nodes.partition_point(|node| !is_replica(node)).min(MIRROR_COUNT);
     let own_node = needs_own_node(count).then_some(shared.node);
-    let rank = rank_mirrors(host, sequencer, nodes[..count].iter().copied().chain(own_node));
-    let wide_rank = nodes.get(..WIDE_MIRROR_COUNT).map(|nodes| rank_mirrors(host, sequencer, nodes.iter().copied()));
+    let rank = rank_mirrors(&shared.router, host, sequencer, nodes[..count].iter().copied().chain(own_node));
+    let wide_rank = nodes
+        .get(..WIDE_MIRROR_COUNT)
+        .map(|nodes| rank_mirrors(&shared.router, host, sequencer, nodes.iter().copied()));
     let (count, rank) = wide_rank.filter(|&wide| wide > rank).map_or((count, rank), |wide| (WIDE_MIRROR_COUNT, wide));
     let independent_count = nodes.partition_point(|node| !is_replica(node) && !is_witness(node));
     nodes.truncate(independent_count.min(MAX_INVITATION_COUNT).max(count));
@@ -70,8 +79,9 @@ pub(super) struct MirrorSearch {
 impl MirrorSearch {
     /// Sends the invitations, unless they could find no better mirrors than those of the `current` stream.
     pub fn start(shared: &mut Shared, host: &Host, sequencer: TimelineId, current: Option<&Stream>) -> Option<Self> {
-        let current_rank =
-            current.map(|stream| rank_mirrors(host, sequencer, stream.mirrors.iter().map(|mirror| mirror.node)));
+        let current_rank = current.map(|stream| {
+            rank_mirrors(&shared.router, host, sequencer, stream.mirrors.iter().map(|mirror| mirror.node))
+        });
         let (candidates, required_count, rank) = plan_mirrors(shared, host, sequencer);
         (Some(rank) > current_rank).then_some(())?;
         for node in candidates {
@@ -90,11 +100,11 @@ impl MirrorSearch {
     }
 
     /// Returns `None` if the current mirrors are as good.
-    pub fn into_mirrors(mut self, host: &Host, sequencer: TimelineId, own: Process) -> Option<Vec<Process>> {
+    pub fn into_mirrors(mut self, shared: &Shared, host: &Host, sequencer: TimelineId) -> Option<Vec<Process>> {
         if needs_own_node(self.offers.len()) {
-            self.add_offer(own);
+            self.add_offer(shared.process);
         }
-        let rank = rank_mirrors(host, sequencer, self.offers.iter().map(|offer| offer.node));
+        let rank = rank_mirrors(&shared.router, host, sequencer, self.offers.iter().map(|offer| offer.node));
         (Some(rank) > self.current_rank).then_some(self.offers)
     }
 }

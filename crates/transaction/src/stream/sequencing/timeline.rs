@@ -70,8 +70,6 @@ pub(super) struct SequencingTimeline {
     open: OpenStream,
     search: Option<MirrorSearch>,
     first_opened_at: Option<Timestamp>,
-    /// When the last two streams were opened, latest first.
-    opening_times: [Option<Duration>; 2],
     queue: VecDeque<Arc<Submission>>,
     timer_count: u32,
     confirmation_time: Duration,
@@ -296,7 +294,7 @@ impl SequencingTimeline {
         is_finished: impl Fn(&MirrorSearch) -> bool,
     ) {
         let search = self.search.take_if(|search| is_finished(search));
-        let Some(mirrors) = search.and_then(|search| search.into_mirrors(host, leader.timeline, shared.process)) else {
+        let Some(mirrors) = search.and_then(|search| search.into_mirrors(shared, host, leader.timeline)) else {
             return;
         };
         let id = shared.create_attempt_id(host.now);
@@ -305,21 +303,7 @@ impl SequencingTimeline {
         tracing::debug!(?stream, "opened a stream");
         shared.counters.opened_streams_total += 1;
         self.open = OpenStream { appended_at: host.now.monotonic, ..OpenStream::default() };
-        self.record_opening(leader.timeline, shared, host);
         self.call_sequencer(leader, shared, host, |sequencer, effects| sequencer.open_stream(stream, effects));
-    }
-
-    /// Mirrors are random nodes. If a stable stream and its replacement both fail, it is likelier that this node is losing
-    /// its links, although it still reaches its followers.
-    fn record_opening(&mut self, timeline: TimelineId, shared: &Shared, host: &mut Host) {
-        let (now, stable_time) = (host.now.monotonic, shared.settings.unavailability_timeout);
-        if let [Some(latest), Some(previous)] = self.opening_times
-            && latest >= previous + stable_time
-            && now < latest + stable_time
-        {
-            host.timelines.request_handover(timeline);
-        }
-        self.opening_times = [Some(now), self.opening_times[0]];
     }
 
     fn call_sequencer(

@@ -1,0 +1,98 @@
+//! Measures this node for [`crate::degradation`], and transfers its leaderships while it is degraded.
+
+use std::{mem, time::Duration};
+
+use vatline_model::NodeId;
+use vatline_storage::LogSequence;
+
+use super::Replicator;
+use crate::degradation::{Scores, is_outlier};
+
+/// A sync with more bytes before it measures the load, not the disk's latency.
+const MAX_SAMPLED_SYNC_BYTES: usize = 256 << 10;
+const MAX_TRANSFERS_PER_TICK: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Measurements {
+    pub cut_link_count: u32,
+    /// The last record and the submission time of the log batch that is being timed.
+    timed_batch: Option<(LogSequence, Duration)>,
+    sync_time: Duration,
+    operation_count: u64,
+}
+
+impl Measurements {
+    pub fn record_log_batch(&mut self, now: Duration, last_sequence: LogSequence, unsynced_bytes: usize) {
+        if unsynced_bytes <= MAX_SAMPLED_SYNC_BYTES {
+            self.timed_batch.get_or_insert((last_sequence, now));
+        } else {
+            // An old sample must not count for every tick of a bulk write.
+            self.sync_time = Duration::ZERO;
+        }
+    }
+
+    pub fn record_log_sync(&mut self, now: Duration, durable: LogSequence) {
+        if let Some((_, submitted_at)) = self.timed_batch.take_if(|(sequence, _)| *sequence <= durable) {
+            self.sync_time = now - submitted_at;
+        }
+    }
+}
+
+impl Replicator {
+    /// Call it once per tick, with the time by which the tick is late.
+    pub(super) fn assess_own_health(&mut self, stall_time: Duration) {
+        let Self { context, measurements, .. } = self;
+        let heard_peers = context.peers.iter().filter(|(_, peer)| peer.is_watched && !peer.is_suspected);
+        let (mut round_trips, reports): (Vec<_>, Vec<_>) =
+            heard_peers.filter_map(|(_, peer)| Some((peer.round_trip?, peer.health))).unzip();
+        round_trips.sort_unstable();
+        let operation_count = context.count_operations();
+        let new_count = operation_count.abs_diff(mem::replace(&mut measurements.operation_count, operation_count));
+        let sample = Scores {
+            // The lower median, so that one slow peer of two does not count.
+            round_trip: round_trips.get(round_trips.len().saturating_sub(1) / 2).copied().unwrap_or_default(),
+            sync_time: measurements.sync_time,
+            stall_time,
+            cut_link_count: measurements.cut_link_count,
+            operation_rate: (new_count as f64 / (context.config.tick_interval + stall_time).as_secs_f64()) as u64,
+        };
+
+        // An idle node has no current sync time. While two nodes differ, both log a record at each tick to get one.
+        let mut peer_sync_times = reports.iter().map(|report| report.scores.sync_time);
+        if peer_sync_times.any(|time| is_outlier(time.max(sample.sync_time), time.min(sample.sync_time)))
+            && let Some((_, peer)) = context.peers.iter_mut().find(|(_, peer)| peer.boot.is_some())
+        {
+            peer.needs_record = true;
+        }
+
+        let detector = &mut context.peers.own_health;
+        let previous = detector.report.degradation;
+        detector.record_tick(sample, &reports);
+        match (previous, detector.report.degradation) {
+            (None, None) => return,
+            (Some(_), None) => return tracing::info!("this node is no longer degraded"),
+            (None, Some(cause)) => {
+                context.counters.degradations_total += 1;
+                tracing::warn!(%cause, ?sample, "this node is degraded; transferring its leaderships");
+            }
+            (Some(_), Some(_)) => {}
+        }
+        self.transfer_leaderships();
+    }
+
+    fn transfer_leaderships(&mut self) {
+        let led_timelines: Vec<_> = self.context.queues.eviction_order.iter().copied().collect();
+        let mut transfer_count = 0;
+        for timeline in led_timelines {
+            let successor = self.replicas[&timeline].choose_successor(&self.context);
+            transfer_count += usize::from(successor.is_some_and(|node| self.transfer_leadership(timeline, node)));
+            if transfer_count == MAX_TRANSFERS_PER_TICK {
+                return;
+            }
+        }
+    }
+
+    pub fn degraded_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.context.peers.iter().map(|(node, _)| node).filter(|&node| self.context.peers.is_degraded(node))
+    }
+}

@@ -1,0 +1,127 @@
+//! Reaches a node through a third while the direct link is cut.
+//!
+//! A detour opens on a suspicion, and the node at its far end answers the same way. Both then check the direct link and the
+//! detour together. A direct answer closes it. Answers on the detour alone prove that the link is cut, which no timeout could:
+//! a node that is slow or down delays both kinds.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use vatline_model::NodeId;
+
+use super::{Packet, Packets};
+use crate::wire::Body;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const CUT_LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The first answer may only have overtaken the direct one.
+const MIN_CUT_LINK_ANSWER_COUNT: u32 = 2;
+const MAX_UNANSWERED_CHECK_COUNT: u32 = 3;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DetouredMessage {
+    pub(super) source: NodeId,
+    pub(super) destination: NodeId,
+    pub(super) content: Content,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Content {
+    Body(Box<Body>),
+    Check,
+    Checked,
+}
+
+#[derive(Debug)]
+struct Detour {
+    relay: NodeId,
+    used_at: Duration,
+    next_check_at: Duration,
+    answer_count: u32,
+    unanswered_count: u32,
+}
+
+impl Detour {
+    fn is_link_cut(&self) -> bool {
+        self.answer_count >= MIN_CUT_LINK_ANSWER_COUNT
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Detours {
+    by_destination: BTreeMap<NodeId, Detour>,
+    /// Without this delay, messages in flight would make the two ends reopen each other's detours indefinitely.
+    closed_until: BTreeMap<NodeId, Duration>,
+}
+
+impl Detours {
+    pub fn open_detour(&mut self, now: Duration, destination: NodeId, relay: NodeId) {
+        if !self.closed_until.contains_key(&destination) {
+            let detour = Detour { relay, used_at: now, next_check_at: now, answer_count: 0, unanswered_count: 0 };
+            let detour = self.by_destination.entry(destination).or_insert(detour);
+            (detour.relay, detour.used_at, detour.unanswered_count) = (relay, now, 0);
+        }
+    }
+
+    pub fn get_relay(&self, destination: NodeId) -> Option<NodeId> {
+        self.by_destination.get(&destination).map(|detour| detour.relay)
+    }
+
+    pub fn count_cut_links(&self) -> u32 {
+        self.by_destination.values().filter(|detour| detour.is_link_cut()).count() as u32
+    }
+
+    pub fn remove_relay(&mut self, relay: NodeId) {
+        self.by_destination.retain(|_, detour| detour.relay != relay);
+    }
+
+    pub(super) fn handle_direct_answer(&mut self, now: Duration, sender: NodeId) {
+        if self.by_destination.remove(&sender).is_some() {
+            self.closed_until.insert(sender, now + CHECK_INTERVAL);
+        }
+    }
+
+    /// Takes a message for this node that came through `relay`, and returns its body.
+    pub(super) fn handle_message(
+        &mut self,
+        now: Duration,
+        relay: NodeId,
+        DetouredMessage { source, destination, content }: DetouredMessage,
+        packets: &mut Packets,
+    ) -> Option<Body> {
+        match content {
+            Content::Body(body) => {
+                self.open_detour(now, source, relay);
+                return Some(*body);
+            }
+            Content::Check => {
+                let answer = DetouredMessage { source: destination, destination: source, content: Content::Checked };
+                packets.push((relay, Packet::Detoured(answer)));
+            }
+            Content::Checked => {
+                let detour = self.by_destination.get_mut(&source)?;
+                (detour.answer_count, detour.unanswered_count) = (detour.answer_count.saturating_add(1), 0);
+            }
+        }
+        None
+    }
+
+    /// Sends the checks of node `source` that are due, and closes the detours that are idle or do not work.
+    pub(super) fn send_checks(&mut self, now: Duration, source: NodeId, packets: &mut Packets) {
+        self.closed_until.retain(|_, time| now < *time);
+        self.by_destination.retain(|&destination, detour| {
+            if now < detour.next_check_at {
+                return true;
+            }
+            if detour.unanswered_count >= MAX_UNANSWERED_CHECK_COUNT || now >= detour.used_at + IDLE_TIMEOUT {
+                return false;
+            }
+            detour.unanswered_count += 1;
+            detour.next_check_at = now + if detour.is_link_cut() { CUT_LINK_CHECK_INTERVAL } else { CHECK_INTERVAL };
+            let check = DetouredMessage { source, destination, content: Content::Check };
+            packets.extend([(destination, Packet::Check), (detour.relay, Packet::Detoured(check))]);
+            true
+        });
+    }
+}
