@@ -175,7 +175,11 @@ impl Transactions {
                         .filter(|_| matches!(refusal, Refusal::Conflict(_)))
                     {
                         Some(destination) => self.join_stream(host, transaction, destination, works, Vec::new()),
-                        None => self.retry(host, transaction, &works, vec![(root, refusal)]),
+                        None => {
+                            // A reservation that shares the locks of a stream would be granted at once, and the retry would spin.
+                            transaction.last_submission = None;
+                            self.retry(host, transaction, &works, vec![(root, refusal)])
+                        }
                     }
                 }
             };
