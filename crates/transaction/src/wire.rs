@@ -78,6 +78,8 @@ impl Body {
     pub fn is_relayable(&self) -> bool {
         match self {
             Self::Mirror(_) | Self::MirrorInvitation { .. } | Self::MirrorOffer { .. } => false,
+            // A holder waits for nothing, so it would not notice that its relay to the executor has failed.
+            Self::Holder { message: HolderMessage::Vote { holder: None, .. }, .. } => false,
             Self::Request(routed) => !matches!(
                 routed.request,
                 Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Mirrored { .. }))
