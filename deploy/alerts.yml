@@ -32,6 +32,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Restart {{ $labels.instance }}, or remove it with `vatline node drain`.
+      - alert: VatlineNodeDegraded
+        expr: vatline_replication_degraded == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers, or has lost links. `vatline status` names the cause."
       - alert: VatlineNodeRestarting
         expr: resets(vatline_server_uptime_seconds[15m]) > 3
         labels: { severity: ticket }
