@@ -34,6 +34,9 @@ nothing while UDP works (66 ms without), and gives the second row where it does 
 Not built: datagrams encrypted with a key from the TLS connection. It would save QUIC's handshake and its 8% of the process's
 CPU time, but the record protection and the congestion control would be ours.
 
+Within a flush, frames that a request waits for are written before heartbeats, and bare acknowledgements last. We did not
+measure that by itself. Heartbeats are acknowledged like any frame, because a run of unrepaired losses would look like a failed node.
+
 ## What we got wrong
 
 - **Fewer packets did not make a clean network faster.** The clean runs differ only by noise, and the machines were 39 to 40%

@@ -378,7 +378,7 @@ impl Connection {
                     let state = &mut *self.state.lock();
                     if let Some(link) = &mut state.link {
                         let queue_packet = |_, destination, packet: &[u8]| packets.push((destination, packet.to_vec()));
-                        link.transmit(Instant::now().into(), chunk, true, &mut stream_output, queue_packet);
+                        link.transmit(Instant::now().into(), chunk, &mut stream_output, queue_packet);
                         state.link_deadline = link.get_deadline();
                     } else {
                         stream_output.extend_from_slice(chunk);

@@ -185,11 +185,10 @@ impl Channel {
         self.handle_segment(now, header, payload, input).map(drop)
     }
 
-    /// Sends `data`, which can be empty, and whatever else is due. Unless `is_awaited`, the loss of `data` is repaired only
-    /// when later data is sent.
-    pub fn transmit(&mut self, now: Duration, data: &[u8], is_awaited: bool, paths: &mut impl Paths) {
+    /// Sends `data`, which can be empty, and whatever else is due.
+    pub fn transmit(&mut self, now: Duration, data: &[u8], paths: &mut impl Paths) {
         self.update_rate(now);
-        let remaining = if self.is_busy { data } else { self.send_datagrams(now, data, is_awaited, paths) };
+        let remaining = if self.is_busy { data } else { self.send_datagrams(now, data, paths) };
         if mem::take(&mut self.owes_stream_reply) || !remaining.is_empty() {
             self.send_on_stream(now, SegmentKind::Plain, remaining, paths);
         }
@@ -264,13 +263,7 @@ impl Channel {
     }
 
     /// Returns the part of `data` that it has not sent.
-    fn send_datagrams<'a>(
-        &mut self,
-        now: Duration,
-        data: &'a [u8],
-        is_awaited: bool,
-        paths: &mut impl Paths,
-    ) -> &'a [u8] {
+    fn send_datagrams<'a>(&mut self, now: Duration, data: &'a [u8], paths: &mut impl Paths) -> &'a [u8] {
         if data.is_empty() || !self.is_using_datagrams() || self.retained.len() + data.len() > MAX_RETAINED_BYTES {
             return data;
         }
@@ -283,7 +276,7 @@ impl Channel {
         self.sent_end += data.len() as u64;
         let is_remote_timer_running = self.remote_request_end > self.reported_end;
         let mut kind = SegmentKind::Plain;
-        if is_awaited && !is_remote_timer_running {
+        if !is_remote_timer_running {
             (kind, self.request_end) = (SegmentKind::Request, self.sent_end);
         }
         for payload in data.chunks(max_payload_bytes) {

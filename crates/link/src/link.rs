@@ -176,14 +176,13 @@ impl Link {
         &mut self,
         now: Instant,
         data: &[u8],
-        is_awaited: bool,
         stream_output: &mut Vec<u8>,
         send_packet: impl FnMut(PacketKind, SocketAddr, &[u8]),
     ) {
         assert!(data.len() <= MAX_WRITE_BYTES, "data_bytes={} exceeds max_write_bytes={MAX_WRITE_BYTES}", data.len());
         stream_output.append(&mut self.unsent_records);
         let mut paths = Outputs { now, quic: &mut self.quic, stream_output, send_packet, has_flushed: false };
-        self.channel.transmit(now - self.created_at, data, is_awaited, &mut paths);
+        self.channel.transmit(now - self.created_at, data, &mut paths);
         if !paths.has_flushed && (self.needs_flush || data.is_empty() || !self.channel.is_using_datagrams()) {
             paths.flush_packets(PacketKind::Control);
         }

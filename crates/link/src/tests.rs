@@ -98,10 +98,10 @@ impl Pair {
         self.links.iter().all(Link::is_using_datagrams)
     }
 
-    fn send_bytes(&mut self, sender: usize, byte_count: usize, is_awaited: bool) {
+    fn send_bytes(&mut self, sender: usize, byte_count: usize) {
         let (mut data, mut stream_output, mut packets) = (vec![0; byte_count], Vec::new(), Vec::new());
         self.rng.fill(&mut data[..]);
-        self.links[sender].transmit(self.now, &data, is_awaited, &mut stream_output, |_, destination, packet| {
+        self.links[sender].transmit(self.now, &data, &mut stream_output, |_, destination, packet| {
             assert_eq!((destination, get_link_id(packet)), (get_address(1 - sender), Some(101 - sender as u64)));
             assert!(packet.len() <= SEGMENT_BYTES);
             packets.push(packet.to_vec());
@@ -145,7 +145,7 @@ impl Pair {
             }
             for index in [DIALER, ACCEPTOR] {
                 if self.links[index].get_deadline().is_some_and(|deadline| deadline <= self.now) {
-                    self.send_bytes(index, 0, false);
+                    self.send_bytes(index, 0);
                 }
             }
         }
@@ -168,7 +168,7 @@ impl Pair {
         let mut max_duration = Duration::ZERO;
         for _ in 0..exchange_count {
             let durations = [DIALER, ACCEPTOR].map(|sender| {
-                self.send_bytes(sender, 1250, true);
+                self.send_bytes(sender, 1250);
                 self.wait_for_delivery()
             });
             max_duration = max_duration.max(durations.iter().sum());
@@ -187,15 +187,13 @@ fn request_and_reply_take_two_packets() {
 }
 
 #[test]
-fn data_without_a_reply_is_acknowledged_only_if_it_is_awaited() {
-    for (is_awaited, expected_packet_count) in [(true, 200), (false, 100)] {
-        let mut pair = Pair::connect();
-        for index in 0..100 {
-            pair.send_bytes(index % 2, 100, is_awaited);
-            pair.run_for(Duration::from_millis(125));
-        }
-        assert_eq!((pair.wait_for_delivery(), pair.packet_count), (Duration::ZERO, expected_packet_count));
+fn data_without_a_reply_takes_one_acknowledgement() {
+    let mut pair = Pair::connect();
+    for index in 0..100 {
+        pair.send_bytes(index % 2, 100);
+        pair.run_for(Duration::from_millis(125));
     }
+    assert_eq!((pair.wait_for_delivery(), pair.packet_count), (Duration::ZERO, 200));
 }
 
 #[test]
@@ -212,7 +210,7 @@ fn lost_request_or_reply_costs_one_timeout_and_one_round_trip() {
 fn loss_that_a_later_packet_reveals_costs_one_round_trip() {
     let mut pair = Pair::connect();
     pair.drop_counts = [1, 0];
-    pair.send_bytes(DIALER, 3 * SEGMENT_BYTES, true);
+    pair.send_bytes(DIALER, 3 * SEGMENT_BYTES);
     assert_eq!(pair.wait_for_delivery(), 3 * LATENCY);
 }
 
@@ -233,7 +231,7 @@ fn uses_tcp_while_udp_is_blocked_and_returns_to_it_later() {
 fn uses_tcp_only_while_it_is_busy() {
     let mut pair = Pair::connect();
     for _ in 0..1000 {
-        pair.send_bytes(DIALER, 1000, true);
+        pair.send_bytes(DIALER, 1000);
         pair.wait_for_delivery();
     }
     assert!(pair.stream_write_count >= 800, "stream_write_count={}", pair.stream_write_count);
@@ -266,13 +264,10 @@ fn delivers_exactly_the_sent_bytes_under_random_faults() {
         let mut pair = Pair::new(seed);
         for _ in 0..100 {
             pair.fault_probability = [0.0, 0.01, 0.1, 0.4, 1.0][pair.rng.random_range(0..5)];
-            for remaining_count in (0..pair.rng.random_range(1..8)).rev() {
+            for _ in 0..pair.rng.random_range(1..8) {
                 let max_bytes = if pair.rng.random_bool(0.05) { 40_000 } else { 2000 };
                 let (sender, byte_count) = (pair.rng.random_range(0..2), pair.rng.random_range(1..max_bytes));
-                if remaining_count % 3 == 1 {
-                    pair.send_bytes(sender, 10, false);
-                }
-                pair.send_bytes(sender, byte_count, true);
+                pair.send_bytes(sender, byte_count);
                 let pause = STEP * pair.rng.random_range(0..30);
                 pair.run_for(pause);
             }
@@ -292,7 +287,7 @@ fn uses_no_datagram_of_a_quic_session_that_tls_has_not_confirmed() {
             }
         }
     }
-    pair.send_bytes(DIALER, 100, true);
+    pair.send_bytes(DIALER, 100);
     pair.run_for(5 * LATENCY);
     assert_eq!(pair.links.each_ref().map(Link::is_using_datagrams), [true, false]);
     assert!(pair.received[ACCEPTOR].is_empty());
@@ -302,7 +297,7 @@ fn uses_no_datagram_of_a_quic_session_that_tls_has_not_confirmed() {
 fn ignores_altered_packets() {
     let mut pair = Pair::connect();
     for byte_index in 0..100 {
-        pair.send_bytes(DIALER, 100, true);
+        pair.send_bytes(DIALER, 100);
         if let Some((_, Arrival::Packet(packet))) = pair.arrivals.values_mut().flatten().last() {
             packet[byte_index] ^= 1 << (byte_index % 8);
         }

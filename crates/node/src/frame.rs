@@ -58,6 +58,8 @@ enum Schedule {
 struct PeerBuffer {
     frame: Vec<u8>,
     schedule: Schedule,
+    /// A request may be waiting for one of its messages.
+    is_awaited: bool,
 }
 
 /// Concatenates the messages for each peer, in order, into one frame per flush.
@@ -85,7 +87,13 @@ impl Outbox {
     }
 
     pub fn push(&mut self, peer: NodeId, message: &impl Serialize) {
+        self.push_due(peer, message, true);
+    }
+
+    /// Frames with a message that `is_awaited` leave first, because each write can take 100 µs or more.
+    pub fn push_due(&mut self, peer: NodeId, message: &impl Serialize, is_awaited: bool) {
         let buffer = self.encode_message(peer, message);
+        buffer.is_awaited |= is_awaited;
         match std::mem::replace(&mut buffer.schedule, Schedule::Due) {
             Schedule::Due => return,
             Schedule::Deferred(deadline) => drop(self.deferred_peers.remove(&(deadline, peer))),
@@ -122,10 +130,11 @@ impl Outbox {
             send(peer, frame);
         };
         self.full_frames.drain(..).for_each(|(peer, frame)| send(peer, &frame));
+        self.due_peers.sort_by_key(|peer| !self.buffers[peer].is_awaited);
         for peer in self.due_peers.drain(..) {
             let buffer = self.buffers.get_mut(&peer).expect("a due peer has a buffer");
             send(peer, &buffer.frame);
-            buffer.schedule = Schedule::Empty;
+            (buffer.schedule, buffer.is_awaited) = (Schedule::Empty, false);
             buffer.frame.clear();
             buffer.frame.shrink_to(FULL_FRAME_BYTES);
         }
@@ -170,6 +179,16 @@ mod tests {
         assert_eq!(frames, [(PEER, vec![1, 0xac, 0x02, 7]), (NodeId(3), vec![1, 5])]);
         assert_eq!(decode_frame::<u32>(&frames[0].1).collect::<Vec<_>>(), [Ok(300), Ok(7)]);
         assert_eq!(outbox.get_deadline(), Duration::MAX);
+    }
+
+    #[test]
+    fn awaited_frames_leave_first() {
+        let mut outbox = Outbox::new(NodeId(0));
+        for awaited_peer in [2, 3].map(NodeId) {
+            (1..=3).for_each(|peer| outbox.push_due(NodeId(peer), &0_u8, false));
+            outbox.push(awaited_peer, &1_u8);
+            assert_eq!(drain_frames(&mut outbox, Duration::ZERO)[0].0, awaited_peer);
+        }
     }
 
     #[test]

@@ -319,7 +319,8 @@ impl Node {
             perform(Effect::ExportRows { connection, request_id, job });
         }
         while let Some((peer, message)) = self.replicator.poll_message() {
-            self.outbox.push(peer, &Message::Replication(message));
+            let is_awaited = !message.is_periodic();
+            self.outbox.push_due(peer, &Message::Replication(message), is_awaited);
         }
         if self.has_copy_flag && self.replicator.is_ready() {
             self.has_copy_flag = false;

@@ -234,3 +234,15 @@ impl Outbox {
         self.released_messages.pop_front()
     }
 }
+
+impl Message {
+    /// Returns true for the messages of a tick, for which no request waits.
+    pub fn is_periodic(&self) -> bool {
+        let is_routine = |(_, message)| matches!(message, ReplicaMessage::Inquiry { is_leaderless: false, .. });
+        match &self.0 {
+            NodeMessage::Heartbeat(_) | NodeMessage::Durability { .. } => true,
+            NodeMessage::Replicas(bundle) => bundle.messages().all(is_routine),
+            _ => false,
+        }
+    }
+}

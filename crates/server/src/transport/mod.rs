@@ -290,13 +290,13 @@ impl Transport {
             self.writable.append(&mut self.writable_clients);
         }
         let mut writable = mem::take(&mut self.writable);
-        // A write can take 100 µs or more, so frames that nothing waits for go last.
+        // A write can take 100 µs or more, so bare acknowledgements go last.
         writable.retain(|&id| {
-            let is_awaited = self.find_connection(id).is_some_and(|connection| connection.stream.is_output_awaited);
-            if is_awaited {
+            let has_frames = self.find_connection(id).is_some_and(|connection| !connection.stream.output.is_empty());
+            if has_frames {
                 self.write_connection(id);
             }
-            !is_awaited
+            !has_frames
         });
         writable.drain(..).for_each(|id| self.write_connection(id));
         writable.append(&mut self.writable);
@@ -351,8 +351,6 @@ impl Transport {
 
     fn queue_write(&mut self, id: ConnectionId) {
         let Some(connection) = self.find_connection(id) else { return };
-        connection.stream.is_output_awaited |=
-            matches!(connection.role, Role::Client { .. }) && !connection.stream.output.is_empty();
         if !connection.is_queued_for_write && connection.stream.has_output() {
             connection.is_queued_for_write = true;
             match connection.role {

@@ -165,10 +165,6 @@ impl Transport {
 
     /// Queues `frame`, and dials `node` if necessary. The frame is lost if the connection fails or is too far behind.
     pub fn send_frame(&mut self, node: NodeId, frame: &[u8]) {
-        self.queue_frame(node, frame, true);
-    }
-
-    fn queue_frame(&mut self, node: NodeId, frame: &[u8], is_awaited: bool) {
         let now = self.now;
         let peer = self.peers.get_or_insert(node, now);
         let queue = match peer.active {
@@ -187,7 +183,6 @@ impl Transport {
             if !frame.is_empty() && now - peer.last_received_at >= SILENCE_THRESHOLD {
                 peer.reply_deadline.get_or_insert(now + self.config.peer_timeout);
             }
-            self.connections[get_index(id)].stream.is_output_awaited |= is_awaited || peer.reply_deadline.is_some();
             self.queue_write(id);
         } else if peer.can_dial(now) {
             self.dial_peer(node);

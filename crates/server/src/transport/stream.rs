@@ -87,8 +87,6 @@ pub struct FramedStream {
     pub socket: TcpStream,
     pub tls: rustls::Connection,
     pub output: FrameQueue,
-    /// Something waits for a frame in `output`.
-    pub is_output_awaited: bool,
     pub link: Option<Box<Link>>,
     pub is_link_due: bool,
     /// The link's id and side, until the TLS handshake shows whether there is a link.
@@ -118,7 +116,6 @@ impl FramedStream {
             socket,
             tls,
             output: FrameQueue::default(),
-            is_output_awaited: false,
             link: None,
             is_link_due: false,
             link_setup: Some((link_id, side)),
@@ -248,7 +245,7 @@ impl FramedStream {
                 let byte_count = if self.link_output.is_empty() { self.output.len().min(MAX_WRITE_BYTES) } else { 0 };
                 if std::mem::take(&mut self.is_link_due) || byte_count > 0 {
                     let data = &self.output.as_bytes()[..byte_count];
-                    link.transmit(now, data, self.is_output_awaited, &mut self.link_output.bytes, &mut send_packet);
+                    link.transmit(now, data, &mut self.link_output.bytes, &mut send_packet);
                     self.output.consume_bytes(byte_count);
                 }
             }
@@ -257,7 +254,6 @@ impl FramedStream {
                 let accepted_bytes = self.tls.writer().write(plaintext.as_bytes())?;
                 plaintext.consume_bytes(accepted_bytes);
             }
-            self.is_output_awaited &= !self.output.is_empty();
             if !self.tls.wants_write() {
                 return Ok(total_bytes);
             }

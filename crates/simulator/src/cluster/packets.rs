@@ -58,7 +58,7 @@ pub(super) struct Packet {
 }
 
 pub(super) enum PacketEvent {
-    Send { byte_count: usize, is_awaited: bool, event: Event },
+    Send { byte_count: usize, event: Event },
     Arrival(Packet),
     Timer,
 }
@@ -98,11 +98,11 @@ impl Cluster {
             Host::Node(node) => machines.get_mut(node.0 as usize - 1).and_then(|machine| machine.processor.as_mut()),
             Host::Client(_) => None,
         };
-        let (mut data, mut is_data_awaited) = (Vec::new(), false);
+        let mut data = Vec::new();
         match event {
-            PacketEvent::Send { byte_count, is_awaited, event } => {
+            PacketEvent::Send { byte_count, event } => {
                 packets.get_end((remote, local)).expected.push_back((byte_count, event));
-                (data, is_data_awaited) = (vec![0; byte_count], is_awaited);
+                data = vec![0; byte_count];
             }
             PacketEvent::Arrival(Packet { header, payload_bytes, is_on_stream }) => {
                 let (end, payload) = (packets.get_end((local, remote)), vec![0; payload_bytes]);
@@ -126,7 +126,7 @@ impl Cluster {
 
         let (mut outgoing, delay) = (Outgoing(Vec::new()), packets.delays.get(&local).copied().unwrap_or_default());
         let (loss_probability, end) = (packets.loss_probability, packets.get_end((local, remote)));
-        end.channel.transmit(now, &data, is_data_awaited, &mut outgoing);
+        end.channel.transmit(now, &data, &mut outgoing);
         let deadline = end.channel.get_deadline();
         if std::mem::replace(&mut end.timer_at, deadline) != deadline
             && let Some(deadline) = deadline
@@ -154,7 +154,7 @@ impl Cluster {
 
 impl Event {
     /// Returns the event that sends this one along `route`.
-    pub(super) fn into_packet(self, route: Route, byte_count: usize, is_awaited: bool) -> Self {
-        Self::Packet(route, Box::new(PacketEvent::Send { byte_count, is_awaited, event: self }))
+    pub(super) fn into_packet(self, route: Route, byte_count: usize, _is_awaited: bool) -> Self {
+        Self::Packet(route, Box::new(PacketEvent::Send { byte_count, event: self }))
     }
 }
