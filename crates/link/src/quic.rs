@@ -27,6 +27,7 @@ const INITIAL_WINDOW_PACKET_COUNT: u64 = 10;
 const MAX_UNACKNOWLEDGED_PACKET_COUNT: u32 = 8;
 /// The most that QUIC's clock advances from one event to the next.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(3);
+const PACKET_NUMBER_SPACE_COUNT: usize = 3;
 const QUEUE_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 const LINK_ID_BYTES: usize = size_of::<u64>();
 
@@ -236,15 +237,21 @@ impl QuicPath {
     ) {
         self.advance_clock(now);
         let Some((handle, connection)) = self.connection.as_deref_mut() else { return };
-        connection.handle_timeout(self.clock);
-        while let Some(event) = connection.poll_endpoint_events() {
-            self.endpoint.handle_event(*handle, event).into_iter().for_each(|event| connection.handle_event(event));
-        }
-        while connection.poll().is_some() {}
-        buffer.clear();
-        while let Some(transmit) = connection.poll_transmit(self.clock, 1, buffer) {
-            send_packet(transmit.destination, &buffer[..transmit.size]);
+        // A handshake packet can restart a timer that has already expired, in each of QUIC's packet number spaces.
+        for _ in 0..PACKET_NUMBER_SPACE_COUNT {
+            connection.handle_timeout(self.clock);
+            while let Some(event) = connection.poll_endpoint_events() {
+                self.endpoint.handle_event(*handle, event).into_iter().for_each(|event| connection.handle_event(event));
+            }
+            while connection.poll().is_some() {}
             buffer.clear();
+            while let Some(transmit) = connection.poll_transmit(self.clock, 1, buffer) {
+                send_packet(transmit.destination, &buffer[..transmit.size]);
+                buffer.clear();
+            }
+            if !connection.is_handshaking() || connection.poll_timeout().is_none_or(|deadline| deadline > self.clock) {
+                return;
+            }
         }
     }
 }

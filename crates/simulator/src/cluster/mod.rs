@@ -200,7 +200,7 @@ impl Cluster {
         let event = ProcessEvent::Input(Input::Request { is_operator, request: Box::new(request) });
         let event = Event::Process { node, start_count: self.get_machine(node).start_count, event };
         match self.packets {
-            Some(_) => self.events.push(self.time, event.into_packet(route, CLIENT_FRAME_BYTES, true)),
+            Some(_) => self.events.push(self.time, event.into_packet(route, CLIENT_FRAME_BYTES)),
             None => self.events.push(self.time + self.network.draw_latency(&mut self.rng), event),
         }
         self.get_machine(node).is_running()
@@ -343,7 +343,7 @@ impl Cluster {
                     self.captured_frames.iter_mut().for_each(|frames| frames.push(frame.clone()));
                     if self.packets.is_some() && !self.network.is_blocked(node, peer) {
                         let (route, byte_count) = ((Host::Node(node), Host::Node(peer)), frame.bytes.len());
-                        return self.events.push(departure, Event::Frame(frame).into_packet(route, byte_count, true));
+                        return self.events.push(departure, Event::Frame(frame).into_packet(route, byte_count));
                     }
                     for arrival in
                         self.network.draw_arrivals(&mut self.rng, departure, node, peer).into_iter().flatten()
@@ -359,7 +359,7 @@ impl Cluster {
                     }
                     if self.packets.is_some() {
                         let route = (Host::Node(node), Host::from_request_id(response.request_id));
-                        let event = Event::Response(response).into_packet(route, CLIENT_FRAME_BYTES, true);
+                        let event = Event::Response(response).into_packet(route, CLIENT_FRAME_BYTES);
                         return self.events.push(response_departure, event);
                     }
                     let arrival = response_departure + self.network.draw_latency(&mut self.rng);

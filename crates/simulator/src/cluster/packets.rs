@@ -154,7 +154,7 @@ impl Cluster {
 
 impl Event {
     /// Returns the event that sends this one along `route`.
-    pub(super) fn into_packet(self, route: Route, byte_count: usize, _is_awaited: bool) -> Self {
+    pub(super) fn into_packet(self, route: Route, byte_count: usize) -> Self {
         Self::Packet(route, Box::new(PacketEvent::Send { byte_count, event: self }))
     }
 }
