@@ -43,7 +43,12 @@ Both sides are built on c236555.
 | `--peak 150 --hot-rate 300 --cold-rate 3700 --seconds 3`, seeds 1 to 3: p50 of ordinary purchases, ms | 29, 28, 28 | 23, 23, 24 |
 | The same: their p99 | 82, 72, 84 | 71, 65, 86 |
 | The same: p99 of hot purchases | 95, 80, 94 | 88, 76, 109 |
-| `bench furlong --peer-mix --scale 0.1 --rate 15000` on 9 nodes of an overloaded machine: µs of CPU per transaction | 360, 248 | 312, 202 |
+| `bench furlong --peer-mix --scale 0.1 --rate 6000` on 9 nodes, alternating: entries per transaction | 1.38, 1.41, 1.45 | 1.32, 1.30, 1.40 |
+| The same: µs of CPU per transaction | 415, 386, 528 | 419, 414, 633 |
+| The same at `--rate 15000`, where a third pair failed on a full disk | 360, 248 | 312, 202 |
+
+The machine had two or three runnable threads per core. CPU time followed the frames per transaction, which followed that
+load, so these runs show neither a gain nor a loss of CPU. Holders were kept for their trips, sync and entries.
 
 ## What it costs
 
@@ -53,6 +58,12 @@ Both sides are built on c236555.
   that has committed and forgotten looks like one that never prepared.
 - A refusal is final only once it is logged, 4 trips after the prepare. A duplicate of the prepare could otherwise succeed
   at the next leader. Naming the leader's epoch in the prepare would allow 2 trips; that is not built.
+
+## Holders that wait for nothing
+
+A scenario on a large cluster took 1.6 s for a call, 2 s after two nodes had failed. Its root had become a hub, and holders sent
+their votes to it through a failed relay. Only a node that waits for an answer checks its relay, so every vote for a hub now
+goes directly. In the same run, 11 attempts had chosen a failed node as a holder, so nodes that were heard recently come first.
 
 ## Backups: a wrong guess
 

@@ -46,6 +46,10 @@ impl Processes {
         self.peers.get(&node).map(|peer| Process { node, incarnation: peer.incarnation })
     }
 
+    pub fn was_heard_since(&self, node: NodeId, time: Duration) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.heard_at >= time)
+    }
+
     pub fn get_nodes(&self) -> &[NodeId] {
         &self.nodes
     }

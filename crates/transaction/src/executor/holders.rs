@@ -20,8 +20,12 @@ pub(super) fn choose_holders(shared: &mut Shared, host: &Host, participants: &[T
     let shared = &*shared;
     let leaders = iter_from_offset(participants, offset, MAX_LEADER_CANDIDATES)
         .filter_map(|timeline| shared.router.choose_node(host, timeline));
+    let others = iter_from_offset(shared.processes.get_nodes(), offset, MIN_KNOWN_PROCESS_COUNT);
+    // The failure detector watches only a few nodes, so a recent message is the only sign that another is running.
+    let recent_time = host.now.monotonic.saturating_sub(shared.settings.recovery_timeout);
     let candidates = leaders
-        .chain(iter_from_offset(shared.processes.get_nodes(), offset, MIN_KNOWN_PROCESS_COUNT))
+        .chain(others.clone().filter(|&node| shared.processes.was_heard_since(node, recent_time)))
+        .chain(others)
         // The votes for a hub would wait at its relays.
         .filter(|&node| shared.router.is_usable(host, node) && !shared.relays.is_hub(node))
         .filter_map(|node| shared.processes.get_process(node));

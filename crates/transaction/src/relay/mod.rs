@@ -131,7 +131,8 @@ impl Relays {
                 return None;
             }
         }
-        Some(match self.get_relay(destination) {
+        // Nothing here waits for a holder, so a failed relay would go unnoticed. Few attempts have a hub as a holder.
+        Some(match self.get_relay(destination).filter(|_| !matches!(body, Body::Holder { .. })) {
             Some(relay) => (relay, Packet::Relayed(vec![wrap(body)])),
             None => (destination, Packet::Direct(body)),
         })
