@@ -36,8 +36,8 @@ commits in stream order.
   for each cell instead.
 - **Nothing is validated.** The vote returns the rows that differ from the root's copies. So the root's execution only predicts
   which cells are needed, and may run on [guesses](guessed-rows.md).
-- **Escrow does not survive sharing.** A branch that resets a counter could run before one that holds escrow on it. Those two
-  conflict even within a stream.
+- **Escrow does not survive sharing.** A branch that resets a counter could run before one that holds escrow on it. At first those two
+  conflicted even within a stream; see the convoy below.
 - **Send order** was the order of the votes, which is no longer the serial order. Swapping the positions of two branches looked
   right, and would have let a message overtake one that was acknowledged before its call began. A commit now sends after
   the latest position of the stream in that timeline, if that is later than its vote.
@@ -65,11 +65,35 @@ need the overlay and every refusal in the log.
 |---|---|
 | The sequencer refuses by the length of its queue | 24 nodes, 4,000/s offered: 0.3 commits/s. The packets of all nodes were the bottleneck, so that queue stayed short while everything timed out |
 | A window at each root, cut to 70% when an attempt passes 100 ms | The plain shape's first second took 545 ms, and wide calls starved: one straggler closed the window |
-| A window that gains or loses half a call for each timely or late attempt, with a target of 200 ms | Chosen |
+| A window that gains or loses half a call for each timely or late attempt. It starts unlimited, and a retry leaves it | Steady loads were fine. A burst at 3 times capacity collapsed two of four shapes to no commits: the first 200 ms overshot the timeouts, and each timeout made room for a new call |
+| The same, starting at 12 calls, and a call keeps its share until it ends | Chosen. Those two commit 63 and 97% of capacity, and recover in 1.7 and 0.9 s |
 
 The second row also suffered from a bug that we first blamed on the window: mirrors send no receipt to the sequencer's own
 node, and nothing else did, so calls whose root was there finished only when they were resubmitted after 300 ms. No checker
 fails on that. Counting messages by kind every 400 ms showed it.
+
+The chosen window has a cost that we have not traced. Seed 4, whose target is hot and whose root is nearly saturated, had a p99 of
+215 ms with the unlimited start, 409 ms with this one at a target latency of 125 ms, and 374 ms at 175 ms. The detection of slow
+nodes arrived between the first two runs.
+
+## A convoy of reservations
+
+Wide shapes with resets and sell-outs still degraded for good. We suspected mispredicted footprints, because those were the only
+refusals in the first seconds. Printing the life of each slow call showed otherwise.
+
+1. A reset conflicted with the escrow of every branch in flight, failed ten times, and then committed alone under a reservation.
+2. That refused some branches. Their retries reserved their other rows, as retries do.
+3. Those reservations refused further branches, which could have shared the locks.
+
+Now a retry's reservation belongs to its stream too. And the reset needs no conflict: the sequencer turns an exclusive
+addition into a put, a put replaces every later snapshot, and so the next execution checks its bounds against the true value.
+
+| p99 in ms, 60 simulated nodes | Seed 2 | Seed 6 | Seed 8 | Seed 11 | Seed 12 |
+|---|---|---|---|---|---|
+| Before | 3,090 | 2,361 | unanswered | 364 | 1,205 |
+| After | 183 | 140 | 87 | 82 | 110 |
+
+The second row also has shorter relay intervals, the 9-trip ordinary commit and one follower first.
 
 ## Pacing
 

@@ -92,6 +92,9 @@ impl Transactions {
         timeline: TimelineId,
     ) {
         self.release_reservations(host, &mut transaction);
+        if transaction.window != Some(timeline) {
+            self.leave_window(host, &mut transaction, false);
+        }
         let vat_count = transaction.cache.vats.len();
         transaction.cache.vats.retain(|(_, vat)| *vat != timeline);
         if transaction.cache.vats.len() < vat_count {

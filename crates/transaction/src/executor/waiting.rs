@@ -13,7 +13,10 @@ impl Transactions {
     }
 
     pub(super) fn suspend(&mut self, host: &Host, mut transaction: Box<Transaction>, phase: Phase) {
-        if !matches!(phase, Phase::Streaming(_) | Phase::Ready) {
+        // A retry keeps its share of the window, or timeouts would admit more work. Only a message can sleep without end.
+        if matches!(phase, Phase::InBackground)
+            || matches!((&phase, &transaction.origin), (Phase::Sleeping, Origin::Delivery { .. }))
+        {
             self.leave_window(host, &mut transaction, false);
         }
         if !matches!(phase, Phase::Fetching(_)) {

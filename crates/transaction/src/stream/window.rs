@@ -16,14 +16,15 @@ use crate::{
 /// target, and a few slow participants change nothing.
 const SIZE_STEP: f64 = 0.5;
 const MIN_SIZE: f64 = 2.0;
+/// All roots together start a burst with this many transactions each, which must not outlast the timeouts.
+const INITIAL_SIZE: f64 = 12.0;
 
 #[derive(Debug)]
 pub(crate) struct StreamWindow {
-    /// Unlimited until an attempt is late, so that a sudden load starts at full speed.
     size: f64,
     transaction_count: usize,
 
-    decreased_at: Duration,
+    decreased_at: Option<Duration>,
     /// The transactions that wait for room, each with the time of its arrival.
     queue: VecDeque<(TaskId, Duration)>,
     rule: AdmissionRule,
@@ -34,11 +35,11 @@ pub(crate) struct StreamWindow {
 impl StreamWindow {
     pub fn new(settings: &Settings) -> Self {
         Self {
-            size: f64::INFINITY,
+            size: INITIAL_SIZE,
             transaction_count: 0,
-            decreased_at: Duration::ZERO,
+            decreased_at: None,
             queue: VecDeque::new(),
-            rule: AdmissionRule::new(settings.max_queue_delay, 4).with_burst_allowance(settings.unavailability_timeout),
+            rule: AdmissionRule::new(settings.max_queue_delay, 4).with_burst_allowance(settings.recovery_timeout * 2),
             queued_since: Duration::ZERO,
             served_at: Duration::ZERO,
         }
@@ -67,20 +68,20 @@ impl StreamWindow {
 
     /// Returns the age from which an attempt is late.
     pub fn get_target_latency(settings: &Settings) -> Duration {
-        settings.probe_delay * 2
+        settings.probe_delay * 7 / 4
     }
 
     pub fn record_late_attempt(&mut self, now: Duration) {
-        let max_size = 2.0 * (self.transaction_count as f64 + MIN_SIZE);
-        self.size = (self.size.min(max_size) - SIZE_STEP).max(MIN_SIZE);
-        self.decreased_at = now;
+        self.size = (self.size - SIZE_STEP).max(MIN_SIZE);
+        self.decreased_at = Some(now);
     }
 
+    /// The window grows only while it is used. Until an attempt is late, it doubles with each round trip.
     pub fn record_end(&mut self, is_timely_commit: bool) {
-        self.transaction_count -= 1;
-        if is_timely_commit {
-            self.size += SIZE_STEP;
+        if is_timely_commit && 2.0 * self.transaction_count as f64 >= self.size {
+            self.size += if self.decreased_at.is_some() { SIZE_STEP } else { 1.0 };
         }
+        self.transaction_count -= 1;
     }
 
     /// Returns the next queued transaction, if there is room. It counts as started.
@@ -93,7 +94,6 @@ impl StreamWindow {
 
     /// Returns true if it has been unused or uncongested for long enough to be dropped.
     pub fn is_obsolete(&self, now: Duration, settings: &Settings) -> bool {
-        self.transaction_count == 0
-            && (self.size.is_infinite() || now > self.decreased_at + settings.unavailability_timeout)
+        self.transaction_count == 0 && self.decreased_at.is_none_or(|time| now > time + settings.unavailability_timeout)
     }
 }
