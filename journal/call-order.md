@@ -39,7 +39,8 @@ The frames now form a stack, so the scheduler is recursive. Parked tasks and sus
 method can use its [blocking variant](blocking-variants.md), not only the first.
 
 **What remains.** A chain of `n` dependent lookups is speculated `n` times, as the inline lane repeats it anyway. A scan
-has no hint form, so one that is guessed wrongly and exceeds the page limit fails the transaction with `limit_exceeded`.
+that exceeds the page limit may be a wrong guess, so it only turns off the hints of its transaction. It fails the
+transaction when the execution itself asks for it.
 
 **Within one call** the order is JavaScript's. Serializing `Promise.all([this.buy(), this.buy()])` would change when an
 async function starts, which libraries and the comparison with Node.js rely on. The commonest case needs no such change: a

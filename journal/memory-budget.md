@@ -37,7 +37,7 @@ All with a budget of 1 GiB.
 | 1,000 such writers, on a disk so contended that many calls got `timeline_unavailable` | 1,091 MiB | Probably the entries of other leaders. Dropping all those above 256 KiB at three quarters of the budget was not live: with two followers overdrawn, neither the entry nor an abort behind it commits, so their transactions never free their memory. A test reproduces the stall. A follower now accepts one per sync. The effect on the peak has not been measured. |
 | The same data as HTTP arguments | 1,040 MiB | A body is copied three more times after it is admitted. The check now counts the copies. |
 | 4 queries over 1.2 GB in one vat | `overloaded` forever | An execution's limit was half of the budget, which it could not reach beside 140 MiB of buffers. It is 3/8. |
-| The same over 1,200 vats | Over 3 GiB | The limit was checked where replies arrive, but leaders had built all replies before the first was sent. A node now serves 1/64 of its budget at one instant, and further fetches get empty replies. Over 600 vats, one node then peaked at 789 MiB and answered `limit_exceeded` in 5 s. Three nodes stayed up, but had not answered after a minute: the transport dropped replies, and two nodes sent 19 GB each. Fetches need flow control. |
+| The same over 1,200 vats | Over 3 GiB | The limit was checked where replies arrive, but leaders had built all replies before the first was sent. The first fix served 1/64 of the budget at one instant, and gave further fetches empty replies. Over 600 vats, one node then peaked at 789 MiB and answered `limit_exceeded` in 5 s. Three nodes stayed up, but had not answered after a minute: the transport dropped replies, and two nodes sent 19 GB each. [Flow control](fetch-flow-control.md) replaced it. |
 | 4 HTTP queries that return 14,400,000 numbers | 2,244 MiB | The result became a tree of values and then one of JSON. It is now serialized from its encoding. The results of calls, of at most 4 MiB, still use the trees. |
 | Idle after 5,000,000 entries | 265 MiB resident with 36 MiB live | Purges took only whole huge pages. Purging small ones gave 127 MiB. Threads now also give up their stacks of free blocks. |
 

@@ -5,11 +5,7 @@
 
 use std::{
     fmt,
-    sync::{
-        Arc, Mutex, Weak,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
-    },
-    time::Duration,
+    sync::{Arc, Mutex, Weak},
 };
 
 use crate::{ErrorCode, Failure};
@@ -40,9 +36,6 @@ struct SharedBudget {
     read_used_bytes: Box<dyn Fn() -> usize + Send + Sync>,
     /// The large execution that continues under high pressure.
     exempt_execution: Mutex<Weak<ExecutionId>>,
-    /// Only the protocol thread uses these two.
-    burst_time_ns: AtomicU64,
-    burst_bytes: AtomicUsize,
 }
 
 /// See [`MemoryBudget::admit_growth`]. It is dropped together with the execution's memory.
@@ -53,13 +46,7 @@ impl MemoryBudget {
     /// `read_used_bytes` is called for every transaction, so it should be one atomic load.
     pub fn new(limit_bytes: usize, read_used_bytes: impl Fn() -> usize + Send + Sync + 'static) -> Self {
         let read_used_bytes = Box::new(read_used_bytes);
-        Self(Arc::new(SharedBudget {
-            limit_bytes,
-            read_used_bytes,
-            exempt_execution: Mutex::default(),
-            burst_time_ns: AtomicU64::new(0),
-            burst_bytes: AtomicUsize::new(0),
-        }))
+        Self(Arc::new(SharedBudget { limit_bytes, read_used_bytes, exempt_execution: Mutex::default() }))
     }
 
     pub fn get_limit_bytes(&self) -> usize {
@@ -87,27 +74,9 @@ impl MemoryBudget {
         self.get_pressure() == MemoryPressure::Exhausted
     }
 
-    /// Returns true if three quarters of the limit are used. A follower then drops large entries.
+    /// Returns true if three quarters of the limit are used. A follower then takes large entries one at a time.
     pub fn is_overdrawn(&self) -> bool {
         self.get_used_bytes() >= self.0.limit_bytes / 4 * 3
-    }
-
-    /// Counts rows that were served at the instant `now`. They are shared until they are sent, so the heap does not
-    /// show their copies yet, and one execution can ask thousands of timelines at once.
-    pub fn add_to_burst(&self, now: Duration, byte_count: usize) {
-        let burst_bytes = self.get_burst_bytes(now) + byte_count;
-        self.0.burst_time_ns.store(now.as_nanos() as u64, Ordering::Relaxed);
-        self.0.burst_bytes.store(burst_bytes, Ordering::Relaxed);
-    }
-
-    /// Returns true if further rows must wait for a later instant.
-    pub fn is_burst_full(&self, now: Duration) -> bool {
-        self.get_burst_bytes(now) > self.0.limit_bytes / 64
-    }
-
-    fn get_burst_bytes(&self, now: Duration) -> usize {
-        let is_current = self.0.burst_time_ns.load(Ordering::Relaxed) == now.as_nanos() as u64;
-        if is_current { self.0.burst_bytes.load(Ordering::Relaxed) } else { 0 }
     }
 
     /// Returns the limit on the heap of one execution, and on the rows that it fetches. It leaves a quarter of the budget

@@ -160,6 +160,9 @@ pub(crate) fn execute_turn(
         return (Execution::DeployMissing(required_deploy), workspace);
     }
     let execution = engine.execute(invocation, &mut turn);
+    if source.is_over_budget() {
+        return (Execution::OverBudget, workspace);
+    }
     match claim.map(|claim| (claim, workspace.check_limits())) {
         Some((claim, Err(failure))) => {
             workspace.retain_row(&RowAddress { timeline: invocation.target.timeline, key: claim.get_key() });

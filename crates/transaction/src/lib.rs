@@ -21,6 +21,7 @@ mod clock;
 mod codec;
 mod executor;
 mod expiry;
+mod large_commits;
 mod leader;
 mod outcomes;
 mod prefetch;

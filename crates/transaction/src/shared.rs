@@ -13,6 +13,7 @@ use crate::{
     Host, Output, Requester, Settings,
     admission::Backpressure,
     clock::Clock,
+    large_commits::LargeCommits,
     leader::Gated,
     processes::Processes,
     relay::Relays,
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     /// Messages from this node to itself. Queueing them keeps every handler from being re-entered.
     pub loopback: VecDeque<Body>,
     pub counters: TransactionReport,
+    pub large_commits: LargeCommits,
     /// Until when row history is kept for long queries.
     pub long_query_deadline: Duration,
     pub history_bytes: usize,
@@ -66,6 +68,7 @@ impl Shared {
             outputs: Vec::new(),
             loopback: VecDeque::new(),
             counters: TransactionReport::default(),
+            large_commits: LargeCommits::default(),
             long_query_deadline: Duration::ZERO,
             history_bytes: 0,
             node_count: 0,

@@ -194,6 +194,8 @@ pub(crate) struct Fetch {
     pub keys: Vec<Key>,
     pub scans: Vec<Scan>,
     pub mode: FetchMode,
+    /// Rows above this size in KiB are answered with [`FetchResult::Deferred`].
+    pub credit_kib: Option<u16>,
 }
 
 impl Fetch {
@@ -236,6 +238,10 @@ pub(crate) enum FetchResult {
     },
     TooLarge {
         byte_count: u64,
+    },
+    /// The rows exceed [`Fetch::credit_kib`]. The executor repeats the fetch when it has room for them.
+    Deferred {
+        byte_count: usize,
     },
 }
 

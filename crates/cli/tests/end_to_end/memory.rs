@@ -6,6 +6,7 @@ use serde_json::{Value as Json, json};
 
 use crate::harness::{TestCluster, wait_until};
 
+const APPLICATION_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/memory.ts");
 const LIMIT_BYTES: usize = 512 << 20;
 const MEGABYTE: usize = 1_000_000;
 
@@ -23,8 +24,7 @@ impl LimitedNode {
         let config = format!("memory_limit_bytes = {LIMIT_BYTES}\n{}", fs::read_to_string(&config_path).unwrap());
         fs::write(config_path, config).unwrap();
         cluster.run(&["cluster", "start"]);
-        let application_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/memory.ts");
-        Self { root: cluster.run_json(&["deploy", application_path])["root"].take(), cluster }
+        Self { root: cluster.run_json(&["deploy", APPLICATION_PATH])["root"].take(), cluster }
     }
 
     /// Repeats the request while it is refused as `overloaded`, and returns the document of the response.
@@ -150,4 +150,43 @@ fn a_query_over_many_vats_is_served_gradually() {
     let node = LimitedNode::start();
     run_concurrently(60, |index| drop(node.call(&node.root, "createItems", json!([index * 10, 10, MEGABYTE, true]))));
     run_concurrently(4, |_| node.assert_limit_exceeded("/v1/query", "sumCounts", json!([]), "max_fetched_bytes"));
+}
+
+#[test]
+fn a_query_over_many_large_vats_of_other_nodes_completes() {
+    let cluster = TestCluster::start(3);
+    let root = cluster.run_json(&["deploy", APPLICATION_PATH])["root"].take();
+    let send_request = |path: &str, method: &str, arguments: Json| {
+        let body = json!({"ref": root, "method": method, "args": arguments, "timeout_ms": 120_000});
+        let (status, mut document) = cluster.post(1, path, body);
+        assert_eq!(status, 200, "{document}");
+        document["result"].take()
+    };
+    for index in 0..20 {
+        send_request("/v1/call", "createItems", json!([index * 10, 10, MEGABYTE, true]));
+    }
+    send_request("/v1/call", "incrementAll", json!([200]));
+    assert_eq!(send_request("/v1/query", "sumCounts", json!([])), 200);
+}
+
+#[test]
+fn an_oversized_scan_fails_only_the_call_that_runs_it() {
+    let node = LimitedNode::start();
+    for first_key in [0, 8, 16] {
+        node.call(&node.root, "setEntries", json!([first_key, 8, MEGABYTE]));
+    }
+    for path in ["/v1/call", "/v1/query"] {
+        node.assert_limit_exceeded(path, "scanUnlessIndexed", json!([]), "use a smaller limit");
+    }
+    assert_eq!(node.call(&node.root, "indexAndScan", json!([])), 0);
+}
+
+#[test]
+fn running_arguments_are_bounded_and_released() {
+    let node = LimitedNode::start();
+    let items = node.call(&node.root, "createItems", json!([0, 1, 0, true]));
+    let text = "x".repeat(3 * MEGABYTE);
+    run_concurrently(200, |_| assert_eq!(node.call(&node.root, "forwardText", json!([items[0], text])), text.len()));
+    wait_until(|| node.read_metric("vatline_server_memory_used_bytes") < 50 * MEGABYTE);
+    assert_eq!(node.call(&items[0], "getCount", json!([])), 200);
 }

@@ -1,4 +1,4 @@
-import { Persistent, PersistentMap, create, send, type Ref } from "vatline";
+import { Persistent, PersistentMap, create, getRef, send, type Ref } from "vatline";
 
 export class Item extends Persistent {
   count = 0;
@@ -25,6 +25,7 @@ export class Item extends Persistent {
 export default class Root extends Persistent {
   items = new PersistentMap<number, Ref<Item>>();
   entries = new PersistentMap<number, string>();
+  isIndexed = false;
 
   async createItems(firstIndex: number, itemCount: number, byteCount: number, hasOwnVat: boolean) {
     const createItem = () => (hasOwnVat ? create(Item, [byteCount], { newVat: true }) : create(Item, [byteCount]));
@@ -64,6 +65,25 @@ export default class Root extends Persistent {
 
   setEntries(firstKey: number, entryCount: number, length: number) {
     for (let key = firstKey; key < firstKey + entryCount; key++) this.entries.set(key, "x".repeat(length));
+  }
+
+  async buildIndex() {
+    this.isIndexed = await this.entries.has(0);
+  }
+
+  async scanUnlessIndexed() {
+    return this.isIndexed ? 0 : (await this.entries.scan({})).length;
+  }
+
+  /** In the background lane `buildIndex` waits for a row, so `scanUnlessIndexed` is speculated without its effect. */
+  async indexAndScan() {
+    this.allocateBuffers(100);
+    return (await Promise.all([getRef(this).buildIndex(), getRef(this).scanUnlessIndexed()]))[1];
+  }
+
+  async forwardText(item: Ref<Item>, text: string) {
+    await item.increment();
+    return text.length;
   }
 
   getEntryCount() {

@@ -86,6 +86,9 @@ impl Leader {
     ) -> BatchNumber {
         let batch = self.open_batch(&mut context.spare_batches);
         batch.clock = batch.clock.max(clock);
+        // Deferred batches do not count toward the node's backlog, so large ones would accumulate and be encoded together.
+        let urgency =
+            if batch.get_byte_count() as u64 > super::MAX_APPEND_BYTES { Urgency::Immediate } else { urgency };
         self.has_unrequested_write = false;
         if urgency == Urgency::Immediate {
             self.awaited_index = self.next_index;

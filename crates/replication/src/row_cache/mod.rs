@@ -28,6 +28,8 @@ use crate::entry::{Batch, decode_writes, fold_write};
 
 /// The memory that a cached row takes beside its key and its columns.
 const SLOT_OVERHEAD_BYTES: usize = 160;
+/// A larger row is not admitted to full caches. Eviction counts slots and not bytes, so it would fall behind.
+const MAX_SMALL_ROW_BYTES: usize = 16 << 10;
 /// The hand passes a slot twice before it evicts it, so it must advance more than twice per insertion.
 const SWEPT_SLOTS_PER_INSERTION: usize = 3;
 /// Consecutive slots share their cache misses.
@@ -145,6 +147,9 @@ impl RowCache {
         }
         account.miss_count += 1;
         let row = expect_readable(store.get_row(self.timeline, key));
+        if row.get_byte_count() > MAX_SMALL_ROW_BYTES && account.byte_count > account.max_bytes {
+            return row;
+        }
         self.record_insertion(account);
         let content = RowUpdate::Put(row.clone());
         self.adjust_byte_count(account, 0, get_slot_bytes(key, &content));

@@ -1,6 +1,6 @@
 //! The data that a transaction has obtained from leaders, and the data that it lacks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{Key, Row, RowAddress, Scan, TimelineId};
@@ -86,7 +86,8 @@ impl RowSource for Fetched {
 pub struct Needs {
     /// The value is false for a row that is only prefetched.
     pub(crate) rows: BTreeMap<RowAddress, bool>,
-    pub(crate) scans: BTreeSet<(TimelineId, Scan)>,
+    /// The value is false for a scan of a speculation.
+    pub(crate) scans: BTreeMap<(TimelineId, Scan), bool>,
     /// The replica count of each missing vat.
     pub(crate) vats: Vec<Option<u8>>,
 }
@@ -95,6 +96,6 @@ impl Needs {
     /// Asks for the rows and scans of `fetched` again.
     pub(crate) fn add_contents(&mut self, fetched: &Fetched, is_needed: bool) {
         self.rows.extend(fetched.rows.keys().map(|address| (address.clone(), is_needed)));
-        self.scans.extend(fetched.scans.keys().cloned());
+        self.scans.extend(fetched.scans.keys().map(|scan| (scan.clone(), is_needed)));
     }
 }

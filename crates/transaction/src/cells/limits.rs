@@ -5,6 +5,8 @@ use vatline_model::{ErrorCode, Exemption, Failure, Invocation, MemoryBudget};
 /// The vats that a call reads or writes. Each takes part in its commit.
 pub(crate) const MAX_PARTICIPANT_COUNT: usize = 4096;
 pub(crate) const MAX_NEW_VAT_COUNT: usize = 2048;
+/// An execution that reads more from this node's timelines moves to the background lane, where its rows are accounted.
+pub(crate) const MAX_INLINE_READ_BYTES: usize = 16 << 20;
 
 /// The rows that leaders have sent for one execution.
 #[derive(Clone, Debug, Default)]

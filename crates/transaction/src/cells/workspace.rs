@@ -36,6 +36,11 @@ pub(crate) trait RowSource {
         None
     }
 
+    /// Returns true if the source has stopped supplying rows, so that the execution must move to the background lane.
+    fn is_over_budget(&self) -> bool {
+        false
+    }
+
     /// Blocks until `needs` are fetched, if this source can block.
     fn fetch(&mut self, _needs: &Needs) -> bool {
         false
@@ -315,7 +320,7 @@ impl Turn for WorkspaceTurn<'_> {
         let margin = if changed_keys.is_empty() { 0 } else { changed_keys.len().next_power_of_two().max(16) };
         let base_scan = Scan { limit: scan.limit.saturating_add(margin as u32), ..scan.clone() };
         let Some(base) = self.source.get_scan(timeline, &base_scan) else {
-            workspace.needs.scans.insert((timeline, base_scan));
+            workspace.needs.scans.insert((timeline, base_scan), true);
             return Err(NotFetched);
         };
         let rows =

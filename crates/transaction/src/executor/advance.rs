@@ -68,6 +68,7 @@ impl Transactions {
                 timelines: host.timelines,
                 sequenced_rows,
                 fetched: cache,
+                read_bytes: 0,
                 hot_hints: &self.executor.hot_hints,
                 now: host.now,
                 guesses: (*guessing == Guessing::Allowed).then_some((&self.executor.guesses, &invocation.method)),
@@ -108,7 +109,14 @@ impl Transactions {
         freshness: Freshness,
     ) {
         match execution {
-            Execution::Returned(result) => self.submit(host, transaction, workspace, Ok(result), freshness),
+            Execution::Returned(result) => {
+                let (memory, written_bytes) = (&self.shared.settings.memory, workspace.get_written_byte_count());
+                let is_running = |task: &_| self.executor.waiting.contains_key(task);
+                if !self.shared.large_commits.admit_commit(memory, transaction.id, written_bytes, is_running) {
+                    return self.refuse(host, transaction, memory.describe_shortage());
+                }
+                self.submit(host, transaction, workspace, Ok(result), freshness);
+            }
             Execution::MethodMissing(_) if !transaction.has_checked_deploy => {
                 transaction.has_checked_deploy = true;
                 self.shared.outputs.push(Output::CheckDeploy { ticket: transaction.id.0 });

@@ -123,6 +123,7 @@ impl Transactions {
         if is_stale {
             cache.invalidate();
         }
+        cache.account = std::mem::take(&mut transaction.cache.account);
         cache.merge(std::mem::take(&mut transaction.cache));
         transaction.cache = cache;
         if is_stale && transaction.forced_failure.is_none() && !transaction.is_restarting {

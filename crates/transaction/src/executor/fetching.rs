@@ -30,6 +30,7 @@ impl Transactions {
                     keys: Vec::new(),
                     scans: Vec::new(),
                     mode: FetchMode::Latest,
+                    credit_kib: None,
                 },
                 false,
             )
@@ -42,10 +43,12 @@ impl Transactions {
             fetch.keys.push(address.key);
             *is_fetch_needed |= is_needed;
         }
-        for (timeline, scan) in needs.scans {
+        for ((timeline, scan), is_needed) in
+            needs.scans.into_iter().filter(|(_, is_needed)| *is_needed || transaction.is_prefetching)
+        {
             let (fetch, is_fetch_needed) = fetches.entry(timeline).or_insert_with(create_fetch);
             fetch.scans.push(scan);
-            *is_fetch_needed = true;
+            *is_fetch_needed |= is_needed;
         }
         // A query or a job also fetches from its root. That is no sign that it will follow references elsewhere.
         let root = transaction.get_root();
@@ -66,7 +69,7 @@ impl Transactions {
         if let Origin::Query { query, .. } = &mut transaction.origin {
             self.plan_snapshot_reads(host, query, transaction.lane, &mut fetches, create_fetch);
         }
-        let mut round = Round::new(host);
+        let mut round = Round::new(host, fetches.len());
         for (timeline, (fetch, is_needed)) in fetches {
             round.send(&mut self.shared, host, timeline, fetch, is_needed);
         }
@@ -88,7 +91,7 @@ impl Transactions {
         let age = host.now.monotonic.saturating_sub(transaction.started_at);
         let extension =
             if transaction.lane == Lane::Background { age.min(MAX_RESERVATION_EXTENSION) } else { Duration::ZERO };
-        let mut round = Round::new(host);
+        let mut round = Round::new(host, works.len());
         for (&timeline, work) in works {
             let is_exact = |key: &vatline_model::Key| {
                 transaction.exact_rows.binary_search(&RowAddress { timeline, key: key.clone() }).is_ok()
@@ -133,7 +136,9 @@ impl Transactions {
         let Phase::Fetching(round) = &mut transaction.phase else { return };
         let Some(pending) = round.take_pending(timeline, round_number) else { return };
         let mut transaction = self.executor.waiting.remove(&task).expect("the transaction was just found");
-        let Phase::Fetching(round) = std::mem::replace(&mut transaction.phase, Phase::Ready) else { unreachable!() };
+        let Phase::Fetching(mut round) = std::mem::replace(&mut transaction.phase, Phase::Ready) else {
+            unreachable!()
+        };
         match result {
             FetchResult::Rows { rows, scans, hot_rows, validity } => {
                 let scanned_rows = scans.iter().flatten().map(|(_, row)| row);
@@ -144,7 +149,11 @@ impl Transactions {
                     // The execution may never use the prefetched rows, so it is repeated without them.
                     Err(failure) if failure.code == ErrorCode::LimitExceeded && transaction.is_prefetching => {
                         transaction.is_prefetching = false;
+                        let mut account = std::mem::take(&mut transaction.cache.account);
                         transaction.invalidate_cache();
+                        // It keeps its exemption from memory pressure.
+                        account.remove_bytes(usize::MAX);
+                        transaction.cache.account = account;
                         return self.resume(host, transaction);
                     }
                     Err(failure) if failure.code == ErrorCode::LimitExceeded => {
@@ -168,6 +177,9 @@ impl Transactions {
                 // The locked row may be one that the query only prefetched.
                 transaction.is_prefetching = false;
             }
+            FetchResult::Deferred { byte_count } => round.defer_fetch(timeline, pending, byte_count),
+            // The scan may be one that only a speculation asked for. If not, the execution asks for it again.
+            FetchResult::TooLarge { .. } if transaction.is_prefetching => transaction.is_prefetching = false,
             FetchResult::TooLarge { byte_count } => {
                 let message = format!("a scan in timeline {timeline} returned {byte_count} bytes; use a smaller limit");
                 return self.fail(host, transaction, Failure::new(ErrorCode::LimitExceeded, message));
@@ -193,7 +205,8 @@ impl Transactions {
         self.continue_round(host, transaction, round);
     }
 
-    fn continue_round(&mut self, host: &mut Host, mut transaction: Box<Transaction>, round: Round) {
+    fn continue_round(&mut self, host: &mut Host, mut transaction: Box<Transaction>, mut round: Round) {
+        round.fill_window(&mut self.shared, host);
         if !round.is_complete() {
             return self.suspend(host, transaction, Phase::Fetching(round));
         }

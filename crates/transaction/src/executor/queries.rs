@@ -11,7 +11,7 @@ use vatline_model::{Execution, Key, Lane, Row, RowAddress, Scan, TimelineId, Tim
 use super::{Origin, Transaction};
 use crate::{
     Host, Transactions,
-    cells::{Fetched, Needs, RowSource, Workspace},
+    cells::{Fetched, Needs, RowSource, Workspace, limits::MAX_INLINE_READ_BYTES},
     claim::execute_turn,
     leader::{Leaders, MAX_SCAN_BYTES},
     router::Health,
@@ -41,14 +41,16 @@ struct GuessingSource<'a> {
     leaders: Option<&'a Leaders>,
     timelines: &'a mut dyn Timelines,
     fetched: &'a mut Fetched,
+    read_bytes: usize,
     guesses: Fetched,
 }
 
 impl RowSource for GuessingSource<'_> {
     fn get_row(&mut self, address: &RowAddress) -> Option<Row> {
         self.fetched.get_row(address).or_else(|| {
-            self.leaders?.get(&address.timeline)?;
+            self.leaders?.get(&address.timeline).filter(|_| !self.is_over_budget())?;
             let row = self.timelines.read_row(address.timeline, &address.key);
+            self.read_bytes += row.get_byte_count();
             self.guesses.rows.insert(address.clone(), row.clone());
             Some(row)
         })
@@ -62,6 +64,10 @@ impl RowSource for GuessingSource<'_> {
             self.guesses.scans.insert((timeline, scan.clone()), rows.clone());
             Some(rows)
         })
+    }
+
+    fn is_over_budget(&self) -> bool {
+        self.read_bytes > MAX_INLINE_READ_BYTES
     }
 
     fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {
@@ -86,8 +92,13 @@ impl Transactions {
         }
         self.shared.counters.executions_total += 1;
         let leaders = is_prefetching.then_some(&self.leaders);
-        let mut source =
-            GuessingSource { leaders, timelines: host.timelines, fetched: cache, guesses: Fetched::default() };
+        let mut source = GuessingSource {
+            leaders,
+            timelines: host.timelines,
+            fetched: cache,
+            read_bytes: 0,
+            guesses: Fetched::default(),
+        };
         let (execution, mut workspace) = execute_turn(host.engine, invocation, None, &mut source);
 
         let (mut guesses, used_timelines) = (source.guesses, workspace.list_timelines());

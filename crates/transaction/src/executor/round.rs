@@ -1,6 +1,13 @@
-//! One round of parallel fetches, with retransmission.
+//! One round of parallel fetches, with retransmission and flow control.
+//!
+//! All fetches leave at once, each with an equal part of [`WINDOW_BYTES`] as its credit. A leader whose rows exceed the
+//! credit answers with their size. Those fetches are repeated without a limit, as many at a time as fit in the window.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use vatline_model::{RowAddress, TimelineId};
 
@@ -12,6 +19,20 @@ use crate::{
     wire::{Fetch, FetchMode, Request, TaskId},
 };
 
+const WINDOW_BYTES: usize = 4 << 20;
+/// This node's own leaders reply within the step. Beyond this size the round continues at its next poll.
+const MAX_STEP_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum FlowState {
+    Initial,
+    /// It waits for room in the window.
+    Deferred,
+    Granted {
+        byte_count: usize,
+    },
+}
+
 #[derive(Debug)]
 pub(super) struct PendingFetch {
     pub fetch: Arc<Fetch>,
@@ -20,9 +41,14 @@ pub(super) struct PendingFetch {
     route: Option<Route>,
     resend_at: Duration,
     send_count: u32,
+    flow_state: FlowState,
 }
 
 impl PendingFetch {
+    fn get_granted_bytes(&self) -> usize {
+        if let FlowState::Granted { byte_count } = self.flow_state { byte_count } else { 0 }
+    }
+
     fn send(&mut self, shared: &mut Shared, host: &mut Host, timeline: TimelineId) {
         self.route = shared.send_request(host, timeline, Request::Fetch(self.fetch.clone()), false);
         self.resend_at =
@@ -49,14 +75,28 @@ impl PendingFetch {
 #[derive(Debug)]
 pub(super) struct Round {
     pending: BTreeMap<TimelineId, PendingFetch>,
+    credit_kib: Option<u16>,
+    /// The timeline and the size of each fetch in [`FlowState::Deferred`].
+    deferred: VecDeque<(TimelineId, usize)>,
+    granted_bytes: usize,
+    /// The time of the last step, and the bytes that were granted in it.
+    step: (Duration, usize),
     pub started_at: Duration,
     /// The replica count of each spare vat that is still missing.
     pub missing_vats: Vec<Option<u8>>,
 }
 
 impl Round {
-    pub fn new(host: &Host) -> Self {
-        Self { pending: BTreeMap::new(), started_at: host.now.monotonic, missing_vats: Vec::new() }
+    pub fn new(host: &Host, fetch_count: usize) -> Self {
+        Self {
+            pending: BTreeMap::new(),
+            credit_kib: (fetch_count > 1).then(|| (WINDOW_BYTES >> 10).div_ceil(fetch_count) as u16),
+            deferred: VecDeque::new(),
+            granted_bytes: 0,
+            step: (host.now.monotonic, 0),
+            started_at: host.now.monotonic,
+            missing_vats: Vec::new(),
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -64,8 +104,14 @@ impl Round {
     }
 
     pub fn send(&mut self, shared: &mut Shared, host: &mut Host, timeline: TimelineId, fetch: Fetch, is_needed: bool) {
-        let mut pending =
-            PendingFetch { fetch: Arc::new(fetch), is_needed, route: None, resend_at: Duration::ZERO, send_count: 0 };
+        let mut pending = PendingFetch {
+            fetch: Arc::new(Fetch { credit_kib: self.credit_kib, ..fetch }),
+            is_needed,
+            route: None,
+            resend_at: Duration::ZERO,
+            send_count: 0,
+            flow_state: FlowState::Initial,
+        };
         // A leader that is suspected may only be overloaded, so it gets nothing new until it has answered.
         let is_healthy = shared.router.get_health(timeline) == Health::Healthy;
         if is_healthy {
@@ -79,7 +125,42 @@ impl Round {
     /// Returns the request that a reply answers, unless it is a duplicate or belongs to an earlier round.
     pub fn take_pending(&mut self, timeline: TimelineId, round: u32) -> Option<PendingFetch> {
         self.pending.get(&timeline).filter(|pending| pending.fetch.round == round)?;
-        self.pending.remove(&timeline)
+        self.pending.remove(&timeline).inspect(|pending| self.granted_bytes -= pending.get_granted_bytes())
+    }
+
+    /// Puts back a fetch whose rows have `byte_count`, which exceeds its credit.
+    pub fn defer_fetch(&mut self, timeline: TimelineId, mut pending: PendingFetch, byte_count: usize) {
+        if pending.flow_state == FlowState::Initial {
+            pending.flow_state = FlowState::Deferred;
+            self.deferred.push_back((timeline, byte_count));
+        }
+        self.granted_bytes += pending.get_granted_bytes();
+        self.pending.insert(timeline, pending);
+    }
+
+    /// Repeats deferred fetches until the window is full.
+    pub fn fill_window(&mut self, shared: &mut Shared, host: &mut Host) {
+        let (step_time, step_bytes) = &mut self.step;
+        if std::mem::replace(step_time, host.now.monotonic) != host.now.monotonic {
+            *step_bytes = 0;
+        }
+        while self.granted_bytes < WINDOW_BYTES
+            && *step_bytes < MAX_STEP_BYTES
+            && let Some((timeline, byte_count)) = self.deferred.pop_front()
+        {
+            let Some(pending) = self.pending.get_mut(&timeline) else { continue };
+            self.granted_bytes += byte_count;
+            *step_bytes += byte_count;
+            (pending.flow_state, pending.resend_at) = (FlowState::Granted { byte_count }, Duration::ZERO);
+            let fetch = Arc::make_mut(&mut pending.fetch);
+            fetch.credit_kib = None;
+            if let FetchMode::Snapshot(request) = &mut fetch.mode {
+                request.is_long = true;
+            }
+            if shared.router.get_health(timeline) == Health::Healthy {
+                pending.send(shared, host, timeline);
+            }
+        }
     }
 
     /// Probes and resends what is late. Returns a needed timeline that is unavailable, if there is one.
@@ -90,6 +171,9 @@ impl Round {
             return None;
         }
         self.pending.retain(|&timeline, pending| {
+            if pending.flow_state == FlowState::Deferred {
+                return true;
+            }
             let health = shared.probe_timeline(host, timeline);
             if health == Health::Unavailable && pending.is_needed {
                 unavailable = Some(timeline);
@@ -110,5 +194,12 @@ impl Round {
 /// Returns a fetch of the existing rows of `footprint`.
 pub(super) fn fetch_footprint(task: TaskId, round: u32, footprint: &Work, mode: FetchMode) -> Fetch {
     let existing = footprint.rows.iter().filter(|(_, row)| row.base != RowBase::New);
-    Fetch { task, round, keys: existing.map(|(key, _)| key.clone()).collect(), scans: Vec::new(), mode }
+    Fetch {
+        task,
+        round,
+        keys: existing.map(|(key, _)| key.clone()).collect(),
+        scans: Vec::new(),
+        mode,
+        credit_kib: None,
+    }
 }

@@ -6,7 +6,7 @@ use vatline_model::{ClassId, Key, Now, Row, RowAddress, Scan, TimelineId, Timeli
 
 use super::guesses::Guesses;
 use crate::{
-    cells::{Fetched, RowSource},
+    cells::{Fetched, RowSource, limits::MAX_INLINE_READ_BYTES},
     leader::{Leaders, MAX_SCAN_BYTES},
     stream::HotHints,
 };
@@ -18,6 +18,7 @@ pub(super) struct LocalSource<'a> {
     /// They take precedence.
     pub sequenced_rows: &'a BTreeMap<RowAddress, Row>,
     pub fetched: &'a mut Fetched,
+    pub read_bytes: usize,
     pub hot_hints: &'a HotHints,
     pub now: Now,
     /// With the invoked method. `None` if the execution must not guess.
@@ -30,7 +31,8 @@ impl RowSource for LocalSource<'_> {
             return Some(row.clone());
         }
         if self.leaders.contains_key(&address.timeline) {
-            return Some(self.timelines.read_row(address.timeline, &address.key));
+            let row = (!self.is_over_budget()).then(|| self.timelines.read_row(address.timeline, &address.key));
+            return row.inspect(|row| self.read_bytes += row.get_byte_count());
         }
         self.fetched.get_row(address).or_else(|| self.hot_hints.get_copy(self.now, address))
     }
@@ -50,6 +52,10 @@ impl RowSource for LocalSource<'_> {
 
     fn guess_row(&self, class: ClassId) -> Option<Row> {
         self.guesses.and_then(|(guesses, method)| guesses.guess_row(method, class))
+    }
+
+    fn is_over_budget(&self) -> bool {
+        self.read_bytes > MAX_INLINE_READ_BYTES
     }
 
     fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {

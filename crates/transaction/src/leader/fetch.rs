@@ -199,13 +199,12 @@ impl Leader {
     }
 
     fn reply_latest(&self, shared: &mut Shared, host: &mut Host, origin: NodeId, fetch: &Fetch) {
-        let result = self.read_rows(shared, host, fetch, &Undo::new(), None);
+        let result = self.read_rows(host, fetch, &Undo::new(), None);
         shared.reply(origin, self.create_reply(fetch, result));
     }
 
     pub(super) fn read_rows(
         &self,
-        shared: &Shared,
         host: &mut Host,
         fetch: &Fetch,
         undo: &Undo,
@@ -214,9 +213,7 @@ impl Leader {
         let view = |key: &Key, row: Row| undo.get(key).into_iter().flatten().fold(row, |row, change| change.undo(&row));
         let (mut rows, mut scans, mut hot_rows, mut byte_count) = (Vec::new(), Vec::new(), Vec::new(), 0);
         // The executor asks again for what a reply lacks.
-        let memory = &shared.settings.memory;
-        let max_count = if memory.is_burst_full(host.now.monotonic) { 0 } else { usize::MAX };
-        for scan in fetch.scans.iter().take(max_count) {
+        for scan in &fetch.scans {
             let changed_keys: Vec<Key> =
                 undo.keys().filter(|key| scan.range.contains(key)).map(|&key| key.clone()).collect();
             let base_scan = Scan { limit: scan.limit.saturating_add(changed_keys.len() as u32), ..scan.clone() };
@@ -232,7 +229,7 @@ impl Leader {
                 break;
             }
         }
-        for key in fetch.keys.iter().take(max_count) {
+        for key in &fetch.keys {
             if byte_count > TARGET_REPLY_BYTES {
                 break;
             }
@@ -241,7 +238,9 @@ impl Leader {
             hot_rows.extend(self.contention.describe_hot_row(host.now, key, &row));
             rows.push(row);
         }
-        memory.add_to_burst(host.now.monotonic, byte_count);
+        if fetch.credit_kib.is_some_and(|credit_kib| byte_count > usize::from(credit_kib) << 10) {
+            return FetchResult::Deferred { byte_count };
+        }
         FetchResult::Rows { rows, scans, hot_rows, validity }
     }
 

@@ -56,7 +56,9 @@ impl Workspace {
         for (address, is_needed) in later_needs.rows {
             *self.needs.rows.entry(address).or_default() |= is_needed && end != SavepointEnd::Forget;
         }
-        self.needs.scans.extend(later_needs.scans);
+        for (scan, is_needed) in later_needs.scans {
+            *self.needs.scans.entry(scan).or_default() |= is_needed && end != SavepointEnd::Forget;
+        }
         self.needs.vats.extend(later_needs.vats);
 
         for (address, earlier) in rows {

@@ -1,0 +1,37 @@
+# Flow control of fetches
+
+## Problem
+
+A query over 600 vats of 1 MB on three nodes had not answered after a minute. One round asked every leader at once. The
+replies overflowed the transport's queue of 32 MiB, and retransmissions filled it again: two nodes sent 19 GB each.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A leader answers with no rows once its node has served a quota at one instant (87aca3f) | Bounds one instant, not the queue. It gave the figures above, and is removed |
+| A window of fetches, by count | The executor does not know sizes. A window that is safe for replies of 2 MiB splits a purchase with 40 payees into several round trips. Not built |
+| **Each fetch carries a credit, and a larger reply is replaced by its size** | Small rows take one round trip as before. Large ones are granted through a window of 4 MiB (`executor/round.rs`) |
+
+On three nodes the query then reached its limit of 512 MiB in 1.4 s (one run). A leader reads a deferred row twice. The window
+is per execution, so many concurrent wide ones can still overflow the queue, as many narrow ones can.
+
+## What else the same input exposed
+
+One node with a budget of 512 MiB; 60 clients each create 10 vats of 1 MB, and then 4 run the query. These are test builds on
+a busy machine, with every run listed.
+
+| Observation | Cause | Change |
+|---|---|---|
+| 755 MiB used, and `overloaded` forever | An inline execution read local rows without any account, and the row cache grew to 572 MiB between two evictions | Above 16 MiB the execution moves to the background lane. A full cache admits no large row |
+| In 3 of 6 runs a query was unanswered after 25 s | Probably that local replies arrive within the step, so a whole round ran without an eviction | A step grants at most 16 MiB. All four then ended within 12.2 and 12.4 s |
+
+The peak resident size then came from the writers:
+
+| Change | Peak, MiB |
+|---|---|
+| None | 508, 518 |
+| The first guess: admit the results of background jobs against the budget | 493, 496, 526, 529 |
+| Admit every large commit, also that of an inline call that has waited for vats | 496, 498 |
+| Instead, never defer a large batch. About 50 MB of decisions were encoded together | 454, 456 |
+| **Both** | 404, 413, 419, 439 |
