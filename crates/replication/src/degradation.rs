@@ -116,6 +116,10 @@ impl DegradationDetector {
         // The queue of a busy node would move with its leaderships. A round trip or a sync waits in it twice.
         let (own, peer_rate) = (self.report.scores, compute_median(peers, |scores| scores.operation_rate)?);
         let is_busy = own.operation_rate.saturating_sub(MIN_EXCESS_OPERATION_RATE) * 2 / 3 > peer_rate;
+        // The step that delayed a tick can be a whole tick interval longer than that delay, so its queue time is unknown.
+        if is_busy && own.stall_time > MIN_EXCESS {
+            return None;
+        }
         let queue_time = if is_busy { 2 * own.stall_time + MIN_EXCESS } else { Duration::ZERO };
         let exceeds_peers = |get_score: fn(&Scores) -> Duration| {
             let score = get_score(&sample).saturating_sub(queue_time);
@@ -174,6 +178,7 @@ mod tests {
     fn load_explains_queueing_but_not_network_delay() {
         for (sample, expected) in [
             (create_scores(200, 100, 20_000), None),
+            (create_scores(560, 135, 20_000), None),
             (create_scores(200, 100, 1000), Some(Degradation::Stalls)),
             (create_scores(110, 5, 20_000), Some(Degradation::SlowNetwork)),
         ] {
