@@ -74,6 +74,25 @@ fn record_allocation(block: *mut u8, old_bytes: usize, new_bytes: usize) -> *mut
     block
 }
 
+/// It is not inlined, so that the path through the stacks is small enough to be.
+///
+/// # Safety
+/// As for [`GlobalAlloc::alloc`].
+#[inline(never)]
+unsafe fn allocate_uncached_block(layout: Layout) -> *mut u8 {
+    // SAFETY: the caller guarantees that the size is not zero.
+    record_allocation(unsafe { MiMalloc.alloc(layout) }, 0, layout.size())
+}
+
+/// # Safety
+/// mimalloc must have allocated `block` with `layout`.
+#[inline(never)]
+unsafe fn free_uncached_block(block: *mut u8, layout: Layout) {
+    // SAFETY: the caller guarantees the layout.
+    unsafe { MiMalloc.dealloc(block, layout) };
+    record_resize(layout.size(), 0);
+}
+
 /// Free blocks of one class. The first word of each points to the next.
 struct BlockStack {
     top: Cell<*mut u8>,
@@ -130,8 +149,7 @@ impl ThreadCache {
             let layout = get_class_layout(class);
             while let Some(block) = stack.pop_block(layout.size()) {
                 // SAFETY: mimalloc allocated the block with the layout of its class.
-                unsafe { MiMalloc.dealloc(block, layout) };
-                record_resize(layout.size(), 0);
+                unsafe { free_uncached_block(block, layout) };
             }
         }
         ALLOCATED_BYTES.fetch_add(UNPUBLISHED_BYTES.take(), Ordering::Relaxed);
@@ -158,7 +176,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         let layout = class.map_or(layout, get_class_layout);
         let cached = class.and_then(|class| CACHE.try_with(|cache| cache.0[class].pop_block(layout.size())).ok()?);
         // SAFETY: the size is not zero.
-        cached.unwrap_or_else(|| record_allocation(unsafe { MiMalloc.alloc(layout) }, 0, layout.size()))
+        cached.unwrap_or_else(|| unsafe { allocate_uncached_block(layout) })
     }
 
     #[inline]
@@ -179,8 +197,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         unsafe {
             let push_block = |class: usize| CACHE.try_with(|cache| cache.0[class].push_block(block, layout.size()));
             if class.map(push_block) != Some(Ok(true)) {
-                MiMalloc.dealloc(block, layout);
-                record_resize(layout.size(), 0);
+                free_uncached_block(block, layout);
             }
         }
     }

@@ -18,6 +18,8 @@ use super::{AdmissionRule, Overload};
 
 /// The interval at which waiting entries are checked again, with what has been measured since their arrival.
 pub(crate) const REVIEW_INTERVAL: Duration = Duration::from_millis(5);
+/// A review visits every entry, so a long queue has a longer interval. Reviews then take a few percent of the time at most.
+const REVIEW_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(2);
 /// A longer time between two passes is a stall of the process, which says nothing about the load.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(50);
 /// The service rate is trusted after this cost, in seconds. One slow turn must not refuse a burst of quick ones.
@@ -184,7 +186,8 @@ impl<T> FairQueue<T> {
             flow.virtual_time = flow.virtual_time.max(self.virtual_time);
             self.served.push(Reverse((flow.virtual_time, id)));
         }
-        if self.backlog_age < self.reviewed_at + REVIEW_INTERVAL { Vec::new() } else { self.review_entries() }
+        let interval = REVIEW_INTERVAL.max(REVIEW_INTERVAL_PER_ENTRY * self.length as u32);
+        if self.backlog_age < self.reviewed_at + interval { Vec::new() } else { self.review_entries() }
     }
 
     /// Removes the next entry for which `can_start` holds. The caller reports its cost to [`Self::record_service`].
