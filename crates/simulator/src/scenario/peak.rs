@@ -241,6 +241,8 @@ impl fmt::Display for PeakRun {
         }
         write!(formatter, "{:>6}", "all")?;
         self.write_latencies(formatter, WARMUP_TIME..Duration::MAX)?;
+        let is_purchase = |sample: &Sample| matches!(sample.kind, RequestKind::HotPurchase | RequestKind::ColdPurchase);
+        write!(formatter, " max_purchase_latency={:.2?}", self.get_latency(100, is_purchase))?;
         if let Some(packets) = &self.simulation.cluster.packets {
             write!(
                 formatter,

@@ -166,7 +166,8 @@ fn p99_of_purchases_recovers_from_a_node_whose_packets_are_delayed() -> TestResu
         latencies.push(run.get_latency(99, |sample| sample.offset >= 6 * SECOND));
         run.simulation.verify()?;
     }
-    assert!(latencies[1] <= latencies[0] * 5 / 4, "latencies={latencies:?}");
+    println!("latencies={latencies:?}");
+    assert!(latencies[1] <= latencies[0] * 5 / 4);
     Ok(())
 }
 
