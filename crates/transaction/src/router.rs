@@ -148,7 +148,7 @@ impl Router {
 
     /// Returns true if `node` may serve this one as a relay, a mirror or a holder.
     pub fn is_usable(&self, host: &Host, node: NodeId) -> bool {
-        self.is_reachable(host, node) && !self.is_degraded(node) && self.detours.get_relay(node).is_none()
+        self.is_reachable(host, node) && !self.is_degraded(node) && !self.detours.is_link_cut(node)
     }
 
     /// Returns true if the relay of `route` has failed, or a detour has replaced its link.
@@ -280,6 +280,7 @@ impl Shared {
         is_serving: bool,
     ) {
         let now = host.now.monotonic;
+        self.router.detours.record_probe_answer(reporter);
         let mut is_first_answer = false;
         if let Some(probe) = self.router.probes.get_mut(&timeline) {
             is_first_answer = probe.silent_leader.take_if(|node| *node == reporter).is_some()
@@ -349,11 +350,15 @@ impl Shared {
         if is_round_due {
             probe.next_round_at = now + round_interval;
         }
-        let detour = probe.detour_candidate.take_if(|_| probe.health != Health::Healthy);
+        let detour = probe.detour_candidate.filter(|_| probe.health != Health::Healthy);
         // A hub is reached through its relays, which are checked separately.
         if let Some((leader, follower)) = detour.filter(|&(leader, _)| !self.relays.is_hub(leader)) {
-            self.router.detours.open_detour(now, leader, follower);
-            self.send(leader, Body::Probe { timeline, origin: self.node }, false);
+            if self.router.detours.get_relay(leader).is_some() {
+                probe.detour_candidate = None;
+                self.send(leader, Body::Probe { timeline, origin: self.node }, false);
+            } else {
+                self.router.detours.start_trial(now, leader, follower);
+            }
         }
         self.schedule(host.now, interval, Timer::Probe { timeline, started_at });
         if is_round_due {

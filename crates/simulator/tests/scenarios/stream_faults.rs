@@ -504,6 +504,35 @@ fn failed_relay_is_replaced() -> TestResult {
 }
 
 #[test]
+fn degraded_relay_or_mirror_is_replaced() -> TestResult {
+    let counters: [fn(&TransactionReport) -> u64; 2] =
+        [|report| report.relayed_messages_total, |report| report.mirrored_batches_total];
+    for get_count in counters {
+        let (mut simulation, _) = start_relay_cluster()?;
+        let tasks = submit_relayed_calls(&mut simulation, 6500, true);
+        simulation.run_for(300 * MILLISECOND)?;
+        let node = list_nodes_with(&simulation, get_count)[0];
+        let read_count =
+            |simulation: &Simulation| get_count(&simulation.cluster.get_report(node).unwrap().transactions);
+        // Neither role uses the disk, so only the failure detector can end it.
+        simulation.cluster.get_machine(node).sync_delay = 40 * MILLISECOND;
+        let is_degraded =
+            |simulation: &Simulation| simulation.cluster.get_report(node).unwrap().replication.degraded == 1;
+        // A change of the map makes every node write to its log.
+        let mut replicas = get_replicas(&simulation, B);
+        replicas.swap(1, 2);
+        simulation.move_timeline(B, &replicas)?;
+        simulation.run_for(5 * SECOND)?;
+        assert!(is_degraded(&simulation) && simulation.clients.pending_task_count() > 500);
+        let expected_count = read_count(&simulation);
+        expect_commits_within(&mut simulation, &tasks, 2 * SECOND)?;
+        assert_eq!(read_count(&simulation), expected_count);
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn relays_and_mirrors_are_used_only_after_they_have_answered() -> TestResult {
     // A mirror can lease relays of its own. One that cannot reach the hot leader then costs as much as a failed one.
     for (is_contended, limit_ms) in [(false, 200), (true, 1500)] {

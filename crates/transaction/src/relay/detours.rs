@@ -1,8 +1,9 @@
 //! Reaches a node through a third while the direct link is cut.
 //!
-//! A detour opens on a suspicion, and the node at its far end answers the same way. Both then check the direct link and the
-//! detour together. A direct answer closes it. Answers on the detour alone prove that the link is cut, which no timeout could:
-//! a node that is slow or down delays both kinds.
+//! A detour opens when a check through a third node overtakes a direct probe, and the far end answers the same way. Both then
+//! check the direct link and the detour together. A direct answer closes it. Answers on the detour alone prove that the link
+//! is cut, which no timeout could: a node that is slow or down delays both kinds. Every node may be waiting for the same
+//! saturated leader, so an unanswered check is repeated only rarely.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,8 +13,9 @@ use vatline_model::NodeId;
 use super::{Packet, Packets};
 use crate::wire::Body;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(200);
-const CUT_LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between an answer on the detour and the check that confirms the cut.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(200);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The first answer may only have overtaken the direct one.
 const MIN_CUT_LINK_ANSWER_COUNT: u32 = 2;
 const MAX_UNANSWERED_CHECK_COUNT: u32 = 3;
@@ -48,15 +50,39 @@ impl Detour {
     }
 }
 
+/// A check through a third node, of a node that has not answered a direct probe.
+#[derive(Debug)]
+struct Trial {
+    /// `None` once the check is sent.
+    relay: Option<NodeId>,
+    expires_at: Duration,
+    is_probe_answered: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Detours {
     by_destination: BTreeMap<NodeId, Detour>,
+    trials: BTreeMap<NodeId, Trial>,
     /// Without this delay, messages in flight would make the two ends reopen each other's detours indefinitely.
     closed_until: BTreeMap<NodeId, Duration>,
 }
 
 impl Detours {
-    pub fn open_detour(&mut self, now: Duration, destination: NodeId, relay: NodeId) {
+    /// Tests whether `destination` answers through `relay`, unless it was tested recently.
+    pub fn start_trial(&mut self, now: Duration, destination: NodeId, relay: NodeId) {
+        let trial = Trial { relay: Some(relay), expires_at: now + CHECK_INTERVAL, is_probe_answered: false };
+        self.trials.entry(destination).or_insert(trial);
+    }
+
+    pub fn record_probe_answer(&mut self, sender: NodeId) {
+        self.trials.entry(sender).and_modify(|trial| trial.is_probe_answered = true);
+    }
+
+    pub fn is_link_cut(&self, destination: NodeId) -> bool {
+        self.by_destination.get(&destination).is_some_and(Detour::is_link_cut)
+    }
+
+    fn open_detour(&mut self, now: Duration, destination: NodeId, relay: NodeId) {
         if !self.closed_until.contains_key(&destination) {
             let detour = Detour { relay, used_at: now, next_check_at: now, answer_count: 0, unanswered_count: 0 };
             let detour = self.by_destination.entry(destination).or_insert(detour);
@@ -78,7 +104,7 @@ impl Detours {
 
     pub(super) fn handle_direct_answer(&mut self, now: Duration, sender: NodeId) {
         if self.by_destination.remove(&sender).is_some() {
-            self.closed_until.insert(sender, now + CHECK_INTERVAL);
+            self.closed_until.insert(sender, now + CONFIRMATION_DELAY);
         }
     }
 
@@ -100,8 +126,17 @@ impl Detours {
                 packets.push((relay, Packet::Detoured(answer)));
             }
             Content::Checked => {
+                if self.trials.get(&source).is_some_and(|trial| !trial.is_probe_answered)
+                    && self.get_relay(source).is_none()
+                {
+                    self.open_detour(now, source, relay);
+                    return None;
+                }
                 let detour = self.by_destination.get_mut(&source)?;
                 (detour.answer_count, detour.unanswered_count) = (detour.answer_count.saturating_add(1), 0);
+                if !detour.is_link_cut() {
+                    detour.next_check_at = now + CONFIRMATION_DELAY;
+                }
             }
         }
         None
@@ -110,6 +145,11 @@ impl Detours {
     /// Sends the checks of node `source` that are due, and closes the detours that are idle or do not work.
     pub(super) fn send_checks(&mut self, now: Duration, source: NodeId, packets: &mut Packets) {
         self.closed_until.retain(|_, time| now < *time);
+        self.trials.retain(|&destination, trial| {
+            let check = Packet::Detoured(DetouredMessage { source, destination, content: Content::Check });
+            packets.extend(trial.relay.take().map(|relay| (relay, check)));
+            now < trial.expires_at
+        });
         self.by_destination.retain(|&destination, detour| {
             if now < detour.next_check_at {
                 return true;
@@ -118,7 +158,7 @@ impl Detours {
                 return false;
             }
             detour.unanswered_count += 1;
-            detour.next_check_at = now + if detour.is_link_cut() { CUT_LINK_CHECK_INTERVAL } else { CHECK_INTERVAL };
+            detour.next_check_at = now + CHECK_INTERVAL;
             let check = DetouredMessage { source, destination, content: Content::Check };
             packets.extend([(destination, Packet::Check), (detour.relay, Packet::Detoured(check))]);
             true
