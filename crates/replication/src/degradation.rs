@@ -113,14 +113,16 @@ impl DegradationDetector {
         if sample.cut_link_count / MIN_CUT_LINK_COUNT > peer_cut_link_count {
             return Some(Degradation::CutLinks);
         }
-        // The queue of a busy node would move with its leaderships. A round trip or a sync waits in it twice.
+        // The queue of a busy node would move with its leaderships. It raises round trips and syncs alike, and a
+        // round trip can wait in it several times.
         let (own, peer_rate) = (self.report.scores, compute_median(peers, |scores| scores.operation_rate)?);
         let is_busy = own.operation_rate.saturating_sub(MIN_EXCESS_OPERATION_RATE) * 2 / 3 > peer_rate;
         // The step that delayed a tick can be a whole tick interval longer than that delay, so its queue time is unknown.
         if is_busy && own.stall_time > MIN_EXCESS {
             return None;
         }
-        let queue_time = if is_busy { 2 * own.stall_time + MIN_EXCESS } else { Duration::ZERO };
+        let iteration_time = own.stall_time.max(own.round_trip.min(own.sync_time));
+        let queue_time = if is_busy { 4 * iteration_time } else { Duration::ZERO };
         let exceeds_peers = |get_score: fn(&Scores) -> Duration| {
             let score = get_score(&sample).saturating_sub(queue_time);
             // Hysteresis: a score near the limit does not end a degradation.
@@ -179,6 +181,7 @@ mod tests {
         for (sample, expected) in [
             (create_scores(200, 100, 20_000), None),
             (create_scores(560, 135, 20_000), None),
+            (Scores { sync_time: Duration::from_millis(260), ..create_scores(630, 10, 20_000) }, None),
             (create_scores(200, 100, 1000), Some(Degradation::Stalls)),
             (create_scores(110, 5, 20_000), Some(Degradation::SlowNetwork)),
         ] {

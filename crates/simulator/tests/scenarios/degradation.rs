@@ -151,6 +151,24 @@ fn saturated_hot_leader_is_not_degraded() -> TestResult {
 }
 
 #[test]
+fn hot_leader_whose_packets_are_delayed_is_replaced() -> TestResult {
+    let slow_node_delay_ms = Some(100);
+    let options = PeakOptions {
+        node_count: 8,
+        hot_rate: 200,
+        extra_rate: 500,
+        seconds: 9,
+        slow_node_delay_ms,
+        ..PeakOptions::default()
+    };
+    let mut run = run_peak_scenario(0, &options)?;
+    assert!(run.get_latency(50, |sample| sample.offset < SECOND) > DELAY, "{run}");
+    assert!(run.get_latency(99, |sample| sample.offset >= 8 * SECOND) < DELAY, "{run}");
+    assert_eq!(sum_counter(&run.simulation, |report| report.degradations_total), 1);
+    run.simulation.verify()
+}
+
+#[test]
 fn p99_of_purchases_recovers_from_a_node_whose_packets_are_delayed() -> TestResult {
     let mut latencies = Vec::new();
     for delay_ms in [0, 100] {
