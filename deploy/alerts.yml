@@ -13,7 +13,7 @@ groups:
         expr: vatline_transactions_oldest_prepare_age_seconds > 10
         labels: { severity: page }
         annotations:
-          summary: A transaction on {{ $labels.instance }} holds locks. Two of its timelines have probably lost their majority.
+          summary: A transaction on {{ $labels.instance }} holds locks. It waits for timelines without a majority, which `vatline status` lists.
       - alert: VatlineOverloaded
         expr: sum(rate(vatline_transactions_overloaded_total[1m])) > 1
         for: 5m
@@ -38,6 +38,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is much slower than its peers, or has lost links. `vatline status` names the cause."
+      - alert: VatlineLinkCut
+        expr: vatline_replication_cut_link_count > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} reaches some running nodes only through a third. Check the network between them."
+      - alert: VatlineMemoryShortage
+        expr: vatline_server_memory_used_bytes / vatline_server_memory_limit_bytes > 2 / 3
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: New work on {{ $labels.instance }} waits for memory. Add memory or nodes; see docs/memory.md.
       - alert: VatlineNodeRestarting
         expr: resets(vatline_server_uptime_seconds[15m]) > 3
         labels: { severity: ticket }

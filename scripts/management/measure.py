@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the figures of docs/cluster-management.md and docs/backup.md on local clusters. It needs Linux.
+"""Measures the operations of docs/cluster-management.md and docs/backup.md on local clusters. It needs Linux.
 
 Each result is one line of JSON. A wrong answer or a failed verification ends the script with an error.
 """
