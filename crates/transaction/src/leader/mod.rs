@@ -267,9 +267,14 @@ impl Leader {
         self.after_paced_commit(shared, host, Gated::Respond(requester, body));
     }
 
+    /// Returns true if the writes up to `clock` are committed.
+    pub fn has_committed_writes(&self, clock: Timestamp) -> bool {
+        clock < self.committed_clock
+    }
+
     /// Returns the batch with the writes up to `clock`, and sees that it commits soon. `None` if it has committed.
     fn expedite_writes(&mut self, host: &mut Host, clock: Timestamp) -> Option<BatchNumber> {
-        if clock < self.committed_clock {
+        if self.has_committed_writes(clock) {
             return None;
         }
         let request = self.commit_requests.iter().find(|request| request.clock > clock);

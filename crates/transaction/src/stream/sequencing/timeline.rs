@@ -59,6 +59,9 @@ struct OpenStream {
     retained_bytes: usize,
     /// The number of batches that every mirror should have at the next timer.
     expected_count: u64,
+    /// The timestamp of the last of those batches, which the mirrors get only after its commit.
+    expected_timestamp: Timestamp,
+    last_batch_timestamp: Timestamp,
     lagging_timer_count: u32,
     /// The time of the last batch, or else of the opening.
     appended_at: Duration,
@@ -197,7 +200,7 @@ impl SequencingTimeline {
         if host.now.monotonic > self.open.appended_at + shared.settings.inquiry_timeout / 2 {
             self.sequencer.end_stream(&mut effects);
         }
-        let is_lagging = self.check_mirrors();
+        let is_lagging = self.check_mirrors(leader);
         if is_lagging || self.sequencer.has_undecided_stream() {
             self.sequencer.repeat_requests(&mut effects);
         }
@@ -224,14 +227,18 @@ impl SequencingTimeline {
         }
     }
 
-    /// Returns true if a mirror lacks a batch from before the previous timer.
-    fn check_mirrors(&mut self) -> bool {
+    /// Returns true if a mirror lacks a committed batch from before the previous timer.
+    fn check_mirrors(&mut self, leader: &Leader) -> bool {
+        if !leader.has_committed_writes(self.open.expected_timestamp) {
+            return false;
+        }
         let Some((batch_count, mirrored_counts)) = self.sequencer.get_mirrored_counts() else { return false };
         let is_lagging = mirrored_counts.iter().any(|&count| count < self.open.expected_count);
         if is_lagging {
             self.open.lagging_timer_count += 1;
         } else {
             (self.open.expected_count, self.open.lagging_timer_count) = (batch_count, 0);
+            self.open.expected_timestamp = self.open.last_batch_timestamp;
         }
         is_lagging
     }
@@ -262,7 +269,7 @@ impl SequencingTimeline {
         self.open.remote.overlay.trim(shared.compute_horizon(host.now), 16 * executed.len());
         let stored = self.sequencer.append_batch(timestamp, executed, effects);
         let (holder, row) = (get_holder_id(&stored), encode_row(&stored));
-        self.open.appended_at = host.now.monotonic;
+        (self.open.appended_at, self.open.last_batch_timestamp) = (host.now.monotonic, timestamp);
         self.open.pending_count += 1;
         self.open.retained_bytes += row.get_byte_count();
         host.timelines.close_full_batch(timeline);
