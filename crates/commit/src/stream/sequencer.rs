@@ -117,12 +117,17 @@ impl StreamLog {
         SequencerEffect::Send(Envelope::Witness(WitnessMessage::Complete(closure)), Gate::Commit)
     }
 
-    fn choose_batches(&mut self, batch_count: u64, effects: &mut Vec<SequencerEffect>) {
+    /// Also sends the decision to each executor that `lacks_receipts` from the mirrors.
+    fn choose_batches(
+        &mut self,
+        batch_count: u64,
+        lacks_receipts: impl Fn(NodeId) -> bool,
+        effects: &mut Vec<SequencerEffect>,
+    ) {
         for number in self.chosen_count..batch_count.min(self.batch_count) {
             effects.push(SequencerEffect::ApplyBatch(self.get_stored_batch(number)));
-            // The mirrors send no receipts to the node that opened the stream.
             let commits = self.batches[&number].batch.commits.iter();
-            effects.extend(commits.filter(|commit| commit.attempt.executor == self.stream.id.executor).map(|commit| {
+            effects.extend(commits.filter(|commit| lacks_receipts(commit.attempt.executor)).map(|commit| {
                 SequencerEffect::Send(
                     Envelope::Learner(commit.attempt, LearnerMessage::Chosen(commit.clone())),
                     Gate::Open,
@@ -323,7 +328,8 @@ impl Sequencer {
                         >= Stream::get_append_quorum_size(counts.len())
                 };
                 let chosen_count = counts.clone().filter(is_chosen).max().copied().unwrap_or_default();
-                log.choose_batches(chosen_count, effects);
+                // The mirrors send no receipts to the node that opened the stream.
+                log.choose_batches(chosen_count, |executor| executor == stream.executor, effects);
             }
             SequencerMessage::Applied { stream, participant, slot } => {
                 let Some(log) = self.logs.get_mut(&stream) else { return };
@@ -337,7 +343,7 @@ impl Sequencer {
             SequencerMessage::Closed { stream, batch_count } => {
                 self.open_stream.take_if(|id| *id == stream);
                 if let Some(log) = self.logs.get_mut(&stream) {
-                    log.choose_batches(batch_count, effects);
+                    log.choose_batches(batch_count, |_| true, effects);
                     log.discard_pending_batches(effects);
                 }
                 self.remove_empty_logs();
