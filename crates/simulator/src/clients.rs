@@ -44,6 +44,8 @@ pub struct Task {
     program: Option<ProgramId>,
     /// The only transmission whose failure causes a retry.
     latest_request_id: Option<u64>,
+    /// That transmission did not reach its node, so no later ping on its connection would.
+    is_request_lost: bool,
     retry_count: u32,
     /// The nodes that let a transmission time out. The last two are avoided for a few retries.
     silent_nodes: Vec<NodeId>,
@@ -217,6 +219,7 @@ impl Clients {
         while let Some((_, (task, request_id))) = self.timers.pop_until(cluster.time()) {
             if self.tasks[task.0].result.is_none() && self.tasks[task.0].latest_request_id == request_id {
                 if self.are_nodes_pinged
+                    && !self.tasks[task.0].is_request_lost
                     && request_id
                         .is_some_and(|id| cluster.get_machine(self.transmissions[id as usize].1).is_responsive())
                 {
@@ -378,6 +381,7 @@ impl Clients {
             body,
             program,
             latest_request_id: None,
+            is_request_lost: false,
             retry_count: 0,
             silent_nodes: Vec::new(),
         });
@@ -407,6 +411,7 @@ impl Clients {
         let task = &mut self.tasks[task_id.0];
         let request = Request { request_id: self.transmissions.len() as u64, body: task.body.clone() };
         task.latest_request_id = Some(request.request_id);
+        task.is_request_lost = cluster.get_machine(node).is_unreachable_by_clients;
         self.transmissions.push((task_id, node));
         tracing::debug!(?time, %node, program = ?task.program, route = ?task.route, "request");
         if let Some(operation) = task.program.and_then(|program| self.history.operations.get_mut(&program))
