@@ -15,6 +15,8 @@ checked by someone who had not written them, in four ways. Each way found someth
 | A second hot row joined the stream of a lost sequencer again, and nothing probed that sequencer | 3.2 s without progress, now at most 1.6 s | A scenario | A conflict on such a row probes the sequencer |
 | Relays were announced before they had answered | 2.3 s for calls through one that could not reach the hub | The port of an aggregator scenario | Each relay announces itself once confirmed |
 | A mirror whose peers had restarted could never close its stream | A leak, and a fence every 10 s | The model's progress check | The witness also asks the sequencer for its log |
+| Mirrors were expected to have batches that had not committed | A stall of the sequencer's disks replaced the stream, and 6 of 60 calls ran twice | A scenario, once the window was bounded | Only committed batches count as lag |
+| Roots learned the commits of a closure only by repeating their submissions | The loss of two mirrors cost 680 to 1,010 ms, now 360 ms | A scenario, once the window was bounded | The sequencer sends each root its decisions |
 
 ## Decisions
 
