@@ -191,5 +191,83 @@ Five rounds ran beside builds and simulations on the other 16 cores and the same
 | 5 | 259,494 | 150,626 | 1.72 | Not run |
 | **Median** | **208,879** | **150,626** | **1.39** | **113,780** |
 
-We then ran three rounds of the same code on the idle machine, and `docs/performance.md` has those: 1.27, 1.69 and 1.65 times. So
+We then ran three rounds of the same code on the idle machine (dae1341, family 26): 1.27, 1.69 and 1.65 times. So
 other jobs explain the two rounds below 1, but not all of the spread, which also moved PostgreSQL by 29%.
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Vatline, transactions/s | 160,611 | 227,591 | 270,029 |
+| PostgreSQL 18.6 | 126,952 | 135,010 | 163,788 |
+| Ratio | 1.27 | 1.69 | 1.65 |
+| Vatline's single, p50 / p99 in ms | 6.6 / 44 | 7.4 / 19 | 6.6 / 29 |
+| Purchase | 18 / 79 | 19 / 46 | 18 / 58 |
+| Hot purchase | 29 / 92 | 30 / 53 | 27 / 66 |
+| CPU per transaction in µs: all threads; protocol threads | 59; 46 | 47; 36 | 36; 27 |
+| Largest node, MiB | 1,231 | 1,223 | 1,339 |
+
+An offered 400,000/s committed 191,000 and 211,000/s. `bench hot-object` at 12,000/s had a p99 of 7.6 to 11 ms as the callee,
+8.9 to 12 ms with a second hot object, and 72 to 188 ms as the target.
+
+## From c142fa1 to 7d4a93f
+
+Datagrams, the fair queue, the memory budget, streams, guessed rows and the 9-trip commit arrived together. These figures are
+from separate machines of family 25, so they do not compare with those above. Single runs, unless a cell has several.
+
+| | c142fa1 | With those changes |
+|---|---|---|
+| Protocol threads at 100,000/s; at 160,000/s, µs | 62; 47 | 71; 49 |
+| Hot p50 / p99 at 160,000/s, ms | 22 / 36 | 16 / 91 |
+| Members per batch at 160,000/s | 40 | 3.8 |
+| Commits at an offered 300,000/s, scale 0.2, no hot catalog | 241,000/s | 243,000/s |
+| `hot-object` as the callee at 20,000/s: protocol threads, µs | 187 | 285 |
+| The search of round 3, against 7d4a93f | 200,480/s; cut off before its trial at 209,000/s | 200,616/s |
+| `hot-object` as the target at 20,000/s, against 7d4a93f: commits/s | 20,400; 20,000; 12,600 | 12,800; 19,700; 18,900 |
+| Its p99, ms | 2,370; 39; infinite | Infinite; 3,439; 6,361 |
+
+**I expected fewer entries and messages to raise the capacity, and it did not rise.** A saturated node already shares a socket
+write among several transactions. The log has the same 1.2 kB per transaction, and there are still 1.1 executions. The hot object
+as the target has probably regressed: only the second round ran without heavy CPU steal, and there c142fa1 had a tenth of its
+hot thread to spare. That thread is root and sequencer at once, and executes each call twice.
+
+### What was tried
+
+Three alternating rounds on new clusters, at an offered 240,000/s for 3 s, at scale 0.3.
+
+| Build | Thousand commits/s | Purchase p50, ms |
+|---|---|---|
+| bfb0a59 | 235, 173, 201 | 43, 721, 368 |
+| With all four changes below | 195, 207, 222 | 177, 207, 58 |
+| That without prefetching | 235, 194, 214 | 51, 300, 217 |
+| That with prefetching, and without the allocator's stacks | 209, 164, 182 | 107, 799, 270 |
+
+The spread exceeds every difference. The stacks gain 14% by the medians, and stay. **Prefetching shows no gain.** It stays until
+the same is measured at full scale, where misses are more frequent.
+
+| Change | Evidence | Result |
+|---|---|---|
+| The review interval of the fair queue grows with its length | A review visits every entry, every 5 ms: 2.2% of the profile in a burst | Kept; its own gain was not measured |
+| The allocator's slow paths are not inlined | Since it counts bytes, `__rust_alloc` was no longer inlined, and had 2.7% | Kept; the same |
+| Prefetching for branches, for refusals, and in the true order of the fair queue | Row lookups took 4.4% in a burst, and 2.2% without | Dropped: no gain shown |
+| At most 128 new turns per run | The limits of a run grow with the time between runs, which its own turns lengthen. With a factor of at most 2 instead of 16, the purchase p50 recovered from a burst in 0.5 s instead of 2 s | Dropped: a leader whose sockets take most of its time needs the larger runs, and `saturated_hot_leader_is_not_degraded` reported a spinning node. Next, subtract a run's own time instead |
+
+TCP alone with twice the pause took 44 µs at 177,000/s against 47, and reached the same highest rate.
+
+### Bursts
+
+A burst of 600,000/s, about 3 times the capacity, committed 121,000 to 168,000/s at bfb0a59, with 12 generator threads on cores of
+their own. That is 60 to 85% of the capacity.
+
+- The fair queue refuses the popular vats first, whose singles share log entries and are the cheapest work. Purchases rose from
+  8% of the commits to as much as 12%.
+- A refused call is still decrypted, authorized and looked up among the outcomes, and its answer is a formatted message. In a profile
+  of 3 nodes, `shed_turn` alone took 4.4%.
+- The client's retry budget is per vat. With thousands of vats, its 8 initial tokens probably never run out.
+- Iterations get long, as above. On starved cores purchases then outlasted `recovery_timeout`, and took 35 attempts per commit.
+
+### Still open
+
+- Refused calls that are repeated later leave gaps in a session's numbers, so their lookups scan archive rows in the state store.
+  That took 15% of the leader of an overloaded hot target, and so prolongs the overload.
+- A hot execution in Furlong costs about 80 µs, by its share of a profile with 2 members per batch. Forming one batch per log
+  entry should lower that, and would put the executions on the path of the commit.
+- On starved cores the heap's reserve falls behind, and a growing entry run faults in huge pages for up to 100 ms.
