@@ -212,6 +212,7 @@ An offered 400,000/s committed 191,000 and 211,000/s. `bench hot-object` at 12,0
 
 Datagrams, the fair queue, the memory budget, streams, guessed rows and the 9-trip commit arrived together. These figures are
 from separate machines of family 25, so they do not compare with those above. Single runs, unless a cell has several.
+The first five rows predate the deferral of the second follower.
 
 | | c142fa1 | With those changes |
 |---|---|---|
@@ -254,8 +255,8 @@ TCP alone with twice the pause took 44 µs at 177,000/s against 47, and reached 
 
 ### Bursts
 
-A burst of 600,000/s, about 3 times the capacity, committed 121,000 to 168,000/s at bfb0a59, with 12 generator threads on cores of
-their own. That is 60 to 85% of the capacity.
+A burst of 600,000/s, about 3 times the capacity, committed 113,000 to 175,000/s at bfb0a59, with 12 generator threads on cores of
+their own. That is 57 to 88% of 200,000/s, in intervals of 0.5 s.
 
 - The fair queue refuses the popular vats first, whose singles share log entries and are the cheapest work. Purchases rose from
   8% of the commits to as much as 12%.
