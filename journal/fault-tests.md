@@ -251,3 +251,43 @@ the model charges more frames than 20 clients would cause, and it charges one fo
 lenient in three ways: a saturated node always answers pings, responses beyond the twentieth cost no bytes, and all clients together
 search for a leader 100 times a second, where 20 real ones send up to 1,500 probes. With 1,500 searches and a charge for those bytes,
 the three tests of `peak.rs` still pass. The first was not tested.
+
+## Streams and holders on 30 machines, at cb040b3
+
+30 one-core machines, and a generator with 4 cores that ran `vatline-faults load --rate 100 --hot-rate 400 --vats 40
+--accounts-per-vat 16 --faults deploy,backup`. The fault plan's author wrote none of the code under test. A is the hot timeline of
+every sale, and B the other one. Machines differ in speed by up to a factor of 2, and each time is one sample.
+
+The first run had 260 s, 130,002 operations, 85,986 sequenced calls and 424 closed streams. **None of the 17 checks had a violation,**
+and no node crashed. With one committed entry deleted from that history, `durability` and five other checks of safety fail.
+
+| Fault | Longest gap in A's commits, ms | Slowest write over several timelines, ms |
+|---|---|---|
+| The sequencer is killed; paused; loses power | 74; 943; 358 | 338; 2,053; 672 |
+| B's leader loses power | 71 | 756 |
+| A's leader is cut off for 4 s | 982 | 2,699 |
+| The output, and later the input, of both preferred leaders is cut for 4 s | 131; 62 | 4,984; 5,010 |
+| All mirrors are paused for 3 s, and with them the majority of 3 vats | 156 | 3,155 |
+| 4 relays are killed for 2 s, and with them the majority of the directory | 43 | 2,480 |
+| The sequencer and the witness are killed | 537 | 4,136 |
+| The majority of A; of B; of the directory is lost for 10 s | not applicable; 57; 49 | 1,406; 378; 338 |
+| 3% loss, 1% duplication and 2% reordering on all machines | 37 | 209 |
+| 14 against 16 for 6 s | 1,556 | 7,109 |
+| All nodes are paused and then lose power, for about 5 s | 5,726 | 8,417 |
+| An empty disk in A; a damaged one in B. Each returns with a stale replica, 3 s before the intact one | 5,222; 51 | 1,851; 1,681 |
+| The link between the preferred leaders is cut; the clock of A's is an hour ahead for 5 s | 92; 82 | 269; 241 |
+
+Packet loss had cost the previous design a gap of 1,018 ms. Partitions are the weak spot: after each cut of 4 s, writes that took over
+1 s continued until 5.5 to 6.9 s from its start. The one-way cuts hit no sequencer, so their short gaps say nothing of its failover.
+
+**A mistake of the plan.** The damaged disk was meant to be an old one, but its copy had not been synced before the power loss. A second
+run of 44 s and 22,002 operations restored a synced copy, and also had a deploy and a backup before any fault. It had no violation either.
+
+| Not covered by these runs | Why |
+|---|---|
+| A commit on guessed rows | Every write uses a collection of its account, and no metric counts guesses |
+| `availability` during partitions and power losses | It was applied to the three outages of 10 s, and in full only to the two that lost one timeline |
+| `planned operations`, in the first run | A nearby fault excuses most failures |
+| New vats, `destroy`, `tryCall`, the retry of a dead letter, the archive, the TypeScript client | The load uses none of them under faults |
+| Fairness, the memory budget, saturation | 500 operations a second reach none of those limits |
+| Slow, full and rolled-back disks, repair after a lasting loss, drains, an upgrade from 0.1.0 | They were not in the plan |
