@@ -109,17 +109,18 @@ impl DegradationDetector {
     }
 
     fn find_outlier(&self, sample: Scores, peers: &[HealthReport]) -> Option<Degradation> {
-        let peer_cut_link_count = compute_median(peers, |scores| scores.cut_link_count)?;
-        if sample.cut_link_count / MIN_CUT_LINK_COUNT > peer_cut_link_count {
-            return Some(Degradation::CutLinks);
-        }
         // The queue of a busy node would move with its leaderships. It raises round trips and syncs alike, and a
         // round trip can wait in it several times.
         let (own, peer_rate) = (self.report.scores, compute_median(peers, |scores| scores.operation_rate)?);
         let is_busy = own.operation_rate.saturating_sub(MIN_EXCESS_OPERATION_RATE) * 2 / 3 > peer_rate;
         // The step that delayed a tick can be a whole tick interval longer than that delay, so its queue time is unknown.
+        // Its links then seem cut too, because a detour can overtake the packets that wait in its socket.
         if is_busy && own.stall_time > MIN_EXCESS {
             return None;
+        }
+        let peer_cut_link_count = compute_median(peers, |scores| scores.cut_link_count)?;
+        if sample.cut_link_count / MIN_CUT_LINK_COUNT > peer_cut_link_count {
+            return Some(Degradation::CutLinks);
         }
         let iteration_time = own.stall_time.max(own.round_trip.min(own.sync_time));
         let queue_time = if is_busy { 4 * iteration_time } else { Duration::ZERO };

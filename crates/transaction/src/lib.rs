@@ -227,7 +227,8 @@ impl Transactions {
             }
             this.run_transaction(host)
         });
-        self.interrupted_at = self.executor.has_ready_work().then_some(host.now.monotonic);
+        let has_backlog = self.executor.has_ready_work() || self.sequencers.has_ready_work();
+        self.interrupted_at = has_backlog.then_some(host.now.monotonic);
         self.shared.detour_outputs(host);
         self.executor.has_ready_work()
     }

@@ -115,8 +115,8 @@ impl Transactions {
         }
         if transaction.window != Some(sequencer) {
             self.leave_window(host, &mut transaction, false);
-            let window =
-                self.executor.windows.entry(sequencer).or_insert_with(|| StreamWindow::new(&self.shared.settings));
+            let create_window = || StreamWindow::new(&self.shared.settings, self.shared.node_count);
+            let window = self.executor.windows.entry(sequencer).or_insert_with(create_window);
             // One that has reservations would delay others while it waits.
             let is_new = transaction.refusal_score == 0 && transaction.reserved.is_empty();
             match if is_new { window.admit_transaction(host.now.monotonic, transaction.id) } else { Ok(true) } {
@@ -128,6 +128,12 @@ impl Transactions {
                 }
             }
             transaction.window = Some(sequencer);
+        } else if transaction.reserved.is_empty()
+            && let Some(window) = self.executor.windows.get_mut(&sequencer)
+            && window.defer_retry(host.now.monotonic, transaction.id)
+        {
+            transaction.window = None;
+            return self.suspend(host, transaction, Phase::AwaitingWindow);
         }
         let range_row_count = self.widen_locks(host, &mut transaction, &mut works);
         inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
@@ -416,9 +422,10 @@ impl StreamedAttempt {
         let (probe_delay, recovery_timeout) = (shared.settings.probe_delay, shared.settings.recovery_timeout);
         let age = host.now.monotonic - self.started_at;
         if age < probe_delay * 2 || shared.probe_timeline(host, sequencer) == Health::Healthy {
-            // A submission is rarely repeated merely for being late, which would multiply the load of a slow sequencer.
+            // Every root repeats at once when the sequencer is slow, so the interval grows with the cluster and the age.
+            let interval = shared.scale_interval(recovery_timeout / 2) + (self.sent_at - self.started_at);
             if route.is_some_and(|route| shared.has_better_route(host, sequencer, route))
-                || host.now.monotonic > self.sent_at + recovery_timeout / 2
+                || host.now.monotonic > self.sent_at + interval
             {
                 self.submit_if_prepared(shared, host);
             }
