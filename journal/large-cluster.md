@@ -142,3 +142,122 @@ tunnels' own probes, in step on all machines. That probably also explains the po
 2. Route requests around a cut link between nodes that share no timeline. Such calls probably were the slowest of the partition.
 3. Have clients keep a minimum distance between frames to a saturated node, such as the leader of the most popular right.
 4. Survive packet loss, for example by sending a late member again through a second aggregator.
+
+## Figures of the linked batches
+
+The full Furlong mix, with the plain hot catalog, queries and messages, at commit c21b605. **It sustains 50,000
+transactions/s with every answer verified, at a purchase p99 of 112 ms. The targets of 25 ms, 30 ms for hot purchases and
+8 ms for one timeline are missed.**
+
+| Latency in ms, one run of 4 minutes | p50 | p99 | p99.9 | Maximum |
+|---|---|---|---|---|
+| One timeline | 6.2 | 39 | 60 | 813 |
+| One timeline, the hot one | 12 | 43 | 71 | 146 |
+| Purchase | 23 | 112 | 164 | 1,117 |
+| Hot purchase | 58 | 131 | 184 | 1,117 |
+| Query | 31 | 179 | 250 | 1,303 |
+
+It committed 49,918/s and left no request unanswered. Each transaction took 1.4 ms of CPU over all replicas, 7.7 frames and
+3.7 syncs. The hot leader wrote 1.2 frames per hot purchase, and the largest node took 119 MiB. There were 39 elections,
+counting transfers, and no injected fault. The only run of 10 minutes was at the earlier commit 2d529ca, with a purchase p99 of 168 ms.
+
+A hot purchase takes 19 one-way trips and two waits, on a network where a turn with 4 trips has a median of 6 ms. The hot
+leader's machine was 31% idle.
+
+### Under faults
+
+One run of 165 s at 50,000/s. Verification passed.
+
+| Fault | Longest time without a hot commit, s | Slowest purchase, s |
+|---|---|---|
+| The hot leader is killed; it returns | 0.1; 0.2 | 1.0; 0.5 |
+| It is paused; it resumes | 0.9; under 0.1 | 1.6; 0.6 |
+| Two other nodes lose power and restart | Under 0.1 | 1.4 |
+| The hot leader's disk is limited to 10 operations/s | Under 0.1 | 1.4 |
+| Another timeline has no majority for 9 s | Under 0.1 | 10, including the calls on that timeline |
+| 10 nodes, with the hot leader, are cut off; they return | 0.9; 0.3 | **Over 15; 7.2** |
+| A node is destroyed | Under 0.1 | 1.5 |
+
+**The partition misses the target of 3 s for the slowest purchase,** and 3 requests had no answer within 15 s. The cut took
+18 s to reach all machines and the return 12 s, so links failed one by one. The median hot purchase was above 200 ms for
+2.7 s of the cut and 1.0 s of the return.
+
+### Scaling
+
+| One-core machines | Highest rate at which every kind has a p99 of at most 100 ms | Per node | Commit |
+|---|---|---|---|
+| 9 | 1,944/s | 216 | 20b869f |
+| 30 | 5,451/s | 182 | 20b869f |
+| 100 | 4,031/s | 40 | 20b869f |
+| 600 | 31,367/s | 52 | c21b605 |
+
+**The aim of 80% of linear is missed.** Each is one search with trials of 8 or 10 s, and data in proportion to the nodes. At
+600 nodes queries set the limit, and purchases had a p99 of 56 ms. The 100 machines were part of a network of 158, whose
+tunnels probed each other every 2 s and so delayed all machines at once.
+
+Throughput scales further than the p99. With hot purchases held at 1,200/s, for 10 s each on 599 nodes:
+
+| Offered | Committed | Purchase p50 / p99, ms | Without an answer in 4 s |
+|---|---|---|---|
+| 150,000/s | 149,607/s | 97 / 287 | 0 |
+| 250,000/s | 248,933/s | 331 / 1,367 | 257 |
+
+The nodes' processes used 102 and 106 cores. They did not get more at the higher rate, so the limit is probably the tunnels'
+share of each core. The generators sent 1% of the requests over 140 ms late in the second run.
+
+### Method
+
+600 virtual machines with one AMD EPYC core and 4 GiB each, and 20 with two cores for the generators. Their network ran
+through tunnels that used those cores, and processors differed by up to a factor of 2. Round trips on a smaller cluster of
+the same kind took 1.3 to 4.4 ms at p50, depending on the pair, and 2.7 to 7.8 ms at p99.
+
+```sh
+vatline cluster init --hosts-file hosts.txt
+vatline node --config DIRECTORY    # on each host
+vatline bench furlong --run-id peak --generator-count 20 --generator-index INDEX --threads 1 \
+  --rate 50000 --warmup 30 --duration 240 --timeout 5
+```
+
+The warm-up lets the cluster give the hot leader a node of its own.
+
+## Streams on 150 and 600 machines
+
+p50 / p99 in ms, with four-core generators. One-core generators saturate, and gave hot p99s of 159 to 7,922 ms on 150 machines.
+
+| Machines, rate, commit | One timeline | Purchase | Hot purchase | Query |
+|---|---|---|---|---|
+| 60, 5,000/s, c142fa1 | 5.2 / 13 | 18 / 44 | 24 / 48 | 24 / 52 |
+| 60, 5,000/s, 5f44c87 | 5.4 / 12 | 15 / 34 | 20 / 38 | 11 / 27 |
+| 150, 12,500/s, 06a1b2e | 7.3 / 72; 8.1 / 83 | 20 / 90; 22 / 102 | 27 / 97; 29 / 112 | 17 / 82; 19 / 93 |
+| 600, 50,000/s, 06a1b2e, default warm-up | 6.4 / 64 | 20 / 3,568 | 95 / 4,264 | 18 / 2,040 |
+| 570, 50,000/s, 7d4a93f | 7.1 / 92; 6.8 / 61 | 24 / 140; 21 / 100 | 49 / 158; 45 / 118 | 21 / 125; 19 / 89 |
+
+- In the first run on 600, 16 machines had silent links, and hot purchases collapsed in the last 3 s. We did not trace it.
+- In the others, 30 machines kept the previous binary, and the peer protocol's version check excluded them.
+- The median of turns in the hot timeline rose to 21 ms, against 7 ms elsewhere. They probably wait for the stream's paced commits.
+- CPU per transaction on 60 machines rose from 1,300 to 1,430 µs.
+
+## A saturated successor
+
+Pausing the hot leader on 570 machines stopped hot commits for the rest of the run. No simulator scenario shows that.
+
+To reproduce it: start 200 local nodes, and run `bench furlong --scale 0.1 --rate 25000 --hot-fraction 0.6 --warmup 6 --duration 14
+--timeout 5`. Stop the hot leader with `SIGSTOP`, and stop both followers for 4 of every 5 ms. Busy loops on their cores do not
+work as a throttle: they left the nodes under 1% of a core, where every version fails.
+
+The successor ran 21 iterations in 6 s. It received 30 MB in them, and executed 30 batches. Each row below is one run of 16,777 hot
+purchases, and includes the changes above it, so the gains are not measured separately.
+
+| Change | Unanswered requests | Hot commits |
+|---|---|---|
+| c142fa1, for comparison | 0 | All 1,200/s, after 1 s |
+| 06a1b2e | 9,588 | Almost none for 12 s |
+| The execution budget grows with a sequencer's backlog too, not only with the executor's | 8,441 | Almost none for 8 s |
+| Repeated submissions back off, and a saturated node does not count cut links | 10,089; 8,707 | No gain, but 16 MB received instead of 35 |
+| Windows shrink with the cluster's size, and a retry leaves a window that has shrunk | 4,940 | About 700/s, after 1.5 s |
+
+The windows bounded each root, but not their sum: 200 roots could have 2,400 attempts in flight. At a slow sequencer an attempt
+expired in the queue, and its retry kept the slot, so the queue never became shorter.
+
+Still open: the slow successor commits 60% of what it did with linked batches, and receives about 4 KB per purchase. The fix has
+not run on separate machines, and the scenario is not yet a test.

@@ -101,3 +101,16 @@ The first version formed one batch for each Raft round trip. That is ten packets
 form whenever submissions arrive, and only their log entries are paced, by the same rule as the timeline's other turns. Transactions
 without branches wait for the pending batches and then commit directly. Otherwise a popular object that had been hot once would
 have stayed in its stream for good.
+
+## Results of `bench contention`
+
+One run per seed. No run had a violation or a lasting collapse. With linked batches, 43 of 50 simulated seeds missed the p99.
+
+| Setting | p99 in ms; target 150 | Commits in the burst, % of capacity; target 80 | Recovery; target 2 s |
+|---|---|---|---|
+| Simulator, seeds 1 to 12, near 06a1b2e | 107, 167, 70, 374, 99, 178, 75, 86, 94, 60, 147, 119 | 69, 15, 82, 68, 134, 59, 65, 110, 113, 125, 136, 37 | 1.1 to 3.8 s |
+| 60 machines at 3ad314c, one hot object | 41 | 51 | 3.1 s |
+| The same, seeds 1, 4, 7 and 9 | 146, 297, 121, 241 | | |
+
+These seeds guided the work, so they are not fresh. [large-cluster.md](large-cluster.md#a-saturated-successor) has a collapse that
+none of them showed.
