@@ -116,7 +116,7 @@ impl Transactions {
         let process = Process { node: sender, incarnation: message.incarnation };
         self.shared.processes.record_message(host.now.monotonic, process);
         let Shared { relays, router, counters, .. } = &mut self.shared;
-        counters.relayed_messages_total +=
+        counters.aggregated_requests_total +=
             relays.handle_packet(host.now.monotonic, sender, message.packet, router, |router, source, body| {
                 router.set_silent(source, false);
                 if let Body::Mirror(MirrorMessage::Fence(_)) = body {

@@ -21,7 +21,7 @@ const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 const COUNTERS: [(Role, &str); 4] = [
     (Role::Sequencer, "vatline_transactions_batch_members_total "),
     (Role::Mirror, "vatline_transactions_mirrored_batches_total "),
-    (Role::Relay, "vatline_transactions_relayed_messages_total "),
+    (Role::Relay, "vatline_transactions_aggregated_requests_total "),
     (Role::Witness, "vatline_transactions_closed_streams_total "),
 ];
 

@@ -105,12 +105,18 @@ pub struct TransactionReport {
     pub attempts_total: u64,
     pub batches_total: u64,
     pub batch_members_total: u64,
+    /// Transactions that prepared their other timelines before they joined a batch.
+    pub linked_members_total: u64,
+    /// Batches that this node applied as their sequencer.
+    pub accepted_batches_total: u64,
+    /// Batches that this node discarded as their sequencer, because their stream was closed before them.
+    pub refused_batches_total: u64,
     pub opened_streams_total: u64,
     /// Closures that this node has stored as the leader of the directory.
     pub closed_streams_total: u64,
     pub mirrored_batches_total: u64,
     /// Messages that this node has passed on between two others.
-    pub relayed_messages_total: u64,
+    pub aggregated_requests_total: u64,
     pub recoveries_total: u64,
     pub messages_delivered_total: u64,
     pub dead_letters_total: u64,

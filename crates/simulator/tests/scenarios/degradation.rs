@@ -205,9 +205,9 @@ fn purchases_avoid_a_cut_link_between_nodes_that_share_no_timeline() -> TestResu
 
         simulation.cluster.network.heal();
         run_purchases(&mut simulation, 2, &[])?;
-        let relayed_count = sum_reports(&simulation, None, |report| report.relayed_messages_total);
+        let relayed_count = sum_reports(&simulation, None, |report| report.aggregated_requests_total);
         run_purchases(&mut simulation, 2, &[])?;
-        assert_eq!(sum_reports(&simulation, None, |report| report.relayed_messages_total), relayed_count);
+        assert_eq!(sum_reports(&simulation, None, |report| report.aggregated_requests_total), relayed_count);
         assert_eq!(sum_counter(&simulation, |report| report.cut_link_count + report.degradations_total), 0);
         simulation.verify()?;
     }

@@ -492,7 +492,7 @@ fn failed_relay_is_replaced() -> TestResult {
         let (mut simulation, uninvolved) = start_relay_cluster()?;
         let tasks = submit_relayed_calls(&mut simulation, 2000, is_contended);
         simulation.run_for(300 * MILLISECOND)?;
-        let relays = list_nodes_with(&simulation, |report| report.relayed_messages_total);
+        let relays = list_nodes_with(&simulation, |report| report.aggregated_requests_total);
         let relay =
             relays.into_iter().find(|node| uninvolved.contains(node)).expect("a relay leads no timeline of the load");
         fault.inject(&mut simulation, relay);
@@ -506,7 +506,7 @@ fn failed_relay_is_replaced() -> TestResult {
 #[test]
 fn degraded_relay_or_mirror_is_replaced() -> TestResult {
     let counters: [fn(&TransactionReport) -> u64; 2] =
-        [|report| report.relayed_messages_total, |report| report.mirrored_batches_total];
+        [|report| report.aggregated_requests_total, |report| report.mirrored_batches_total];
     for get_count in counters {
         let (mut simulation, _) = start_relay_cluster()?;
         let tasks = submit_relayed_calls(&mut simulation, 6500, true);
@@ -541,7 +541,10 @@ fn relays_and_mirrors_are_used_only_after_they_have_answered() -> TestResult {
         uninvolved.into_iter().for_each(|node| simulation.cluster.network.block_link(node, leader));
         let tasks = submit_relayed_calls(&mut simulation, 1200, is_contended);
         expect_commits_within(&mut simulation, &tasks, limit_ms * MILLISECOND)?;
-        assert!(sum_reports(&simulation, None, |report| report.relayed_messages_total) > 0, "no message was relayed");
+        assert!(
+            sum_reports(&simulation, None, |report| report.aggregated_requests_total) > 0,
+            "no message was relayed"
+        );
         simulation.verify()?;
     }
     Ok(())

@@ -265,6 +265,8 @@ impl SequencingTimeline {
         }
         shared.counters.batches_total += 1;
         shared.counters.batch_members_total += executed.len() as u64;
+        shared.counters.linked_members_total +=
+            executed.iter().filter(|executed| !executed.amendments.is_empty()).count() as u64;
         // Freeing as much as the batch has added spares the timer a long pause.
         self.open.remote.overlay.trim(shared.compute_horizon(host.now), 16 * executed.len());
         let stored = self.sequencer.append_batch(timestamp, executed, effects);
@@ -343,8 +345,10 @@ impl SequencingTimeline {
                     let holder = get_holder_id(&stored);
                     self.open.pending_count -= usize::from(is_open(stored.stream.id));
                     if is_applied {
+                        shared.counters.accepted_batches_total += 1;
                         host.timelines.close_full_batch(timeline);
                     } else {
+                        shared.counters.refused_batches_total += 1;
                         shared.reversals.record_abort(holder.start, shared.clock.tick(host.now));
                     }
                     host.timelines.write_row(timeline, get_pending_key(holder), Row::default());
