@@ -15,7 +15,7 @@ mod take;
 pub use format::{ChunkRecord, Manifest, TimelineRecord};
 pub use location::Location;
 pub use restore::{Backup, RestoredNode};
-pub use take::{BackupOptions, Progress, take_backup};
+pub use take::{BackupOptions, BackupProgress, take_backup};
 
 /// The file in which a backup in a directory keeps the cluster key.
 pub const CLUSTER_KEY_FILE: &str = "cluster.key";

@@ -47,7 +47,7 @@ pub struct BackupOptions {
     pub is_salvage: bool,
 }
 
-pub enum Progress<'a> {
+pub enum BackupProgress<'a> {
     Copied {
         timeline_count: usize,
         total_count: usize,
@@ -62,7 +62,7 @@ pub async fn take_backup(
     client: &Client,
     location: &Location,
     options: &BackupOptions,
-    report_progress: &dyn Fn(Progress),
+    report_progress: &dyn Fn(BackupProgress),
 ) -> Result<Manifest> {
     let store = &*location.open_store()?;
     check_unused(store).await.with_context(|| format!("cannot use {location}"))?;
@@ -78,7 +78,7 @@ pub async fn take_backup(
         match result {
             Ok(manifest) => break manifest,
             Err(error) if attempt_count == MAX_ATTEMPT_COUNT => return Err(error),
-            Err(error) => report_progress(Progress::Retrying(&error)),
+            Err(error) => report_progress(BackupProgress::Retrying(&error)),
         }
         sleep(RETRY_DELAY).await;
     };
@@ -128,7 +128,7 @@ async fn attempt_backup(
     pins: &mut Pins,
     store: &dyn ObjectStore,
     options: &BackupOptions,
-    report_progress: &dyn Fn(Progress),
+    report_progress: &dyn Fn(BackupProgress),
 ) -> Result<Manifest> {
     let start_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let cut = pins.choose_cut(options.is_salvage).await?;
@@ -164,7 +164,7 @@ async fn read_timelines(
     pins: &Pins,
     cut: &Cut,
     sender: mpsc::Sender<Page>,
-    report_progress: &dyn Fn(Progress),
+    report_progress: &dyn Fn(BackupProgress),
 ) -> Result<Vec<TimelineRecord>> {
     let reader = &RowReader { pins, sender, failed_nodes: RefCell::default() };
     let mut reads = stream::iter((0..).map(TimelineId).zip(&cut.timelines))
@@ -174,7 +174,7 @@ async fn read_timelines(
     while let Some((id, record)) = reads.try_next().await? {
         records[id.0 as usize] = record;
         timeline_count += 1;
-        report_progress(Progress::Copied { timeline_count, total_count: records.len() });
+        report_progress(BackupProgress::Copied { timeline_count, total_count: records.len() });
     }
     Ok(records)
 }

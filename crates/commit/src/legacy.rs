@@ -10,7 +10,7 @@
 //! - An acceptor that first hears of a batch takes over the promises and values that it has under its members' names.
 //! - Those records last until the linker has finished with the member, which it does only with its batch.
 //!
-//! The caller's obligations are those of [`crate::Site`].
+//! The caller's obligations are those of [`crate::ResourceManager`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +20,7 @@ use vatline_model::{Epoch, TimelineId, Timestamp};
 
 use crate::{
     Acceptor, Answer, AttemptId, Ballot, Decision, Gate, Participants, Proposal,
-    paxos::{Progress, Proposer},
+    paxos::{BallotStatus, Proposer},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,7 +135,7 @@ impl StoredRecord {
 }
 
 #[derive(Clone, Debug)]
-pub struct Site {
+pub struct ResourceManager {
     timeline: TimelineId,
     epoch: Epoch,
     /// Shared by all proposers, because a member and its batch must not use the same ballot.
@@ -147,7 +147,7 @@ pub struct Site {
     records: BTreeMap<AttemptId, StoredRecord>,
 }
 
-impl Site {
+impl ResourceManager {
     pub fn new(
         timeline: TimelineId,
         epoch: Epoch,
@@ -192,8 +192,8 @@ impl Site {
             Message::Answer { attempt, ballot, acceptor, answer } => {
                 let Some((descriptor, proposer)) = self.proposers.get_mut(&attempt) else { return };
                 match proposer.handle_answer(ballot, acceptor, answer) {
-                    Some(Progress::Propose(proposal)) => send_proposal(descriptor, proposal, effects),
-                    Some(Progress::Chosen(decision)) => {
+                    Some(BallotStatus::Propose(proposal)) => send_proposal(descriptor, proposal, effects),
+                    Some(BallotStatus::Chosen(decision)) => {
                         effects.extend(descriptor.iter_voters().map(|(attempt, timeline, amendment)| {
                             Effect::Send(timeline, Message::Decide { attempt, decision, amendment }, Gate::Open)
                         }));

@@ -2,10 +2,10 @@
 //!
 //! | Role | Runs on | Job |
 //! |---|---|---|
-//! | Participant ([`Site`]) | Each timeline of the attempt | Logs its vote, and applies the decision |
+//! | Participant ([`ResourceManager`]) | Each timeline of the attempt | Logs its vote, and applies the decision |
 //! | Holder ([`Holder`]) | The executor's process, and usually two others | Accepts ballot 0, in memory |
-//! | Root ([`Site`]) | The participant that has the outcome | Logs a commit first, and remembers it for the others |
-//! | Acceptor ([`Site`]) | The root and two other timelines | Accepts higher ballots. It is not used while nothing fails |
+//! | Root ([`ResourceManager`]) | The participant that has the outcome | Logs a commit first, and remembers it for the others |
+//! | Acceptor ([`ResourceManager`]) | The root and two other timelines | Accepts higher ballots. It is not used while nothing fails |
 //!
 //! All are plain values without time or I/O, so a model checker can enumerate their states. Attempts that share contended
 //! cells use a [`stream`] instead.
@@ -30,7 +30,7 @@
 //! evidence, which can delay a decision and never changes one.
 //!
 //! # Invariants
-//! - A vote is durable before it is sent, and nothing prepares below the horizon of [`Site`].
+//! - A vote is durable before it is sent, and nothing prepares below the horizon of [`ResourceManager`].
 //! - A holder is one process. After a restart, a node never answers for a tally of an earlier process.
 //! - Unless a recovery has chosen it, no participant applies a commit before it is durable at the root.
 //! - A [`Record`] stays until every participant has finished. After that the attempt reads as aborted, which has no effect,
@@ -41,11 +41,11 @@ mod holder;
 pub mod legacy;
 mod messages;
 mod paxos;
-mod site;
+mod resource_manager;
 pub mod stream;
 mod tally;
 
 pub use holder::Holder;
 pub use messages::*;
 pub use paxos::{Acceptor, Answer, Ballot, Proposal, QUORUM_SIZE};
-pub use site::{Admission, Site};
+pub use resource_manager::{Admission, ResourceManager};

@@ -59,7 +59,7 @@ enum Phase {
     Accepting { decision: Decision, first: Option<TimelineId> },
 }
 
-pub(crate) enum Progress {
+pub(crate) enum BallotStatus {
     /// Phase 2 begins with this proposal to each acceptor.
     Propose(Proposal),
     Chosen(Decision),
@@ -93,7 +93,7 @@ impl Proposer {
         Proposal { ballot: self.ballot, decision }
     }
 
-    pub fn handle_answer(&mut self, ballot: Ballot, acceptor: TimelineId, answer: Answer) -> Option<Progress> {
+    pub fn handle_answer(&mut self, ballot: Ballot, acceptor: TimelineId, answer: Answer) -> Option<BallotStatus> {
         if ballot != self.ballot {
             return None;
         }
@@ -106,10 +106,10 @@ impl Proposer {
                 let highest = first_accepted.into_iter().chain(accepted).max_by_key(|&(ballot, _)| ballot);
                 let decision = highest.map_or(self.default_decision, |(_, decision)| decision);
                 self.phase = Phase::Accepting { decision, first: None };
-                Some(Progress::Propose(Proposal { ballot, decision: Some(decision) }))
+                Some(BallotStatus::Propose(Proposal { ballot, decision: Some(decision) }))
             }
             (Answer::Accepted, Phase::Accepting { decision, first }) => {
-                (*first.get_or_insert(acceptor) != acceptor).then_some(Progress::Chosen(*decision))
+                (*first.get_or_insert(acceptor) != acceptor).then_some(BallotStatus::Chosen(*decision))
             }
             (Answer::Rejected(round), _) => {
                 self.superseding_round = self.superseding_round.max(Some(round));

@@ -209,11 +209,11 @@ impl Directory {
     #[inline]
     pub fn handle_timeline_event(&mut self, now: Now, replicator: &mut Replicator, event: TimelineEvent) {
         match event {
-            TimelineEvent::Committed { timeline: TimelineId::DIRECTORY, batch } => {
-                self.leader.iter_mut().for_each(|leader| leader.handle_commit(batch));
+            TimelineEvent::Committed { timeline: TimelineId::DIRECTORY, entry } => {
+                self.leader.iter_mut().for_each(|leader| leader.handle_commit(entry));
                 self.context.wake_now();
             }
-            TimelineEvent::Committed { timeline, batch } => self.answerer.retirement.handle_commit(timeline, batch),
+            TimelineEvent::Committed { timeline, entry } => self.answerer.retirement.handle_commit(timeline, entry),
             TimelineEvent::Confirmed { .. } => {}
             TimelineEvent::LeadershipGained { timeline, .. } => {
                 self.handle_leadership(now, timeline, true);

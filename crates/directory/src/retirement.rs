@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatline_bundle::list_current_count_columns;
 use vatline_model::{
-    BatchNumber, DeployNumber, Key, KeyRange, KeySpace, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
+    DeployNumber, Key, KeyRange, KeySpace, LogEntryNumber, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
     decode_counter, encode_counter,
 };
 
@@ -20,8 +20,8 @@ const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a timeline must finish before its class counts can be trusted.
 struct Search {
-    /// The batch that writes the row, until it is committed.
-    pending_batch: Option<BatchNumber>,
+    /// The entry that writes the row, until it is committed.
+    pending_entry: Option<LogEntryNumber>,
     /// The prepared attempts that may precede the retirement.
     earlier_attempts: Vec<Key>,
 }
@@ -60,20 +60,20 @@ impl Retirement {
         let row = self.encode_row();
         let is_stored = timelines.read_row(timeline, &get_key()) == row;
         let entry = self.timelines.entry(timeline).or_default();
-        let Some(Search { pending_batch, earlier_attempts }) = entry.as_mut().filter(|_| is_stored) else {
+        let Some(Search { pending_entry, earlier_attempts }) = entry.as_mut().filter(|_| is_stored) else {
             let scan = Scan::forward(KeyRange::from_space(KeySpace::Prepared), u32::MAX);
             let earlier_attempts = timelines.scan_rows(timeline, &scan).into_iter().map(|(key, _)| key).collect();
-            *entry = Some(Search { pending_batch: Some(write_row(timelines, timeline, row)), earlier_attempts });
+            *entry = Some(Search { pending_entry: Some(write_row(timelines, timeline, row)), earlier_attempts });
             return false;
         };
         earlier_attempts.retain(|key| !timelines.read_row(timeline, key).is_empty());
-        pending_batch.is_none() && earlier_attempts.is_empty()
+        pending_entry.is_none() && earlier_attempts.is_empty()
     }
 
     #[inline]
-    pub fn handle_commit(&mut self, timeline: TimelineId, batch: BatchNumber) {
+    pub fn handle_commit(&mut self, timeline: TimelineId, entry: LogEntryNumber) {
         if let Some(Some(search)) = self.timelines.get_mut(&timeline) {
-            search.pending_batch.take_if(|pending| *pending <= batch);
+            search.pending_entry.take_if(|pending| *pending <= entry);
         }
     }
 
@@ -122,7 +122,7 @@ fn get_key() -> Key {
     Key::new(KeySpace::RetiredClasses)
 }
 
-fn write_row(timelines: &mut impl Timelines, timeline: TimelineId, row: Row) -> BatchNumber {
+fn write_row(timelines: &mut impl Timelines, timeline: TimelineId, row: Row) -> LogEntryNumber {
     timelines.write_row(timeline, get_key(), row);
     timelines.request_commit(timeline, Timestamp::default(), Urgency::Immediate)
 }

@@ -35,15 +35,15 @@ impl fmt::Display for Degradation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u64);
 
-/// Numbers the write batches of a timeline, increasing within one [`Epoch`]. A batch is one log entry.
+/// Numbers the log entries of a timeline, increasing within one [`Epoch`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct BatchNumber(pub u64);
+pub struct LogEntryNumber(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// Propose the open batch at the next flush.
+    /// Propose the open entry at the next flush.
     Immediate,
-    /// Nobody waits for the open batch, so it stays open for a bounded time, to share an entry with later writes.
+    /// Nobody waits for the open entry, so it stays open for a bounded time, to share an entry with later writes.
     Deferred,
 }
 
@@ -63,12 +63,12 @@ pub struct TurnRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimelineEvent {
     /// This node has applied every entry of earlier epochs, and now serves `timeline`. `clock` is at least that of every
-    /// committed batch, and at least every fence that an earlier leader has confirmed or will confirm.
+    /// committed entry, and at least every fence that an earlier leader has confirmed or will confirm.
     LeadershipGained { timeline: TimelineId, epoch: Epoch, clock: Timestamp },
-    /// Batches that were not reported as committed may or may not commit. Their writes are no longer visible.
+    /// Entries that were not reported as committed may or may not commit. Their writes are no longer visible.
     LeadershipLost { timeline: TimelineId },
-    /// Every batch of the current epoch up to and including `batch` is durable on a majority.
-    Committed { timeline: TimelineId, batch: BatchNumber },
+    /// Every entry of the current epoch up to and including `entry` is durable on a majority.
+    Committed { timeline: TimelineId, entry: LogEntryNumber },
     /// Every call of [`Timelines::request_confirmation`] in the current epoch with at most `fence` has succeeded.
     Confirmed { timeline: TimelineId, fence: Timestamp },
 }
@@ -110,8 +110,8 @@ pub trait Timelines {
         self.scan_page(timeline, scan, usize::MAX).rows
     }
 
-    /// Adds a write to the open batch. An empty `row` deletes. A batch commits atomically, and ends only at a flush or
-    /// in [`Self::close_full_batch`]. The caller must call [`Self::request_commit`] before it returns to the node.
+    /// Adds a write to the open entry. An empty `row` deletes. An entry commits atomically, and ends only at a flush or
+    /// in [`Self::close_full_entry`]. The caller must call [`Self::request_commit`] before it returns to the node.
     fn write_row(&mut self, timeline: TimelineId, key: Key, row: Row);
 
     /// Like [`Self::write_row`], for a key that the caller knows to be absent. If the row is deleted before the next
@@ -120,23 +120,23 @@ pub trait Timelines {
         self.write_row(timeline, key, row);
     }
 
-    /// Adds `record` to the open batch, and thereby to the timeline's digest chain.
+    /// Adds `record` to the open entry, and thereby to the timeline's digest chain.
     fn record_turn(&mut self, timeline: TimelineId, record: TurnRecord);
 
-    /// Returns the number of the open batch, and opens an empty one if there is none. Because the batch is proposed
+    /// Returns the number of the open entry, and opens an empty one if there is none. Because the entry is proposed
     /// after this call, its commit also proves that this node was still the leader at the time of the call.
-    fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> BatchNumber;
+    fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> LogEntryNumber;
 
-    /// Makes `batch`, which was requested with [`Urgency::Deferred`], commit as soon as it can. It opens no batch.
-    fn expedite_commit(&mut self, _timeline: TimelineId, _batch: BatchNumber) {}
+    /// Makes `entry`, which was requested with [`Urgency::Deferred`], commit as soon as it can. It opens no entry.
+    fn expedite_commit(&mut self, _timeline: TimelineId, _entry: LogEntryNumber) {}
 
     /// Asks for a proof that this node still leads `timeline` at the time of the call, and that the clock of every later
     /// leader starts at or above `fence`. It writes no entry. `fence` must be above that of the previous call in the epoch.
     fn request_confirmation(&mut self, timeline: TimelineId, fence: Timestamp);
 
-    /// Ends the open batch if it is full and no write has followed the last [`Self::request_commit`]. The earlier writes
+    /// Ends the open entry if it is full and no write has followed the last [`Self::request_commit`]. The earlier writes
     /// can then commit without the later ones. A call before each transaction bounds the size of a log entry.
-    fn close_full_batch(&mut self, _timeline: TimelineId) {}
+    fn close_full_entry(&mut self, _timeline: TimelineId) {}
 
     /// Hints that these timelines are about to be used. They need not be led or hosted here.
     fn prefetch_timelines(&self, _timelines: &[TimelineId]) {}
@@ -156,6 +156,11 @@ pub trait Timelines {
     /// Returns the failure detector's verdict on this node.
     fn get_degradation(&self) -> Option<Degradation> {
         None
+    }
+
+    /// Returns the recent round trip of the median peer, to its own median peer. No minority of slow nodes changes it.
+    fn get_round_trip(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Tells the failure detector how many running nodes this one reaches only through a third.

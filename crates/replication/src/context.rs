@@ -14,8 +14,8 @@ use vatline_model::{MemoryPressure, TimelineEvent, TimelineId, admin::replicatio
 use vatline_storage::{LogSequence, StateStore};
 
 use crate::{
-    Config, Member, Membership, ReplicaId,
-    entry::Batch,
+    Config, GroupMember, Membership, ReplicaId,
+    entry::WriteBatch,
     fence_ceiling::FenceCeiling,
     followers::Followers,
     message::{Delivery, LogPosition},
@@ -63,7 +63,7 @@ pub(crate) struct Context {
     /// Leaders that have stepped down. They take reads and writes until their `LeadershipLost` has been delivered.
     pub deposed_leaders: FxHashMap<TimelineId, Box<Leader>>,
     /// Buffers are shared by all timelines, so that they stay in the CPU cache and an idle timeline has none.
-    pub spare_batches: Vec<Batch>,
+    pub spare_batches: Vec<WriteBatch>,
     pub encode_buffer: Vec<u8>,
     pub spare_raft_messages: Vec<raft::eraftpb::Message>,
     pub spare_raft_entries: Vec<raft::eraftpb::Entry>,
@@ -140,7 +140,7 @@ impl Context {
     }
 
     /// Returns true unless `member` is known to be unable to acknowledge entries.
-    pub fn is_available(&self, member: &Member) -> bool {
+    pub fn is_available(&self, member: &GroupMember) -> bool {
         if member.id.node == self.config.node {
             !self.is_disk_stalled
         } else {

@@ -49,6 +49,8 @@ pub(crate) struct HealthReport {
 #[derive(Default)]
 pub(crate) struct DegradationDetector {
     pub report: HealthReport,
+    /// The median of the peers' scores.
+    pub peer_round_trip: Duration,
     /// One bit for each tick of the window, the latest lowest.
     outlier_bits: u32,
     backoff_exponent: u32,
@@ -71,6 +73,7 @@ impl DegradationDetector {
     /// Takes the `sample` of one tick, and the latest reports of the `peers` that are not suspected.
     pub fn record_tick(&mut self, sample: Scores, peers: &[HealthReport]) {
         let previous = self.report.scores;
+        self.peer_round_trip = compute_median(peers, |scores| scores.round_trip).unwrap_or_default();
         self.report.scores = Scores {
             round_trip: sample.round_trip.max(previous.round_trip * 3 / 4),
             sync_time: sample.sync_time.max(previous.sync_time * 3 / 4),

@@ -34,7 +34,7 @@ pub(crate) enum WriteKind {
 
 pub(crate) enum Payload<'a> {
     Empty,
-    Batch(BatchView<'a>),
+    Batch(WriteBatchView<'a>),
     Membership(Membership),
 }
 
@@ -44,7 +44,7 @@ impl<'a> Payload<'a> {
             None => Self::Empty,
             Some((&BATCH_TAG, remaining)) => {
                 let (clock, content) = remaining.split_first_chunk().expect(WELL_FORMED);
-                Self::Batch(BatchView { clock: Timestamp(u64::from_le_bytes(*clock)), content })
+                Self::Batch(WriteBatchView { clock: Timestamp(u64::from_le_bytes(*clock)), content })
             }
             Some((&MEMBERSHIP_TAG, remaining)) => Self::Membership(postcard::from_bytes(remaining).expect(WELL_FORMED)),
             Some((tag, _)) => panic!("log entry has unknown tag={tag}"),
@@ -108,13 +108,13 @@ fn encode_patch(old_row: &Row, new_row: &Row) -> Vec<u8> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct BatchView<'a> {
+pub(crate) struct WriteBatchView<'a> {
     pub clock: Timestamp,
     /// The turns and the writes, which is what the digest covers.
     pub content: &'a [u8],
 }
 
-impl<'a> BatchView<'a> {
+impl<'a> WriteBatchView<'a> {
     pub fn is_empty(self) -> bool {
         self.content == [0, 0]
     }
@@ -145,7 +145,7 @@ struct PendingWrite {
 
 /// The writes and turns that will form the next entry of a timeline.
 #[derive(Default)]
-pub(crate) struct Batch {
+pub(crate) struct WriteBatch {
     pub clock: Timestamp,
     writes: Vec<PendingWrite>,
     /// The size of the keys and rows of `writes`.
@@ -154,7 +154,7 @@ pub(crate) struct Batch {
     turns: Vec<u8>,
 }
 
-impl Batch {
+impl WriteBatch {
     /// Adds the first write of `key`, and returns its position. `old_row` is `None` if it is unknown.
     pub fn push_write(&mut self, key: Key, row: Row, old_row: Option<Row>) -> usize {
         let was_absent = old_row.as_ref().is_some_and(Row::is_empty);

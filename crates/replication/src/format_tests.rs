@@ -7,8 +7,8 @@ use smallvec::smallvec;
 use vatline_model::{ErrorCode, Key, NodeId, ObjectId, Row, TimelineId, Timestamp, TurnRecord};
 
 use crate::{
-    Incarnation, Member, Membership, Message, ReplicaId,
-    entry::{Batch, WriteKind, encode_membership, encode_write},
+    GroupMember, Incarnation, Membership, Message, ReplicaId,
+    entry::{WriteBatch, WriteKind, encode_membership, encode_write},
     entry_log::{AppliedState, EntryLog, EntryRun, format_digest},
     identity::{Boot, Witness},
     message::{ReplicaMessage::*, *},
@@ -16,8 +16,12 @@ use crate::{
 };
 
 const TIMELINE: TimelineId = TimelineId(300);
-const MEMBER: Member =
-    Member { id: ReplicaId { node: NodeId(2), serial: 3 }, incarnation: Incarnation(4), is_voter: true, generation: 5 };
+const MEMBER: GroupMember = GroupMember {
+    id: ReplicaId { node: NodeId(2), serial: 3 },
+    incarnation: Incarnation(4),
+    is_voter: true,
+    generation: 5,
+};
 const BOOT: Boot = Boot { incarnation: Incarnation(4), number: 2, id: 9 };
 const WITNESS: Witness = Witness { boot: BOOT, record_count: 70 };
 const FENCE: Timestamp = Timestamp(11);
@@ -39,7 +43,7 @@ fn get_key(name: &str) -> Key {
 }
 
 fn encode_batch() -> Vec<u8> {
-    let mut batch = Batch::default();
+    let mut batch = WriteBatch::default();
     batch.clock = Timestamp(0x0102);
     let (method, error) = (get_key("buy"), Some(ErrorCode::Cancelled));
     batch.push_turn(&TurnRecord { timestamp: Timestamp(8), root: TIMELINE, object: ObjectId([1; 12]), method, error });

@@ -42,7 +42,7 @@ pub use checkpoint_job::CheckpointJob;
 pub use config::Config;
 pub use export::ExportJob;
 pub use history::HistoryRun;
-pub use membership::{Incarnation, Member, Membership, ReplicaId};
+pub use membership::{GroupMember, Incarnation, Membership, ReplicaId};
 pub use message::Message;
 pub use replica::ReplicaStatus;
 pub use replicator::{BackupReply, Replicator, StartError};

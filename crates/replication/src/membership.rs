@@ -30,7 +30,7 @@ impl ReplicaId {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Member {
+pub struct GroupMember {
     pub id: ReplicaId,
     pub incarnation: Incarnation,
     pub is_voter: bool,
@@ -45,7 +45,7 @@ pub struct Membership {
     pub version: u32,
     /// The term of the leader that proposed it. With `version`, it identifies one log entry.
     pub term: u64,
-    pub members: SmallVec<[Member; 3]>,
+    pub members: SmallVec<[GroupMember; 3]>,
     /// The nodes that every leader moves the timeline to, with the preferred leader first.
     pub target: SmallVec<[NodeId; 5]>,
     /// The generation of the [`crate::Replicator::reconfigure`] call that set `target`. Initially 0.
@@ -67,7 +67,7 @@ impl Membership {
             && self.members.iter().all(|member| member.is_voter && self.target.contains(&member.id.node))
     }
 
-    pub fn find_member(&self, node: NodeId) -> Option<&Member> {
+    pub fn find_member(&self, node: NodeId) -> Option<&GroupMember> {
         self.members.iter().find(|member| member.id.node == node)
     }
 

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use vatline_model::{TimelineId, Timestamp, append_encoded};
 
 use crate::{
-    Incarnation, Member, Membership,
+    GroupMember, Incarnation, Membership,
     cluster_clock::ClockSample,
     degradation::HealthReport,
     entry_log::AppliedState,
@@ -364,7 +364,7 @@ pub(crate) struct SnapshotChunk {
 pub(crate) struct SnapshotHeader {
     pub leader_term: u64,
     /// `state.membership` can predate the recipient.
-    pub recipient: Member,
+    pub recipient: GroupMember,
     pub state: AppliedState,
 }
 

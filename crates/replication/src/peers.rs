@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use vatline_model::NodeId;
 
 use crate::{
-    Incarnation, Member, Membership,
+    GroupMember, Incarnation, Membership,
     degradation::{DegradationDetector, HealthReport},
     identity::{Boot, Witness},
     message::Heartbeat,
@@ -192,7 +192,7 @@ impl Peers {
     }
 
     /// Returns true if the node of `member` is known to run on another disk than the one that holds the replica.
-    pub fn is_lost(&self, member: &Member) -> bool {
+    pub fn is_lost(&self, member: &GroupMember) -> bool {
         self.get(member.id.node).and_then(|peer| peer.boot).is_some_and(|boot| boot.incarnation != member.incarnation)
     }
 
@@ -206,7 +206,7 @@ impl Peers {
 
     /// Returns true if this node's disk is a copy to which a member of `membership` could still object.
     pub fn is_any_awaited(&self, membership: &Membership) -> bool {
-        let is_awaited = |member: &Member| self.get(member.id.node).is_some_and(|peer| peer.stored.is_awaited);
+        let is_awaited = |member: &GroupMember| self.get(member.id.node).is_some_and(|peer| peer.stored.is_awaited);
         self.awaited_count > 0 && membership.members.iter().any(is_awaited)
     }
 }

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use vatline_model::{Key, NodeId, Row, TimelineId};
 
 use crate::{
-    Member, Membership,
+    GroupMember, Membership,
     entry_log::EntryRun,
     identity::{BootHistory, Witness},
 };
@@ -91,7 +91,7 @@ pub(crate) struct Tombstone {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReplicaImage {
     /// The replica as it was added.
-    pub member: Member,
+    pub member: GroupMember,
     pub hard_state: HardState,
     /// Whether the state store has the rows as of `run.base`. False while a snapshot is incomplete.
     pub has_rows: bool,

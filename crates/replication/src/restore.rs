@@ -8,7 +8,7 @@ use vatline_model::{Key, NodeId, Row, TimelineId, Timestamp, admin::replication:
 use vatline_storage::Checkpoint;
 
 use crate::{
-    Member, Membership, ReplicaId,
+    GroupMember, Membership, ReplicaId,
     entry_log::{AppliedState, EntryRun},
     identity::BootHistory,
     record::{HardState, NODE_VALUE_TIMELINE, ReplicaImage, StoredNode, StoredReplica, encode_metadata},
@@ -41,7 +41,7 @@ impl RestoredReplicas {
     ) {
         let get_member = |node: NodeId| {
             let incarnation = self.histories[&node].get_current_boot().incarnation;
-            Member { id: ReplicaId { node, serial: 0 }, incarnation, is_voter: true, generation: 0 }
+            GroupMember { id: ReplicaId { node, serial: 0 }, incarnation, is_voter: true, generation: 0 }
         };
         let members = nodes.iter().copied().map(get_member).collect();
         // At version 0, a missing replica would be created empty.

@@ -140,12 +140,12 @@ pub struct Class {
     /// The declared fields, in initialization order.
     pub fields: Vec<Rc<FieldName>>,
     /// By atom. Any other string is the name of an undeclared field.
-    members: FxHashMap<u32, Member>,
+    members: FxHashMap<u32, ClassMember>,
     /// By atom.
     methods: FxHashMap<u32, Method>,
 }
 
-pub enum Member {
+pub enum ClassMember {
     Field(Rc<FieldName>),
     /// A property of the prototype chain.
     Inherited,
@@ -179,7 +179,7 @@ pub struct Method {
 }
 
 impl Class {
-    pub fn get_member(&self, key: Atom) -> Option<&Member> {
+    pub fn get_member(&self, key: Atom) -> Option<&ClassMember> {
         self.members.get(&key.get_id())
     }
 
@@ -344,7 +344,7 @@ fn index_class(
     // The frozen prototypes own the atoms of their properties, which include the methods.
     let mut members = FxHashMap::default();
     for key in helpers.list_inherited_keys.apply(std::slice::from_ref(&prototype))?.elements()? {
-        members.insert(key?.to_atom()?.as_atom().get_id(), Member::Inherited);
+        members.insert(key?.to_atom()?.as_atom().get_id(), ClassMember::Inherited);
     }
     let mut methods = FxHashMap::default();
     for signature in &class.methods {
@@ -363,7 +363,7 @@ fn index_class(
             is_undefined_omitted: field.initializer.is_none(),
             ..FieldName::new_undeclared(find_field_key(context, &prototype, &field.name)?, field.name.as_bytes().into())
         });
-        members.insert(name.atom.as_atom().get_id(), Member::Field(name.clone()));
+        members.insert(name.atom.as_atom().get_id(), ClassMember::Field(name.clone()));
         fields.push(name);
     }
     let generations = Generations::new(bundle, &class.name, static_version);

@@ -16,14 +16,14 @@ const RESEND_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) type RequestId = u64;
 
-enum Progress {
+enum RequestState {
     Sent(NodeId),
     Waiting { resend_time: Duration, leader: Option<NodeId> },
 }
 
 struct PendingRequest {
     body: RequestBody,
-    progress: Progress,
+    progress: RequestState,
     deadline: Duration,
     /// What is reported at the deadline: the last refusal, unless a copy may have been proposed.
     refusal: Option<Failure>,
@@ -46,7 +46,7 @@ impl Requests {
     /// `leader` is the node that gets the first copy.
     pub fn start_request(&mut self, leader: Option<NodeId>, body: RequestBody) -> RequestId {
         let now = self.cluster.now.monotonic;
-        let progress = Progress::Waiting { resend_time: now, leader };
+        let progress = RequestState::Waiting { resend_time: now, leader };
         let request =
             PendingRequest { body, progress, deadline: now + REQUEST_TIMEOUT, refusal: None, may_be_proposed: false };
         self.next_request_id += 1;
@@ -87,16 +87,16 @@ impl Requests {
         for (&request_id, request) in &mut self.pending {
             limit = limit.min(request.deadline);
             let leader = match request.progress {
-                Progress::Sent(node) if running_nodes.contains(&node) => continue,
-                Progress::Sent(_) => {
+                RequestState::Sent(node) if running_nodes.contains(&node) => continue,
+                RequestState::Sent(_) => {
                     request.may_be_proposed = true;
                     None
                 }
-                Progress::Waiting { resend_time, .. } if now < resend_time => {
+                RequestState::Waiting { resend_time, .. } if now < resend_time => {
                     limit = limit.min(resend_time);
                     continue;
                 }
-                Progress::Waiting { leader, .. } => leader.filter(|leader| running_nodes.contains(leader)),
+                RequestState::Waiting { leader, .. } => leader.filter(|leader| running_nodes.contains(leader)),
             };
             // The first node is asked first, so that requests which are started together keep their order.
             let is_first_copy = request.refusal.is_none();
@@ -104,7 +104,7 @@ impl Requests {
                 if is_first_copy { running_nodes.first() } else { running_nodes.choose(&mut self.cluster.rng) };
             if let Some(node) = leader.or(fallback.copied()) {
                 self.cluster.send_request(node, Request { request_id, body: request.body.clone() });
-                request.progress = Progress::Sent(node);
+                request.progress = RequestState::Sent(node);
             }
         }
         self.cluster.step(limit)?.into_iter().for_each(|response| self.handle_response(response));
@@ -134,6 +134,6 @@ impl Requests {
         };
         let is_first_hint = request.refusal.replace(refusal).is_none() && leader.is_some();
         let resend_time = self.cluster.now.monotonic + if is_first_hint { Duration::ZERO } else { RESEND_DELAY };
-        request.progress = Progress::Waiting { resend_time, leader };
+        request.progress = RequestState::Waiting { resend_time, leader };
     }
 }

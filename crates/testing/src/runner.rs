@@ -34,7 +34,7 @@ struct Declaration {
 
 #[derive(Deserialize)]
 #[serde(tag = "status", rename_all = "camelCase")]
-enum Progress {
+enum RunnerState {
     Running { commands: Vec<(CommandId, Command)> },
     Passed,
     Failed { message: String, stack: String },
@@ -107,9 +107,9 @@ impl TestFile {
     fn drive_test(&self, session: &mut Session) -> anyhow::Result<()> {
         loop {
             let commands = match self.call_driver("takeProgress", ())? {
-                Progress::Running { commands } => commands,
-                Progress::Passed => return Ok(()),
-                Progress::Failed { message, stack } => bail!("{message}\n{}", self.map_stack_trace(&stack)),
+                RunnerState::Running { commands } => commands,
+                RunnerState::Passed => return Ok(()),
+                RunnerState::Failed { message, stack } => bail!("{message}\n{}", self.map_stack_trace(&stack)),
             };
             let results = if commands.is_empty() {
                 let results = session.wait_for_invocations()?;

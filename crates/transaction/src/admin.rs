@@ -9,7 +9,13 @@ use vatline_model::{
     client::ResponseBody,
 };
 
-use crate::{Host, Requester, Transactions, executor::Target};
+use crate::{
+    Requester,
+    context::Context,
+    executor::{Executor, Target},
+    leader::Leaders,
+    services::Services,
+};
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPORTED_CELLS: usize = 10;
@@ -18,75 +24,83 @@ fn encode_answer(answer: &impl Serialize) -> ResponseBody {
     ResponseBody::Admin(serde_json::to_string(answer).expect("operator answers have only string keys"))
 }
 
-impl Transactions {
-    pub(crate) fn handle_admin_request(&mut self, host: &mut Host, requester: Requester, request: TransactionRequest) {
-        match request {
-            TransactionRequest::ListPrepared { limit } => {
-                let mut attempts: Vec<_> =
-                    self.leaders.values().flat_map(|leader| leader.list_prepared(host.now)).collect();
-                attempts.sort_by_key(|attempt| Reverse(attempt.age_ms));
-                attempts.truncate(limit as usize);
-                self.shared.respond(requester, encode_answer(&attempts));
+pub(crate) fn handle_admin_request(
+    executor: &mut Executor,
+    context: &mut Context,
+    requester: Requester,
+    request: TransactionRequest,
+) {
+    match request {
+        TransactionRequest::ListPrepared { limit } => {
+            let mut attempts: Vec<_> =
+                context.leaders.values().flat_map(|leader| leader.list_prepared(context.host.now)).collect();
+            attempts.sort_by_key(|attempt| Reverse(attempt.age_ms));
+            attempts.truncate(limit as usize);
+            context.services.respond(requester, encode_answer(&attempts));
+        }
+        TransactionRequest::CheckCut { cut } => {
+            let mut attempts = context.leaders.values().flat_map(|leader| leader.list_prepared(context.host.now));
+            let status = if context.services.reversals.is_spanning(cut) {
+                CutStatus::Reverted
+            } else if attempts.any(|attempt| attempt.start <= cut) {
+                CutStatus::Undecided
+            } else {
+                CutStatus::Decided
+            };
+            context.services.respond(requester, encode_answer(&status));
+        }
+        TransactionRequest::ListDeadLetters { timeline, limit } => {
+            if timeline.is_some_and(|timeline| context.require_leadership(requester, timeline).is_none()) {
+                return;
             }
-            TransactionRequest::CheckCut { cut } => {
-                let mut attempts = self.leaders.values().flat_map(|leader| leader.list_prepared(host.now));
-                let status = if self.shared.reversals.is_spanning(cut) {
-                    CutStatus::Reverted
-                } else if attempts.any(|attempt| attempt.start <= cut) {
-                    CutStatus::Undecided
-                } else {
-                    CutStatus::Decided
-                };
-                self.shared.respond(requester, encode_answer(&status));
-            }
-            TransactionRequest::ListDeadLetters { timeline, limit } => {
-                if timeline.is_some_and(|timeline| self.require_leadership(host, requester, timeline).is_none()) {
-                    return;
+            let mut letters = Vec::new();
+            for leader in context.leaders.values().filter(|leader| timeline.is_none_or(|id| id == leader.timeline)) {
+                if letters.len() < limit as usize {
+                    letters.extend(leader.list_dead_letters(context.host, limit - letters.len() as u32));
                 }
-                let mut letters = Vec::new();
-                for leader in self.leaders.values().filter(|leader| timeline.is_none_or(|id| id == leader.timeline)) {
-                    if letters.len() < limit as usize {
-                        letters.extend(leader.list_dead_letters(host, limit - letters.len() as u32));
-                    }
-                }
-                self.shared.respond(requester, encode_answer(&letters));
             }
-            TransactionRequest::ResolveDeadLetter { timeline, id, is_discarded } => {
-                if self.require_leadership(host, requester, timeline).is_none() {
-                    return;
-                }
-                let leader = self.leaders.get_mut(&timeline).expect("leadership was just checked");
-                let body = if leader.resolve_dead_letter(&mut self.shared, host, &id, is_discarded) {
-                    encode_answer(&())
-                } else {
-                    let message = format!("timeline {timeline} has no dead letter with id {id:?}");
-                    ResponseBody::Refused(Failure::new(ErrorCode::InvalidRequest, message))
-                };
-                leader.respond_after_commit(&mut self.shared, host, requester, body);
+            context.services.respond(requester, encode_answer(&letters));
+        }
+        TransactionRequest::ResolveDeadLetter { timeline, id, is_discarded } => {
+            if context.require_leadership(requester, timeline).is_none() {
+                return;
             }
-            TransactionRequest::Inspect { target, entries } => {
-                let (method, arguments) = entries.map(|page| (page.field, page.start)).unwrap_or_default();
-                let target = Target { kind: InvocationKind::Inspect, reference: target, method, arguments };
-                self.start_query(host, requester, target, INSPECT_TIMEOUT);
-            }
+            let leader = context.leaders.get_mut(&timeline).expect("leadership was just checked");
+            let body = if leader.resolve_dead_letter(context.services, context.host, &id, is_discarded) {
+                encode_answer(&())
+            } else {
+                let message = format!("timeline {timeline} has no dead letter with id {id:?}");
+                ResponseBody::Refused(Failure::new(ErrorCode::InvalidRequest, message))
+            };
+            leader.respond_after_commit(context.services, context.host, requester, body);
+        }
+        TransactionRequest::Inspect { target, entries } => {
+            let (method, arguments) = entries.map(|page| (page.field, page.start)).unwrap_or_default();
+            let target = Target { kind: InvocationKind::Inspect, reference: target, method, arguments };
+            executor.start_query(context, requester, target, INSPECT_TIMEOUT);
         }
     }
+}
 
-    pub fn get_report(&self, now: Now) -> TransactionReport {
-        let mut report = self.shared.counters.clone();
-        report.running_transaction_count = self.executor.get_running_count() as u64;
-        for leader in self.leaders.values() {
-            for attempt in leader.list_prepared(now) {
-                report.prepared_count += 1;
-                report.oldest_prepare_age_ms = report.oldest_prepare_age_ms.max(attempt.age_ms);
-            }
-            report.acceptor_record_count += leader.get_acceptor_record_count() as u64;
-            report.undelivered_message_count += leader.get_undelivered_count();
-            report.next_timer_due_ms = report.next_timer_due_ms.into_iter().chain(leader.next_timer_ms).min();
-            report.contended_cells.extend(leader.contention.list_cells(now, leader.timeline));
+pub(crate) fn create_report(
+    services: &Services,
+    leaders: &Leaders,
+    executor: &Executor,
+    now: Now,
+) -> TransactionReport {
+    let mut report = services.counters.clone();
+    report.running_transaction_count = executor.get_running_count() as u64;
+    for leader in leaders.values() {
+        for attempt in leader.list_prepared(now) {
+            report.prepared_count += 1;
+            report.oldest_prepare_age_ms = report.oldest_prepare_age_ms.max(attempt.age_ms);
         }
-        report.contended_cells.sort_by_key(|cell| Reverse(cell.transaction_count));
-        report.contended_cells.truncate(MAX_REPORTED_CELLS);
-        report
+        report.acceptor_record_count += leader.get_acceptor_record_count() as u64;
+        report.undelivered_message_count += leader.get_undelivered_count();
+        report.next_timer_due_ms = report.next_timer_due_ms.into_iter().chain(leader.next_timer_ms).min();
+        report.contended_cells.extend(leader.contention.list_cells(now, leader.timeline));
     }
+    report.contended_cells.sort_by_key(|cell| Reverse(cell.transaction_count));
+    report.contended_cells.truncate(MAX_REPORTED_CELLS);
+    report
 }

@@ -7,7 +7,7 @@ use vatline_model::{
 };
 
 use crate::{
-    cells::{Digest, RowSource, Work, Workspace, WorkspaceTurn, Write},
+    cells::{Digest, Footprint, RowSource, Workspace, WorkspaceTurn, Write},
     codec::{decode_cell, encode_cell},
     leader::StoredDeadLetter,
     outcomes::{Outcome, OutcomeId, OutcomeWrite, StoredResult, Verdict},
@@ -53,9 +53,9 @@ impl Claim {
             && verdict.as_deref() != Ok(ENCODED_UNDEFINED)
     }
 
-    /// Returns the verdict that [`Self::record_verdict`] has written to the root's `work`.
-    pub fn read_verdict(&self, work: &Work) -> Verdict {
-        let read_value = |key: Key| match &work.get_row(&key)?.get_cell(&[])?.write {
+    /// Returns the verdict that [`Self::record_verdict`] has written to the root's `footprint`.
+    pub fn read_verdict(&self, footprint: &Footprint) -> Verdict {
+        let read_value = |key: Key| match &footprint.get_row(&key)?.get_cell(&[])?.write {
             Write::Put(value) => value.as_deref(),
             _ => None,
         };
@@ -86,7 +86,7 @@ impl Claim {
                     workspace.write_cell(&address, &[], put(encode_cell(&result)));
                 }
                 let outcome = Outcome { is_committed: verdict.is_ok(), request };
-                workspace.get_work(root).outcomes.push(OutcomeWrite { id, outcome });
+                workspace.get_footprint(root).outcomes.push(OutcomeWrite { id, outcome });
             }
             Self::Inbox { source, position, deploy, .. } => {
                 workspace.write_cell(&address, &[], put(encode_cell(&position)));
@@ -108,9 +108,9 @@ impl Claim {
             error: verdict.as_ref().err().map(|failure| failure.code),
         };
         for timeline in workspace.list_timelines() {
-            let work = workspace.get_work(timeline);
-            work.turns.push(turn.clone());
-            work.sends.iter_mut().for_each(|sending| sending.is_from_call = matches!(self, Self::Outcome { .. }));
+            let footprint = workspace.get_footprint(timeline);
+            footprint.turns.push(turn.clone());
+            footprint.sends.iter_mut().for_each(|sending| sending.is_from_call = matches!(self, Self::Outcome { .. }));
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Transactions over replicated timelines, without I/O.
 //!
-//! [`Transactions`] is one node's part of the layer. Its parts talk only by messages even on one node:
+//! [`Transactions`] is one node's part of the layer. It only hands each input to its owner. The owners keep their own
+//! state, and talk by messages even on one node:
 //!
 //! - `leader`: one for each timeline that the node serves. It holds the locks, serves fetches, takes part in Paxos
 //!   Commit and ships messages.
@@ -19,20 +20,20 @@ mod cells;
 mod claim;
 mod clock;
 mod codec;
+mod context;
 mod executor;
 mod expiry;
-mod large_commits;
 mod leader;
 mod outcomes;
 mod prefetch;
-mod processes;
 mod relay;
 mod reversals;
 mod router;
-mod shared;
+mod services;
 mod snapshot;
 mod stream;
 mod tallies;
+mod timeouts;
 mod timers;
 mod wire;
 
@@ -42,20 +43,23 @@ pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use executor::{BackgroundJob, JobId, JobResult};
 
-use vatline_commit::{Process, stream::MirrorMessage};
-use vatline_model::{NodeId, Now, TimelineEvent, TimelineId, Timestamp, prefetch::PREFETCH_GROUP_SIZE};
+use vatline_model::{
+    NodeId, Now, TimelineEvent, TimelineId, Timestamp, admin::transaction::TransactionReport,
+    prefetch::PREFETCH_GROUP_SIZE,
+};
 pub use wire::PeerMessage;
 
 use crate::{
+    context::Context,
     executor::Executor,
     expiry::Expiry,
     leader::{Leader, Leaders},
     prefetch::Inputs,
-    shared::Shared,
+    services::Services,
     stream::{Sequencers, StreamMirror, StreamWitness},
     tallies::Tallies,
     timers::Timer,
-    wire::{Body, Reply, Request, Routed},
+    wire::{Body, Request, Routed},
 };
 
 /// The execution time after which [`Transactions::run`] returns, so that the node reads and writes its sockets.
@@ -69,7 +73,7 @@ const MAX_RUN_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_RUN_SCALE: u32 = 16;
 
 pub struct Transactions {
-    shared: Shared,
+    services: Services,
     leaders: Leaders,
     sequencers: Sequencers,
     tallies: Tallies,
@@ -93,12 +97,12 @@ impl Transactions {
             random_bytes.fill(&mut bytes);
             u64::from_le_bytes(bytes)
         };
-        let (shared, first_task) = (Shared::new(node, settings, draw_integer()), draw_integer());
+        let (services, first_task) = (Services::new(node, settings, draw_integer()), draw_integer());
         Self {
-            executor: Executor::new(&shared.settings, first_task, random_bytes),
-            tallies: Tallies::new(shared.process),
-            mirror: StreamMirror::new(shared.process),
-            shared,
+            executor: Executor::new(&services.settings, first_task, random_bytes),
+            tallies: Tallies::new(services.process),
+            mirror: StreamMirror::new(services.process),
+            services,
             leaders: Leaders::default(),
             sequencers: Sequencers::default(),
             witness: None,
@@ -110,21 +114,10 @@ impl Transactions {
 
     /// Queues `message` for the next [`Self::run`].
     pub fn handle_message(&mut self, host: &mut Host, sender: NodeId, message: PeerMessage) {
-        self.shared.router.set_silent(sender, false);
-        self.shared.router.set_degraded(sender, message.is_degraded);
-        self.shared.clock.observe(host.now, message.clock);
-        let process = Process { node: sender, incarnation: message.incarnation };
-        self.shared.processes.record_message(host.now.monotonic, process);
-        let Shared { relays, router, counters, .. } = &mut self.shared;
+        let Services { clock, router, counters, .. } = &mut self.services;
+        clock.observe(host.now, message.clock);
         counters.aggregated_requests_total +=
-            relays.handle_packet(host.now.monotonic, sender, message.packet, router, |router, source, body| {
-                router.set_silent(source, false);
-                if let Body::Mirror(MirrorMessage::Fence(_)) = body {
-                    // Nothing here waits for the witness, so nothing else would correct the route of the answer.
-                    router.suggest_leader(TimelineId::DIRECTORY, source);
-                }
-                self.inputs.messages.push(body);
-            });
+            router.handle_message(host.now, sender, message, &mut self.inputs.messages);
     }
 
     /// Queues `request` for the next [`Self::run`].
@@ -139,26 +132,26 @@ impl Transactions {
         }
         match event {
             TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
-                let mut leader = Box::new(Leader::start(&mut self.shared, host, timeline, epoch, clock));
-                self.sequencers.handle_leadership_gain(&mut leader, &mut self.shared, host);
+                let mut leader = Box::new(Leader::start(&mut self.services, host, timeline, epoch, clock));
+                self.sequencers.handle_leadership_gain(&mut leader, &mut self.services, host);
                 assert!(self.leaders.insert(timeline, leader).is_none(), "timeline={timeline} was gained twice");
-                self.shared.announce_leadership(host, timeline);
+                self.services.router.announce_leadership(host, timeline);
             }
             TimelineEvent::LeadershipLost { timeline } => {
-                let successor = self.find_other_leader(host, timeline);
-                self.sequencers.handle_leadership_loss(&mut self.shared, timeline);
+                let successor = self.call_executor(host, |_, context| context.find_other_leader(timeline));
+                self.sequencers.handle_leadership_loss(&mut self.services, timeline);
                 if let Some(leader) = self.leaders.remove(&timeline) {
-                    leader.stop(&mut self.shared, successor);
+                    leader.stop(&mut self.services, successor);
                 }
             }
-            TimelineEvent::Committed { timeline, batch } => {
+            TimelineEvent::Committed { timeline, entry } => {
                 if let Some(leader) = self.leaders.get_mut(&timeline) {
-                    leader.handle_commit(&mut self.shared, host, batch);
+                    leader.handle_commit(&mut self.services, host, entry);
                 }
             }
             TimelineEvent::Confirmed { timeline, fence } => {
                 if let Some(leader) = self.leaders.get_mut(&timeline) {
-                    leader.handle_confirmation(&mut self.shared, fence);
+                    leader.handle_confirmation(&mut self.services, fence);
                 }
             }
         }
@@ -167,21 +160,21 @@ impl Transactions {
     fn handle_directory_event(&mut self, host: &mut Host, event: TimelineEvent) {
         match event {
             TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
-                self.witness = Some(StreamWitness::start(&mut self.shared, host, epoch, clock));
-                self.shared.announce_leadership(host, timeline);
+                self.witness = Some(StreamWitness::start(&mut self.services, host, epoch, clock));
+                self.services.router.announce_leadership(host, timeline);
             }
             TimelineEvent::LeadershipLost { .. } => self.witness = None,
             TimelineEvent::Confirmed { .. } => {}
-            TimelineEvent::Committed { batch, .. } => {
-                self.witness.iter_mut().for_each(|witness| witness.handle_commit(&mut self.shared, host, batch));
+            TimelineEvent::Committed { entry, .. } => {
+                self.witness.iter_mut().for_each(|witness| witness.handle_commit(&mut self.services, host, entry));
             }
         }
     }
 
     /// Returns a reading of the node's clock that is above `observed`, as every later one will be.
     pub fn advance_clock(&mut self, now: Now, observed: Timestamp) -> Timestamp {
-        self.shared.clock.observe(now, observed);
-        self.shared.clock.tick(now)
+        self.services.clock.observe(now, observed);
+        self.services.clock.tick(now)
     }
 
     /// Returns true if this node leads `timeline`, and an attempt or an answer depends on that leader's memory.
@@ -190,32 +183,43 @@ impl Transactions {
     }
 
     pub fn handle_peer_disconnect(&mut self, _host: &mut Host, node: NodeId) {
-        self.shared.router.set_silent(node, true);
-        self.shared.router.detours.remove_relay(node);
-        self.shared.relays.handle_disconnect(node);
-        self.shared.processes.remove_node(node);
+        self.services.router.handle_disconnect(node);
+    }
+
+    pub fn handle_job_fetch(&mut self, host: &mut Host, job: JobId, needs: Needs) {
+        self.call_executor(host, |executor, context| executor.handle_job_fetch(context, job, needs));
+    }
+
+    pub fn handle_job_result(&mut self, host: &mut Host, result: JobResult) {
+        self.call_executor(host, |executor, context| executor.handle_job_result(context, result));
+    }
+
+    /// Continues a transaction after [`Output::CheckDeploy`].
+    pub fn handle_deploy_check(&mut self, ticket: u64) {
+        self.executor.handle_deploy_check(ticket);
+    }
+
+    pub fn get_report(&self, now: Now) -> TransactionReport {
+        admin::create_report(&self.services, &self.leaders, &self.executor, now)
     }
 
     /// Fires timeouts and executes queued turns, for a bounded time. Call it before each flush of replication, and
     /// again after events were delivered. Returns true if more turns are ready, and the outputs can wait for them.
     pub fn run(&mut self, host: &mut Host) -> bool {
-        self.shared.node_count = host.placement.get_node_count();
-        self.shared.is_degraded = host.timelines.get_degradation().is_some();
-        host.timelines.set_cut_link_count(self.shared.router.detours.count_cut_links());
         if self.expiry.is_none() {
             self.expire_results(host);
         }
-        self.shared.relays.advance_time(host, &mut self.shared.router);
-        self.review_queues(host);
+        self.services.router.advance_time(host, &self.services.settings);
+        self.call_executor(host, Executor::review_queues);
         self.handle_inputs(host);
-        self.shared.discover_processes(host);
-        while let Some(mut timers) = self.shared.timers.pop_due(host.now.monotonic) {
+        self.services.router.fire_timers(host);
+        while let Some(mut timers) = self.services.timers.pop_due(host.now.monotonic) {
             self.drain_in_groups(host, &mut timers, Self::prefetch_timers, Self::handle_timer);
         }
         let waiting_time = self.interrupted_at.map_or(Duration::ZERO, |time| host.now.monotonic - time);
         let scale = (waiting_time.div_duration_f32(MAX_RUN_INTERVAL) as u32).clamp(1, MAX_RUN_SCALE);
         self.run_steps(host, MAX_RUN_TIME, scale, |this, host| {
-            this.sequencers.run_batch(&mut this.leaders, &mut this.shared, host)
+            this.sequencers.run_batch(&mut this.leaders, &mut this.services, host)
         });
         let mut started_count = 0;
         self.run_steps(host, MAX_RUN_TIME, scale, |this, host| {
@@ -225,29 +229,33 @@ impl Transactions {
                 }
                 started_count += 1;
             }
-            this.run_transaction(host)
+            this.call_executor(host, Executor::run_transaction)
         });
         let has_backlog = self.executor.has_ready_work() || self.sequencers.has_ready_work();
         self.interrupted_at = has_backlog.then_some(host.now.monotonic);
-        self.shared.detour_outputs(host);
+        self.services.router.detour_packets(host);
         self.executor.has_ready_work()
     }
 
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.
     pub fn get_deadline(&self) -> Duration {
-        let has_work = self.executor.has_ready_work()
-            || self.sequencers.has_ready_work()
-            || !self.shared.loopback.is_empty()
-            || !self.inputs.is_empty();
-        let timer_deadline = self.shared.timers.get_deadline().filter(|_| !has_work).unwrap_or_default();
-        timer_deadline
-            .min(self.executor.get_review_deadline())
-            .min(self.shared.relays.get_deadline().unwrap_or(Duration::MAX))
+        let has_work = self.executor.has_ready_work() || self.sequencers.has_ready_work() || !self.inputs.is_empty();
+        let timer_deadline = self.services.timers.get_deadline().filter(|_| !has_work).unwrap_or_default();
+        timer_deadline.min(self.executor.get_review_deadline()).min(self.services.router.get_deadline())
     }
 
-    pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, Output> {
-        self.shared.flush_relays();
-        self.shared.outputs.drain(..)
+    pub fn drain_outputs(&mut self) -> impl Iterator<Item = Output> {
+        let Services { outputs, router, clock, .. } = &mut self.services;
+        outputs.drain(..).chain(router.drain_outputs(clock.get_latest()))
+    }
+
+    fn call_executor<T>(&mut self, host: &mut Host, call: impl FnOnce(&mut Executor, &mut Context) -> T) -> T {
+        call(&mut self.executor, &mut Context { host, services: &mut self.services, leaders: &mut self.leaders })
+    }
+
+    fn expire_results(&mut self, host: &mut Host) {
+        let expiry = self.expiry.get_or_insert_with(|| Expiry::new(host.now));
+        expiry.expire_results(&mut self.leaders, &mut self.services, host);
     }
 
     /// Repeats `step` until it returns false or the engine has run for `scale` times `time_budget`.
@@ -270,7 +278,7 @@ impl Transactions {
     }
 
     fn dispatch_loopback(&mut self, host: &mut Host) {
-        while let Some(body) = self.shared.loopback.pop_front() {
+        while let Some(body) = self.services.router.loopback.pop_front() {
             self.dispatch_own_message(host, body);
         }
     }
@@ -283,98 +291,91 @@ impl Transactions {
     fn dispatch(&mut self, host: &mut Host, body: Body) {
         match body {
             Body::Request(routed) => self.serve_request(host, routed),
-            Body::Reply(Reply::Fetched { task, round, timeline, result }) => {
-                self.handle_fetched(host, task, round, timeline, result)
-            }
             Body::Holder { origin, incarnation, message } => {
-                self.tallies.handle_message(&mut self.shared, host, origin, incarnation, message)
+                self.tallies.handle_message(&mut self.services, host, origin, incarnation, message)
             }
-            Body::Reply(Reply::Concluded { attempt, conclusion }) => self.conclude_attempt(host, attempt, conclusion),
-            Body::Reply(Reply::Refusal { attempt, timeline, refusal }) => {
-                self.handle_refusal(attempt, timeline, refusal)
-            }
-            Body::Reply(Reply::BranchPrepared { attempt, timeline, reply }) => {
-                self.handle_branch_vote(host, attempt, timeline, reply)
-            }
-            Body::Reply(Reply::StreamRefusal { attempt, timeline, refusal }) => {
-                self.handle_stream_refusal(host, attempt, timeline, refusal)
-            }
-            Body::Reply(Reply::Executed { attempt, verdict }) => self.handle_sequenced_verdict(attempt, verdict),
-            Body::Reply(Reply::Learner { attempt, message }) => self.handle_learner_message(host, attempt, message),
-            Body::Reply(Reply::CurrentStream(stream)) => self.executor.hot_hints.update_stream(stream),
-            Body::Mirror(message) => self.mirror.handle_message(&mut self.shared, host, message),
+            Body::Mirror { origin, message } => self.mirror.handle_message(&mut self.services, host, origin, message),
             Body::MirrorInvitation { sequencer, leader } => {
-                self.mirror.handle_invitation(&mut self.shared, sequencer, leader)
+                self.mirror.handle_invitation(&mut self.services, sequencer, leader)
             }
             Body::MirrorOffer { sequencer, process } => {
                 if let Some(leader) = self.leaders.get_mut(&sequencer) {
-                    self.sequencers.handle_mirror_offer(leader, &mut self.shared, host, process);
+                    self.sequencers.handle_mirror_offer(leader, &mut self.services, host, process);
                 }
             }
-            Body::Bounce(routed) => self.shared.park_request(host, routed),
+            Body::Bounce(routed) => self.services.router.park_request(host, routed),
             Body::Probe { timeline, origin } => {
                 let is_witness = timeline == TimelineId::DIRECTORY && self.witness.is_some();
-                self.shared.handle_probe(host, timeline, origin, is_witness || self.leaders.contains_key(&timeline))
+                self.services.router.handle_probe(
+                    host,
+                    timeline,
+                    origin,
+                    is_witness || self.leaders.contains_key(&timeline),
+                )
             }
-            Body::Reply(Reply::LeaderReport { timeline, reporter, status, is_serving }) => {
-                self.shared.handle_leader_report(host, timeline, reporter, status, is_serving);
+            Body::LeaderReport { timeline, reporter, status, is_serving } => {
+                self.services.router.handle_leader_report(host, timeline, reporter, status, is_serving);
             }
+            Body::Reply(reply) => self.call_executor(host, |executor, context| executor.handle_reply(context, reply)),
         }
     }
 
     fn serve_request(&mut self, host: &mut Host, routed: Routed) {
-        let shared = &mut self.shared;
+        let services = &mut self.services;
         if let Some(witness) = self.witness.as_mut().filter(|_| routed.timeline == TimelineId::DIRECTORY) {
-            shared.router.learn_sender(&routed);
+            services.router.learn_sender(&routed);
             if let Request::Witness(message) = routed.request {
-                witness.handle_message(shared, host, message);
+                witness.handle_message(services, host, message);
             }
             return;
         }
-        let Some(leader) = self.leaders.get_mut(&routed.timeline) else { return shared.redirect_request(host, routed) };
-        shared.router.learn_sender(&routed);
+        let Some(leader) = self.leaders.get_mut(&routed.timeline) else {
+            return services.router.redirect_request(host, routed);
+        };
+        services.router.learn_sender(&routed);
 
         match routed.request {
-            Request::Fetch(fetch) => leader.handle_fetch(shared, host, routed.origin, fetch),
-            Request::Prepare(prepare) => leader.handle_prepare(shared, host, prepare),
-            Request::Commit(message) => leader.handle_commit_message(shared, host, message),
-            Request::Legacy(message) => leader.handle_legacy_message(shared, host, *message),
-            Request::Release { priority, round } => leader.handle_release(shared, host, priority, round),
-            Request::PrepareBranch(request) => leader.handle_branch_request(shared, host, request),
-            Request::Branch(message) => leader.handle_branch_message(shared, host, message),
-            Request::Sequencer(request) => self.sequencers.handle_request(leader, shared, host, request),
+            Request::Fetch(fetch) => leader.handle_fetch(services, host, routed.origin, fetch),
+            Request::Prepare(prepare) => leader.handle_prepare(services, host, prepare),
+            Request::Commit(message) => leader.handle_commit_message(services, host, message),
+            Request::Legacy(message) => leader.handle_legacy_message(services, host, *message),
+            Request::Release { priority, round } => leader.handle_release(services, host, priority, round),
+            Request::PrepareBranch(request) => leader.handle_branch_request(services, host, request),
+            Request::Branch(message) => leader.handle_branch_message(services, host, message),
+            Request::Sequencer(request) => self.sequencers.handle_request(leader, services, host, request),
             Request::Witness(_) => {}
             Request::Deliver { source, messages } => {
-                if let Some(delivery) = leader.handle_deliver(shared, host, source, messages) {
+                if let Some(delivery) = leader.handle_deliver(services, host, source, messages) {
                     let epoch = leader.epoch;
-                    self.start_delivery(host, epoch, delivery);
+                    self.call_executor(host, |executor, context| executor.start_delivery(context, epoch, delivery));
                 }
             }
             Request::Delivered { destination, position } => {
-                leader.handle_delivered(shared, host, destination, position)
+                leader.handle_delivered(services, host, destination, position)
             }
         }
     }
 
     fn handle_timer(&mut self, host: &mut Host, timer: Timer) {
         match timer {
-            Timer::Task(id) => self.handle_task_timer(host, id),
-            Timer::Attempt(id) => self.handle_attempt_timer(host, id),
-            Timer::Probe { timeline, started_at } => self.shared.handle_probe_timer(host, timeline, started_at),
+            Timer::Task(id) => self.call_executor(host, |executor, context| executor.handle_task_timer(context, id)),
+            Timer::Attempt(id) => {
+                self.call_executor(host, |executor, context| executor.handle_attempt_timer(context, id))
+            }
             Timer::Leader { timeline, epoch, timer } => {
                 if let Some(leader) = self.leaders.get_mut(&timeline).filter(|leader| leader.epoch == epoch) {
-                    leader.handle_timer(&mut self.shared, host, timer);
+                    leader.handle_timer(&mut self.services, host, timer);
                 }
             }
             Timer::Sequencer { timeline, epoch } => {
                 if let Some(leader) = self.leaders.get_mut(&timeline).filter(|leader| leader.epoch == epoch) {
-                    self.sequencers.handle_timer(leader, &mut self.shared, host);
+                    self.sequencers.handle_timer(leader, &mut self.services, host);
                 }
             }
-            Timer::Mirror => self.mirror.handle_timer(&mut self.shared, host),
+            Timer::Mirror => self.mirror.handle_timer(&mut self.services, host),
             Timer::Witness(epoch) => {
                 if let Some(witness) = self.witness.as_mut().filter(|witness| witness.epoch == epoch) {
-                    witness.handle_timer(&mut self.shared, host);
+                    witness.handle_timer(&mut self.services, host);
                 }
             }
             Timer::ExpireTallies(horizon) => self.tallies.expire_tallies(horizon),

@@ -42,15 +42,18 @@ impl Transactions {
             host,
             &mut requests,
             Self::prefetch_requests,
-            |transactions, host, (requester, request)| transactions.handle_request(host, requester, request),
+            |transactions, host, (requester, request)| {
+                transactions
+                    .call_executor(host, |executor, context| executor.handle_request(context, requester, request))
+            },
         );
         self.inputs = Inputs { messages, requests };
     }
 
     /// Like `dispatch_loopback`, for messages that commits and other inputs have caused, and whose memory is not in use.
     pub(crate) fn dispatch_waiting_loopback(&mut self, host: &mut Host) {
-        while !self.shared.loopback.is_empty() {
-            let mut messages = Vec::from(mem::take(&mut self.shared.loopback));
+        while !self.services.router.loopback.is_empty() {
+            let mut messages = Vec::from(mem::take(&mut self.services.router.loopback));
             self.drain_in_groups(host, &mut messages, Self::prefetch_messages, Self::dispatch_own_message);
         }
     }

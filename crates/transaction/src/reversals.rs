@@ -1,4 +1,4 @@
-//! The recent aborts of work that a restore would commit: attempts that may have had every vote, and logged batches.
+//! The recent aborts of transactions that a restore would commit: attempts that may have had every vote, and logged batches.
 //!
 //! A backup asks for them, so that it can avoid a cut from which a restore reaches a state that this cluster never had.
 
@@ -10,7 +10,7 @@ const MAX_INTERVAL_COUNT: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(crate) struct Reversals {
-    /// When the work started and when it was aborted, in order of the latter.
+    /// When the attempt or batch started and when it was aborted, in order of the latter.
     intervals: VecDeque<(Timestamp, Timestamp)>,
 }
 

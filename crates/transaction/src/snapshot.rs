@@ -2,7 +2,7 @@
 //!
 //! A query must see every transaction that was acknowledged, or seen by a reader, before it began, although clocks differ.
 //! Each leader of such a transaction had by then seen its entry commit. So when the query first reaches a timeline, the
-//! leader names a **horizon**: the clock of its committed log. Work that was logged up to it is **uncertain**, and must be
+//! leader names a **horizon**: the clock of its committed log. A transaction that was logged up to it is **uncertain**, and must be
 //! in the snapshot if it commits.
 //!
 //! The leader therefore reads at a later timestamp if it must, and reports the interval in which its rows are valid. The

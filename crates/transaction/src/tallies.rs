@@ -5,7 +5,7 @@ use std::time::Duration;
 use vatline_commit::{Holder, HolderMessage, Process};
 use vatline_model::{NodeId, Timestamp};
 
-use crate::{Host, leader::Gated, shared::Shared, timers::Timer};
+use crate::{Host, leader::Gated, services::Services, timers::Timer};
 
 const EXPIRIES_PER_RETENTION: u32 = 32;
 
@@ -22,23 +22,23 @@ impl Tallies {
 
     pub fn handle_message(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         origin: NodeId,
         incarnation: u32,
         message: HolderMessage,
     ) {
         if let HolderMessage::Fence { participant, .. } = message {
-            shared.router.suggest_leader(participant, origin);
+            services.router.suggest_leader(participant, origin);
         }
-        if let Some(outgoing) = self.holder.handle_message(Process { node: shared.node, incarnation }, message) {
-            Gated::from_outgoing(shared, outgoing, false).release(shared, host);
+        if let Some(outgoing) = self.holder.handle_message(Process { node: services.node, incarnation }, message) {
+            Gated::from_outgoing(services, outgoing, false).release(services, host);
         }
         // A horizon at a fixed distance from the clock would drop the tallies of running attempts when the clock jumps.
         if host.now.monotonic >= self.next_reading_at {
-            let (retention, horizon) = (shared.settings.tally_retention, shared.clock.tick(host.now));
+            let (retention, horizon) = (services.settings.tally_retention, services.clock.tick(host.now));
             self.next_reading_at = host.now.monotonic + retention / EXPIRIES_PER_RETENTION;
-            shared.schedule(host.now, retention, Timer::ExpireTallies(horizon));
+            services.schedule(host.now, retention, Timer::ExpireTallies(horizon));
         }
     }
 

@@ -1,4 +1,4 @@
-//! Timeouts. None is ever cancelled: its handler finds that there is nothing left to do.
+//! Timers. None is ever cancelled: its handler finds that there is nothing left to do.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,11 +11,6 @@ use crate::wire::{Priority, TaskId};
 pub(crate) enum Timer {
     Task(TaskId),
     Attempt(AttemptId),
-    /// `started_at` tells a probe from an earlier one of the same timeline.
-    Probe {
-        timeline: TimelineId,
-        started_at: Duration,
-    },
     Leader {
         timeline: TimelineId,
         epoch: Epoch,
@@ -52,14 +47,18 @@ pub(crate) enum LeaderTimer {
     TrimHistory,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Timers {
-    buckets: BTreeMap<Duration, Vec<Timer>>,
+#[derive(Debug)]
+pub(crate) struct Timers<T> {
+    buckets: BTreeMap<Duration, Vec<T>>,
 }
 
-impl Timers {
+impl<T> Timers<T> {
+    pub fn new() -> Self {
+        Self { buckets: BTreeMap::new() }
+    }
+
     /// Rounds the deadline up by at most a quarter of `delay`, so that timers share wake-ups.
-    pub fn schedule(&mut self, now: Duration, delay: Duration, timer: Timer) {
+    pub fn schedule(&mut self, now: Duration, delay: Duration, timer: T) {
         let resolution_ms = (delay.as_millis() as u64 / 8).next_power_of_two().min(1024);
         let deadline_ms = ((now + delay).as_millis() as u64 + 1).next_multiple_of(resolution_ms);
         self.buckets.entry(Duration::from_millis(deadline_ms)).or_default().push(timer);
@@ -69,7 +68,7 @@ impl Timers {
         self.buckets.keys().next().copied()
     }
 
-    pub fn pop_due(&mut self, now: Duration) -> Option<Vec<Timer>> {
+    pub fn pop_due(&mut self, now: Duration) -> Option<Vec<T>> {
         self.buckets.first_entry().filter(|bucket| *bucket.key() <= now).map(|bucket| bucket.remove())
     }
 }

@@ -10,7 +10,7 @@ use vatline_commit::{
 use vatline_model::{Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 use crate::{
-    cells::Work,
+    cells::Footprint,
     outcomes::Verdict,
     relay::Packet,
     snapshot::{SnapshotRequest, Validity},
@@ -56,13 +56,22 @@ pub(crate) enum Body {
         timeline: TimelineId,
         origin: NodeId,
     },
+    LeaderReport {
+        timeline: TimelineId,
+        reporter: NodeId,
+        status: LeaderStatus,
+        is_serving: bool,
+    },
     /// For the process of the recipient that has `incarnation`.
     Holder {
         origin: NodeId,
         incarnation: u32,
         message: HolderMessage,
     },
-    Mirror(MirrorMessage),
+    Mirror {
+        origin: NodeId,
+        message: MirrorMessage,
+    },
     MirrorInvitation {
         sequencer: TimelineId,
         leader: NodeId,
@@ -77,7 +86,7 @@ impl Body {
     /// Returns false if it should never wait for a relay. A sequencer has only three mirrors, so relays would save nothing.
     pub fn is_relayable(&self) -> bool {
         match self {
-            Self::Mirror(_) | Self::MirrorInvitation { .. } | Self::MirrorOffer { .. } => false,
+            Self::Mirror { .. } | Self::MirrorInvitation { .. } | Self::MirrorOffer { .. } => false,
             // A holder waits for nothing, so it would not notice that its relay to the executor has failed.
             Self::Holder { message: HolderMessage::Vote { holder: None, .. }, .. } => false,
             Self::Request(routed) => !matches!(
@@ -137,7 +146,7 @@ pub(crate) enum Request {
     Legacy(Box<legacy::Message>),
 }
 
-/// A message to the node that sent a request.
+/// A message to the executor that sent a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Fetched {
@@ -178,12 +187,6 @@ pub(crate) enum Reply {
     },
     /// Answers a submission that names an earlier stream.
     CurrentStream(Arc<Stream>),
-    LeaderReport {
-        timeline: TimelineId,
-        reporter: NodeId,
-        status: LeaderStatus,
-        is_serving: bool,
-    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -208,11 +211,11 @@ impl Fetch {
 pub(crate) enum FetchMode {
     /// The leader's latest state, without locks.
     Latest,
-    /// Like `Latest`, once the locks of `footprint` are free, and keeping them from younger transactions for a time.
+    /// Like `Latest`, once the locks of `lock_set` are free, and keeping them from younger transactions for a time.
     /// Hot rows are left out unless `is_alone`, because the transaction will join their stream.
     Reserve {
         priority: Priority,
-        footprint: Arc<Work>,
+        lock_set: Arc<Footprint>,
         duration_ms: u32,
         is_alone: bool,
         /// The stream of its last attempt, whose locks it shares.
@@ -260,7 +263,7 @@ pub(crate) struct Prepare {
     pub descriptor: Descriptor,
     pub participant_index: u32,
     pub priority: Priority,
-    pub work: Arc<Work>,
+    pub footprint: Arc<Footprint>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -270,7 +273,7 @@ pub(crate) enum Refusal {
     OutboxFull {
         destination: TimelineId,
     },
-    /// The work creates an object of a class that a deploy is dropping.
+    /// The footprint creates an object of a class that a deploy is dropping.
     ClassRetired,
     /// The stream or the branch is recovering, or the sequencer lacks the code. A later try is likely to succeed.
     Unready,

@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::Context;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
-use vatline_backup::{BackupOptions, CLUSTER_KEY_FILE, Location, Manifest, Progress, take_backup};
+use vatline_backup::{BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, take_backup};
 use vatline_server::ClusterDirectory;
 
 use crate::{
@@ -33,12 +33,12 @@ pub async fn run(Arguments { location, is_key_omitted, is_salvage, cluster }: Ar
     let cluster_key = ClusterDirectory::open(&cluster.directory)?.read_cluster_key()?;
     let is_key_stored = !is_key_omitted && matches!(location, Location::Directory(_));
     let (bar, start_time) = (create_progress_bar("timelines")?, Instant::now());
-    let report_progress = |progress: Progress| match progress {
-        Progress::Copied { timeline_count, total_count } => {
+    let report_progress = |progress: BackupProgress| match progress {
+        BackupProgress::Copied { timeline_count, total_count } => {
             bar.set_length(total_count as u64);
             bar.set_position(timeline_count as u64);
         }
-        Progress::Retrying(error) => bar.suspend(|| eprintln!("warning: starting again: {error:#}")),
+        BackupProgress::Retrying(error) => bar.suspend(|| eprintln!("warning: starting again: {error:#}")),
     };
     let options = BackupOptions { cluster_key, is_key_stored, is_salvage };
     let result = take_backup(&client, &location, &options, &report_progress).await;

@@ -29,7 +29,7 @@
 //!   which has no effect, because a decision applies only where the attempt is still prepared.
 //!
 //! # The caller's obligations
-//! Those of [`crate::Site`]: the writes of one call share a log entry, each [`crate::Gate`] is honored, and the state of a
+//! Those of [`crate::ResourceManager`]: the writes of one call share a log entry, each [`crate::Gate`] is honored, and the state of a
 //! timeline's role is dropped with its leadership.
 
 mod learner;

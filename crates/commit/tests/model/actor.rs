@@ -1,7 +1,9 @@
-//! The callers of [`Site`] and [`Holder`]. A leader executes its effects against a model of the committed log.
+//! The callers of [`ResourceManager`] and [`Holder`]. A leader executes its effects against a model of the committed log.
 
 use internment::Intern;
-use vatline_commit::{Admission, Decision, Effect, Gate, Holder, Outgoing, PreparedVote, Process, Record, Site};
+use vatline_commit::{
+    Admission, Decision, Effect, Gate, Holder, Outgoing, PreparedVote, Process, Record, ResourceManager,
+};
 use vatline_model::{Epoch, TimelineId, Timestamp};
 
 use crate::{
@@ -44,7 +46,7 @@ pub enum Actor {
 pub struct Leader {
     pub timeline: TimelineId,
     pub epoch: Epoch,
-    pub site: Site,
+    pub manager: ResourceManager,
     /// `None` for a deposed leader, whose entries never commit.
     log: Option<Log>,
 }
@@ -57,8 +59,8 @@ impl Actor {
     }
 
     fn start_leader(timeline: TimelineId, epoch: Epoch, log: Log) -> Self {
-        let site = Site::new(timeline, epoch, log.clock, log.vote.clone(), log.record.clone());
-        Self::Leader(Box::new(Leader { timeline, epoch, site, log: Some(log) }))
+        let manager = ResourceManager::new(timeline, epoch, log.clock, log.vote.clone(), log.record.clone());
+        Self::Leader(Box::new(Leader { timeline, epoch, manager, log: Some(log) }))
     }
 
     pub fn get_log(&self) -> Option<&Log> {
@@ -108,12 +110,12 @@ impl Leader {
         match input {
             Input::Deliver(packet) => {
                 let Outgoing::Timeline(_, message) = &*packet else { panic!("misdirected packet={packet:?}") };
-                self.site.handle_message(message.clone(), &mut effects);
+                self.manager.handle_message(message.clone(), &mut effects);
             }
             Input::Prepare { is_valid } => self.handle_prepare(topology, is_valid, &mut effects),
-            Input::ContinueRecovery => self.site.continue_recovery(ATTEMPT, &mut effects),
-            Input::Inquire => self.site.inquire(ATTEMPT, &mut effects),
-            Input::RaiseHorizon => self.site.raise_horizon(ATTEMPT.start),
+            Input::ContinueRecovery => self.manager.continue_recovery(ATTEMPT, &mut effects),
+            Input::Inquire => self.manager.inquire(ATTEMPT, &mut effects),
+            Input::RaiseHorizon => self.manager.raise_horizon(ATTEMPT.start),
             Input::RestartHolder => {}
         }
         effects.into_iter().filter_map(|effect| self.execute_effect(topology.bug, effect)).collect()
@@ -121,11 +123,11 @@ impl Leader {
 
     fn handle_prepare(&mut self, topology: &Topology, is_valid: bool, effects: &mut Vec<Effect>) {
         let Some(index) = topology.iter_participants().position(|timeline| timeline == self.timeline) else { return };
-        if self.site.admit_prepare(ATTEMPT, effects) == Admission::Answered {
+        if self.manager.admit_prepare(ATTEMPT, effects) == Admission::Answered {
             return;
         }
         if !is_valid {
-            return self.site.vote_aborted(ATTEMPT, effects);
+            return self.manager.vote_aborted(ATTEMPT, effects);
         }
         let (descriptor, timestamp) = (topology.descriptor.clone(), get_vote_timestamp(self.timeline));
         let vote = PreparedVote { descriptor, participant_index: index as u32, timestamp };
@@ -133,7 +135,7 @@ impl Leader {
             log.vote = Some(vote.clone());
             log.outcome.prepare_count += 1;
         }
-        self.site.vote_prepared(vote, effects);
+        self.manager.vote_prepared(vote, effects);
     }
 
     fn execute_effect(&mut self, bug: Option<Bug>, effect: Effect) -> Option<Outgoing> {

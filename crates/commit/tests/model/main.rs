@@ -1,4 +1,4 @@
-//! A model of commit, recovery and forgetting of one attempt, on the production `Site` and `Holder`.
+//! A model of commit, recovery and forgetting of one attempt, on the production `ResourceManager` and `Holder`.
 //!
 //! Messages are lost, duplicated, reordered and arbitrarily late. Prepare requests arrive at any time, also again, and
 //! validation passes or fails. Horizons rise, holders restart and recoveries start at any time. A leader change loses the

@@ -19,7 +19,7 @@ use health::Health;
 use spares::Spares;
 pub use spares::encode_free_spare;
 use vatline_model::{
-    BatchNumber, Failure, Key, KeyRange, NodeId, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
+    Failure, Key, KeyRange, LogEntryNumber, NodeId, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
     admin::directory::MemberState,
 };
 
@@ -38,7 +38,7 @@ const VERSION_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);
 type Replies = BTreeMap<(NodeId, ExchangeId), (Version, Result<Reply, Failure>)>;
 
 struct Proposal {
-    batch: BatchNumber,
+    entry: LogEntryNumber,
     is_committed: bool,
     delta: Delta,
     replies: Replies,
@@ -115,9 +115,9 @@ impl Leader {
         self.spares.handle_claims(&mut self.map, sender, claims);
     }
 
-    pub fn handle_commit(&mut self, batch: BatchNumber) {
+    pub fn handle_commit(&mut self, entry: LogEntryNumber) {
         if let Some(proposal) = &mut self.proposal {
-            proposal.is_committed |= batch >= proposal.batch;
+            proposal.is_committed |= entry >= proposal.entry;
         }
     }
 
@@ -158,7 +158,7 @@ impl Leader {
         }
         self.spares.write_edits(timelines);
         self.proposal = Some(Proposal {
-            batch: timelines.request_commit(TimelineId::DIRECTORY, Timestamp::default(), Urgency::Immediate),
+            entry: timelines.request_commit(TimelineId::DIRECTORY, Timestamp::default(), Urgency::Immediate),
             is_committed: false,
             delta: self.map.get_delta(context.map.version()),
             replies: std::mem::take(&mut self.replies),

@@ -1,7 +1,7 @@
 //! The leader's side of a replica: batches, proposals and retransmission.
 //!
 //! # Invariants
-//! - The open batch becomes the entry at `Leader::next_index`, which is its [`BatchNumber`]. It is proposed in this
+//! - The open batch becomes the entry at `Leader::next_index`, which is its [`LogEntryNumber`]. It is proposed in this
 //!   term or dropped, as are the closed batches, which become the entries just before it.
 //! - A retransmission is an `Append` without entries. The follower's rejection then asks for exactly what it lacks, so
 //!   a follower that is merely slow is not sent anything twice.
@@ -11,14 +11,14 @@ use std::mem;
 use bytes::Bytes;
 use raft::{ProgressState, StateRole, eraftpb};
 use vatline_model::{
-    BatchNumber, Epoch, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency, prefetch::prefetch_value,
+    Epoch, LogEntryNumber, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency, prefetch::prefetch_value,
 };
 
-use super::{Replica, confirmation::Confirmation, reconfiguration::Change, steady_state::Progress, step_raft};
+use super::{Replica, confirmation::Confirmation, reconfiguration::Change, steady_state::FollowerProgress, step_raft};
 use crate::{
-    Member, ReplicaId,
+    GroupMember, ReplicaId,
     context::Context,
-    entry::Batch,
+    entry::WriteBatch,
     message::{Delivery, LogPosition, ReplicaMessage},
     row_cache::RowCache,
 };
@@ -30,9 +30,9 @@ const BACKLOG_BATCH_COUNT: usize = 8;
 
 pub(crate) struct Leader {
     pub rows: RowCache,
-    pub batch: Option<Batch>,
+    pub batch: Option<WriteBatch>,
     /// Full batches that wait for the next flush.
-    closed_batches: Vec<Batch>,
+    closed_batches: Vec<WriteBatch>,
     /// A write has followed the last `request_commit`, so the open batch can hold part of an atomic change.
     has_unrequested_write: bool,
     pub next_index: u64,
@@ -72,7 +72,7 @@ impl Leader {
         context.uncommitted_bytes -= mem::replace(&mut self.uncommitted_bytes, byte_count);
     }
 
-    pub fn open_batch(&mut self, spare_batches: &mut Vec<Batch>) -> &mut Batch {
+    pub fn open_batch(&mut self, spare_batches: &mut Vec<WriteBatch>) -> &mut WriteBatch {
         self.has_unrequested_write = true;
         self.batch.get_or_insert_with(|| spare_batches.pop().unwrap_or_default())
     }
@@ -83,7 +83,7 @@ impl Leader {
         timeline: TimelineId,
         clock: Timestamp,
         urgency: Urgency,
-    ) -> BatchNumber {
+    ) -> LogEntryNumber {
         let batch = self.open_batch(&mut context.spare_batches);
         batch.clock = batch.clock.max(clock);
         // Deferred batches do not count toward the node's backlog, so large ones would accumulate and be encoded together.
@@ -95,7 +95,7 @@ impl Leader {
         }
         match (self.queued_urgency, urgency) {
             (Some(Urgency::Immediate), _) | (Some(Urgency::Deferred), Urgency::Deferred) => {
-                return BatchNumber(self.next_index);
+                return LogEntryNumber(self.next_index);
             }
             (_, Urgency::Immediate) => context.queues.immediate_batches.push(timeline),
             (None, Urgency::Deferred) => {
@@ -104,10 +104,10 @@ impl Leader {
             }
         }
         self.queued_urgency = Some(urgency);
-        BatchNumber(self.next_index)
+        LogEntryNumber(self.next_index)
     }
 
-    pub fn close_full_batch(&mut self, context: &mut Context, timeline: TimelineId) {
+    pub fn close_full_entry(&mut self, context: &mut Context, timeline: TimelineId) {
         let max_bytes = context.config.max_uncommitted_bytes / BACKLOG_BATCH_COUNT;
         if !self.has_unrequested_write && self.batch.as_ref().is_some_and(|batch| batch.get_byte_count() > max_bytes) {
             self.request_commit(context, timeline, Timestamp::default(), Urgency::Immediate);
@@ -139,7 +139,9 @@ impl Replica {
             leader.reported_index = log.applied.index;
             leader.set_uncommitted_bytes(context, log.get_unapplied_bytes());
             if mem::replace(&mut leader.is_serving, true) {
-                context.events.push_back(TimelineEvent::Committed { timeline, batch: BatchNumber(log.applied.index) });
+                context
+                    .events
+                    .push_back(TimelineEvent::Committed { timeline, entry: LogEntryNumber(log.applied.index) });
             } else {
                 let first_index = log.checkpointed_index + 1;
                 for (index, (_, data)) in (first_index..).zip(log.entries(first_index..=log.applied.index)) {
@@ -204,7 +206,7 @@ impl Replica {
     /// Includes the batches that are not yet proposed.
     pub fn get_uncommitted_bytes(&self) -> usize {
         let batches = self.leader.iter().flat_map(|leader| leader.closed_batches.iter().chain(&leader.batch));
-        self.log().get_unapplied_bytes() + batches.map(Batch::get_byte_count).sum::<usize>()
+        self.log().get_unapplied_bytes() + batches.map(WriteBatch::get_byte_count).sum::<usize>()
     }
 
     /// Proposes the closed batches and the open one, unless a leadership transfer holds them back.
@@ -221,7 +223,7 @@ impl Replica {
         }
     }
 
-    fn propose_writes(&mut self, context: &mut Context, mut batch: Batch) {
+    fn propose_writes(&mut self, context: &mut Context, mut batch: WriteBatch) {
         let write_count = batch.get_write_count() + WRITES_PER_TURN * batch.get_turn_count();
         let leader = self.leader.as_deref_mut().expect("only a leader proposes");
         if leader.write_count == 0 && write_count > 0 {
@@ -282,7 +284,7 @@ impl Replica {
         let raft_id = sender.to_raft_id();
         let Some(message) = reply.into_raft(raft_id) else { return };
         let (is_current, is_rejection, index) = (message.term == self.raft.term, message.reject, message.index);
-        let was_probed_at_index = |progress: Progress| {
+        let was_probed_at_index = |progress: FollowerProgress| {
             progress.state == ProgressState::Probe && progress.next_idx == index + 1 && progress.matched == index
         };
         let is_at_matched =
@@ -366,7 +368,7 @@ impl Replica {
         self.activate_leader(context);
     }
 
-    pub fn expedite_commit(&mut self, context: &mut Context, batch: BatchNumber) {
+    pub fn expedite_commit(&mut self, context: &mut Context, batch: LogEntryNumber) {
         let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.is_serving) else { return };
         if batch.0 == leader.next_index {
             leader.request_commit(context, self.timeline, Timestamp::default(), Urgency::Immediate);
@@ -447,7 +449,7 @@ impl Replica {
     }
 
     /// Iterates over the members that may lack the entry at `index`. A follower assumes that of the unavailable ones.
-    pub fn members_lacking<'a>(&'a self, context: &'a Context, index: u64) -> impl Iterator<Item = &'a Member> {
+    pub fn members_lacking<'a>(&'a self, context: &'a Context, index: u64) -> impl Iterator<Item = &'a GroupMember> {
         self.other_members().filter(move |member| match self.leader.as_ref().and(self.get_progress(member.id)) {
             Some(progress) => progress.matched.max(progress.pending_snapshot) < index,
             None => !context.is_available(member),

@@ -28,7 +28,7 @@ use vatline_model::{LeaderStatus, NodeId, TimelineId, Timestamp, prefetch::prefe
 use vatline_storage::LogSequence;
 
 use crate::{
-    Member, Membership, ReplicaId,
+    GroupMember, Membership, ReplicaId,
     context::Context,
     entry_log::EntryLog,
     message::{Delivery, LogPosition, NodeMessage, ReplicaMessage, Route},
@@ -65,7 +65,7 @@ pub(crate) enum Access {
 pub(crate) struct Replica {
     pub timeline: TimelineId,
     /// This replica as it was added.
-    pub member: Member,
+    pub member: GroupMember,
     pub raft: Raft<EntryLog>,
     /// Present exactly while `raft` is the leader.
     pub leader: Option<Box<Leader>>,
@@ -473,7 +473,7 @@ impl Replica {
         context.outbox.send_replica_message(sequence, recipient.node, self.get_route(recipient, delivery), message);
     }
 
-    fn other_members(&self) -> impl Iterator<Item = &Member> {
+    fn other_members(&self) -> impl Iterator<Item = &GroupMember> {
         self.membership().members.iter().filter(|member| member.id.node != self.member.id.node)
     }
 

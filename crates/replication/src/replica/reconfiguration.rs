@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use vatline_model::NodeId;
 
 use super::Replica;
-use crate::{Member, Membership, ReplicaId, context::Context, entry::encode_membership, message::ReplicaMessage};
+use crate::{GroupMember, Membership, ReplicaId, context::Context, entry::encode_membership, message::ReplicaMessage};
 
 /// A follower counts as caught up if it lacks at most this many committed entries.
 const MAX_LAG_ENTRY_COUNT: u64 = 64;
@@ -94,7 +94,7 @@ impl Replica {
         available.iter().for_each(|member| self.probe_follower(context, member.id));
     }
 
-    fn is_caught_up(&self, context: &Context, member: &Member) -> bool {
+    fn is_caught_up(&self, context: &Context, member: &GroupMember) -> bool {
         context.is_available(member)
             && self.get_progress(member.id).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate
@@ -103,7 +103,7 @@ impl Replica {
     }
 
     /// Iterates over the voters that could take over the leadership.
-    pub fn successors<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = &'a Member> {
+    pub fn successors<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = &'a GroupMember> {
         self.other_members().filter(|member| {
             member.is_voter && !context.peers.is_stopping(member.id.node) && self.is_caught_up(context, member)
         })
@@ -165,7 +165,7 @@ impl Replica {
 
     fn announce_removals(&mut self, context: &mut Context) {
         let step_index = self.get_change().step_index;
-        let knows_commit = |member: &Member| {
+        let knows_commit = |member: &GroupMember| {
             self.get_progress(member.id).is_some_and(|progress| progress.committed_index >= step_index)
         };
         if self.other_members().all(|member| !member.is_voter || !context.is_available(member) || knows_commit(member))
@@ -229,12 +229,12 @@ impl Replica {
     }
 
     fn plan_member_change(&self, context: &Context, membership: &Membership) -> Option<Membership> {
-        let is_in_target = |member: &Member| membership.target.contains(&member.id.node);
+        let is_in_target = |member: &GroupMember| membership.target.contains(&member.id.node);
         let remove_member =
-            |member: &Member| membership.with_change(|next| next.members.retain(|other| other != member));
+            |member: &GroupMember| membership.with_change(|next| next.members.retain(|other| other != member));
 
         let is_useless =
-            |member: &&Member| context.peers.is_lost(member) || (!member.is_voter && !is_in_target(member));
+            |member: &&GroupMember| context.peers.is_lost(member) || (!member.is_voter && !is_in_target(member));
         if let Some(member) = self.other_members().find(is_useless) {
             return Some(remove_member(member));
         }
@@ -247,7 +247,7 @@ impl Replica {
             }
         }
 
-        let is_promotable = |member: &Member| !member.is_voter && self.is_caught_up(context, member);
+        let is_promotable = |member: &GroupMember| !member.is_voter && self.is_caught_up(context, member);
         if let Some(position) = membership.members.iter().position(is_promotable) {
             return Some(membership.with_change(|next| next.members[position].is_voter = true));
         }
@@ -257,7 +257,7 @@ impl Replica {
             absent_nodes.find_map(|node| Some((node, context.peers.get_healthy_incarnation(node)?)))?;
         Some(membership.with_change(|next| {
             let id = ReplicaId { node, serial: next.version };
-            next.members.push(Member { id, incarnation, is_voter: false, generation: next.generation });
+            next.members.push(GroupMember { id, incarnation, is_voter: false, generation: next.generation });
         }))
     }
 }

@@ -48,7 +48,7 @@ struct StreamMember {
 
 /// What a leader knows of one member. The fields are those of [`raft::Progress`].
 #[derive(Clone, Copy)]
-pub(crate) struct Progress {
+pub(crate) struct FollowerProgress {
     pub state: ProgressState,
     pub matched: u64,
     pub next_idx: u64,
@@ -70,15 +70,21 @@ impl Stream {
 }
 
 impl Replica {
-    pub fn get_progress(&self, id: ReplicaId) -> Option<Progress> {
+    pub fn get_progress(&self, id: ReplicaId) -> Option<FollowerProgress> {
         if !self.stream.is_active() {
             let &raft::Progress { state, matched, next_idx, committed_index, pending_snapshot, .. } =
                 self.raft.prs().get(id.to_raft_id())?;
-            return Some(Progress { state, matched, next_idx, committed_index, pending_snapshot });
+            return Some(FollowerProgress { state, matched, next_idx, committed_index, pending_snapshot });
         }
         let &StreamMember { matched, committed_index, .. } = self.stream.0.iter().find(|member| member.id == id)?;
         let next_idx = self.log().last_index() + 1;
-        Some(Progress { state: ProgressState::Replicate, matched, next_idx, committed_index, pending_snapshot: 0 })
+        Some(FollowerProgress {
+            state: ProgressState::Replicate,
+            matched,
+            next_idx,
+            committed_index,
+            pending_snapshot: 0,
+        })
     }
 
     pub fn get_progress_mut(&mut self, id: ReplicaId) -> Option<&mut raft::Progress> {

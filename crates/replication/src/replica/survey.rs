@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::Replica;
 use crate::{
-    Member, ReplicaId,
+    GroupMember, ReplicaId,
     context::Context,
     message::{LogPosition, ReplicaMessage},
 };
@@ -27,9 +27,12 @@ impl Replica {
     }
 
     /// Iterates over the voters whose answer matters, each with its answer.
-    fn surveyed_voters<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (&'a Member, Option<LogPosition>)> {
+    fn surveyed_voters<'a>(
+        &'a self,
+        context: &'a Context,
+    ) -> impl Iterator<Item = (&'a GroupMember, Option<LogPosition>)> {
         self.survey.iter().flat_map(move |survey| {
-            let matters = move |member: &&Member| {
+            let matters = move |member: &&GroupMember| {
                 let is_expected = context.is_available(member) || context.peers.is_starting(member.id.node);
                 member.is_voter && !context.peers.is_lost(member) && (is_expected || context.is_disk_copied)
             };

@@ -16,7 +16,7 @@ use vatline_storage::LogSequence;
 
 use super::{Replicator, assert_distinct};
 use crate::{
-    Incarnation, Member, Membership, ReplicaId,
+    GroupMember, Incarnation, Membership, ReplicaId,
     entry_log::{AppliedState, EntryRun},
     message::{NodeMessage, ProbeId},
     record::{HardState, NODE_VALUE_TIMELINE, ReplicaImage},
@@ -31,7 +31,7 @@ const STANDBY_ELECTION_DELAY_COUNT: u32 = 8;
 struct Creation {
     nodes: SmallVec<[NodeId; 5]>,
     /// The incarnations that were fixed before probe `first_probe_number`. Empty before the first probe.
-    members: SmallVec<[Member; 3]>,
+    members: SmallVec<[GroupMember; 3]>,
     first_probe_number: u64,
     unconfirmed_nodes: SmallVec<[NodeId; 5]>,
     /// The number of `members` that have confirmed with a disk that covers the timeline.
@@ -176,7 +176,7 @@ impl Replicator {
         let get_member = |&node: &NodeId| {
             let incarnation =
                 if node == own_node { boot.incarnation } else { self.context.peers.get_healthy_incarnation(node)? };
-            Some(Member { id: ReplicaId { node, serial: 0 }, incarnation, is_voter: true, generation: 0 })
+            Some(GroupMember { id: ReplicaId { node, serial: 0 }, incarnation, is_voter: true, generation: 0 })
         };
         self.creations.probe_count += 1;
         let probe = ProbeId { boot_id: boot.id, number: self.creations.probe_count };
@@ -244,7 +244,7 @@ impl Replicator {
         existing.iter().for_each(|timeline| self.creations.cancel(*timeline));
         for &(timeline, is_covered) in absent {
             let Some(creation) = self.creations.pending.get_mut(&timeline) else { continue };
-            let is_sender = |member: &Member| (member.id.node, member.incarnation) == (sender, incarnation);
+            let is_sender = |member: &GroupMember| (member.id.node, member.incarnation) == (sender, incarnation);
             if probe.number >= creation.first_probe_number
                 && creation.members.iter().any(is_sender)
                 && creation.unconfirmed_nodes.contains(&sender)
@@ -288,7 +288,7 @@ impl Replicator {
     }
 
     /// Returns true if `member` belongs on this disk, and has not been removed from it or superseded on it.
-    pub(super) fn can_host(&self, timeline: TimelineId, member: &Member, membership: &Membership) -> bool {
+    pub(super) fn can_host(&self, timeline: TimelineId, member: &GroupMember, membership: &Membership) -> bool {
         member.id.node == self.context.config.node
             && member.incarnation == self.boot_history.get_current_boot().incarnation
             && self.tombstones.get(&timeline).is_none_or(|tombstone| tombstone.serial < member.id.serial)

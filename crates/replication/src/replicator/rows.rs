@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use vatline_model::{
-    BatchNumber, Degradation, Key, LeaderStatus, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timelines,
-    Timestamp, TurnRecord, Urgency,
+    Degradation, Key, LeaderStatus, LogEntryNumber, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId,
+    Timelines, Timestamp, TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -88,11 +88,11 @@ impl Timelines for Replicator {
         self.with_leader(timeline, |leader, context| leader.open_batch(&mut context.spare_batches).push_turn(&record));
     }
 
-    fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> BatchNumber {
+    fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> LogEntryNumber {
         self.with_leader(timeline, |leader, context| leader.request_commit(context, timeline, clock, urgency))
     }
 
-    fn expedite_commit(&mut self, timeline: TimelineId, batch: BatchNumber) {
+    fn expedite_commit(&mut self, timeline: TimelineId, batch: LogEntryNumber) {
         self.with_replica(timeline, |replica, context| replica.expedite_commit(context, batch));
     }
 
@@ -100,8 +100,8 @@ impl Timelines for Replicator {
         self.with_replica(timeline, |replica, context| replica.request_confirmation(context, fence));
     }
 
-    fn close_full_batch(&mut self, timeline: TimelineId) {
-        self.with_leader(timeline, |leader, context| leader.close_full_batch(context, timeline));
+    fn close_full_entry(&mut self, timeline: TimelineId) {
+        self.with_leader(timeline, |leader, context| leader.close_full_entry(context, timeline));
     }
 
     fn prefetch_timelines(&self, timelines: &[TimelineId]) {
@@ -141,6 +141,10 @@ impl Timelines for Replicator {
 
     fn get_wall_time(&self, now: Now) -> Duration {
         self.liveness.clock.get_wall_time(now, self.context.config.max_clock_error)
+    }
+
+    fn get_round_trip(&self) -> std::time::Duration {
+        self.context.peers.own_health.peer_round_trip
     }
 
     fn get_degradation(&self) -> Option<Degradation> {

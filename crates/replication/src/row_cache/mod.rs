@@ -24,7 +24,7 @@ use vatline_storage::{StateReader, StorageError};
 
 use self::gaps::{Gaps, RowVisitor};
 pub(crate) use self::overlay::visit_overlaid_rows;
-use crate::entry::{Batch, decode_writes, fold_write};
+use crate::entry::{WriteBatch, decode_writes, fold_write};
 
 /// The memory that a cached row takes beside its key and its columns.
 const SLOT_OVERHEAD_BYTES: usize = 160;
@@ -162,7 +162,7 @@ impl RowCache {
         &mut self,
         store: &dyn StateReader,
         account: &mut CacheAccount,
-        (index, batch): (u64, &mut Batch),
+        (index, batch): (u64, &mut WriteBatch),
         key: Key,
         row: Row,
         is_known_absent: bool,

@@ -79,7 +79,7 @@ impl Fixture {
         self.last_index += 1;
         let row = if is_live { Row::from_value(&self.last_index.to_le_bytes()) } else { Row::default() };
         self.expected_rows.insert(create_key(number), row.clone());
-        let batch = (self.last_index, &mut Batch::default());
+        let batch = (self.last_index, &mut WriteBatch::default());
         self.cache.write_row(&self.store, &mut self.account, batch, create_key(number), row, false);
     }
 
@@ -152,7 +152,7 @@ fn a_new_leader_reads_a_patched_row_only_when_it_is_used() {
     let (mut fixture, key) = (Fixture::new(), create_key(1));
     let old_row = Row::from_value(&[7; 100_000]);
     let new_row = old_row.with_changes([(&b"count"[..], Some(&b"1"[..]))]);
-    let (mut batch, mut entry) = (Batch::default(), Vec::new());
+    let (mut batch, mut entry) = (WriteBatch::default(), Vec::new());
     batch.push_write(key.clone(), new_row.clone(), Some(old_row.clone()));
     batch.encode_and_clear(&mut entry);
     fixture.store.rows.insert(key.clone(), old_row);

@@ -40,7 +40,7 @@ impl Disk {
 struct Leadership {
     model: Model,
     /// The step count of each batch that is not yet committed.
-    pending: BTreeMap<BatchNumber, u64>,
+    pending: BTreeMap<LogEntryNumber, u64>,
     epoch: Epoch,
     /// The first fence that it has requested after a later leader began to serve.
     stale_fence: Option<Timestamp>,
@@ -265,7 +265,7 @@ impl Cluster {
                     history.confirmed_fence = history.confirmed_fence.max(fence);
                 }
                 TimelineEvent::LeadershipLost { timeline } => drop(process.leaderships.remove(&timeline).unwrap()),
-                TimelineEvent::Committed { timeline, batch } => {
+                TimelineEvent::Committed { timeline, entry: batch } => {
                     let pending = &mut process.leaderships.get_mut(&timeline).unwrap().pending;
                     let history = self.timelines.get_mut(&timeline).unwrap();
                     while let Some(entry) = pending.first_entry().filter(|entry| *entry.key() <= batch) {

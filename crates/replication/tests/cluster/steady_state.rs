@@ -126,7 +126,7 @@ fn full_batch_is_closed_only_after_its_commit_was_requested() {
     let index = request_commit(leader);
     leader.write_row(TIMELINE, Key::from(&[0xfe][..]), Row::from_value(&[0; 1_001]));
     for expected_index in [index, index + 1, index + 1] {
-        leader.close_full_batch(TIMELINE);
+        leader.close_full_entry(TIMELINE);
         assert_eq!(request_commit(leader), expected_index);
     }
     cluster.step_probability = 0.0;

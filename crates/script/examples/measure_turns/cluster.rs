@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use vatline_model::{
-    BatchNumber, ConnectionId, DeployNumber, Engine, Epoch, Execution, Failure, Invocation, Key, KeySpace, Lane,
-    LeaderStatus, NodeId, Now, Placement, Reference, Row, Scan, ScanPage, SessionId, TimelineEvent, TimelineId,
+    ConnectionId, DeployNumber, Engine, Epoch, Execution, Failure, Invocation, Key, KeySpace, Lane, LeaderStatus,
+    LogEntryNumber, NodeId, Now, Placement, Reference, Row, Scan, ScanPage, SessionId, TimelineEvent, TimelineId,
     Timelines, Timestamp, TransactionId, Turn, TurnRecord, Urgency,
     client::{CallKind, ResponseBody},
 };
@@ -59,11 +59,11 @@ impl Timelines for Store {
 
     fn record_turn(&mut self, _: TimelineId, _: TurnRecord) {}
 
-    fn request_commit(&mut self, timeline: TimelineId, _: Timestamp, _: Urgency) -> BatchNumber {
+    fn request_commit(&mut self, timeline: TimelineId, _: Timestamp, _: Urgency) -> LogEntryNumber {
         if self.open_timelines.last() != Some(&timeline) {
             self.open_timelines.push(timeline);
         }
-        BatchNumber(self.open_batch)
+        LogEntryNumber(self.open_batch)
     }
 
     fn request_confirmation(&mut self, _: TimelineId, _: Timestamp) {
@@ -231,11 +231,11 @@ impl Cluster {
         self.now = Now { monotonic: self.now.monotonic + STEP_TIME, wall: self.now.wall + STEP_TIME };
         for (index, node) in NODES.into_iter().enumerate() {
             let store = &mut self.nodes[index].store;
-            let (open_timelines, batch) = (mem::take(&mut store.open_timelines), BatchNumber(store.open_batch));
+            let (open_timelines, batch) = (mem::take(&mut store.open_timelines), LogEntryNumber(store.open_batch));
             store.open_batch += 1;
             let (transactions, mut host) = self.borrow_node(index);
             for timeline in open_timelines {
-                transactions.handle_timeline_event(&mut host, TimelineEvent::Committed { timeline, batch });
+                transactions.handle_timeline_event(&mut host, TimelineEvent::Committed { timeline, entry: batch });
             }
             transactions.run(&mut host);
             let outputs: Vec<_> = transactions.drain_outputs().collect();

@@ -12,7 +12,7 @@ use super::{
     objects::Instance,
 };
 use crate::{
-    application::{FieldName, Member},
+    application::{ClassMember, FieldName},
     layout::{self, Descriptor},
     limits::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, MAX_STORED_VALUE_BYTES},
     quickjs::{Atom, JsResult, Kind, OwnedAtom, Thrown, Value},
@@ -106,8 +106,8 @@ impl Runner<'_> {
             return Ok(Some(index));
         }
         let name = match self.get_class(instance).get_member(key) {
-            Some(Member::Field(name)) => name.clone(),
-            Some(Member::Inherited) => return Ok(None),
+            Some(ClassMember::Field(name)) => name.clone(),
+            Some(ClassMember::Inherited) => return Ok(None),
             None => {
                 let name = self.context.new_key(key)?;
                 if name.get_kind() == Kind::Symbol {

@@ -5,7 +5,7 @@ use vatline_model::{ErrorCode, Reference};
 
 use super::{Runner, tables::Handle};
 use crate::{
-    application::Member,
+    application::ClassMember,
     quickjs::{Atom, JsResult, Kind, Thrown, Value},
 };
 
@@ -54,7 +54,7 @@ impl Runner<'_> {
         }
         let name = self.describe_key(key);
         let message = match self.get_target(handle).and_then(|target| self.application.get_class(target.class)) {
-            Some(class) if matches!(class.get_member(key), Some(Member::Field(_))) => {
+            Some(class) if matches!(class.get_member(key), Some(ClassMember::Field(_))) => {
                 format!("{}.{name} is a field, and a reference has only methods: add one that returns it", class.name)
             }
             Some(class) => return self.find_method(class, key).map(drop),

@@ -20,7 +20,7 @@ use super::{AdmissionRule, Overload};
 pub(crate) const REVIEW_INTERVAL: Duration = Duration::from_millis(5);
 /// A review visits every entry, so a long queue has a longer interval. Reviews then take a few percent of the time at most.
 const REVIEW_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(2);
-/// A longer time between two passes is a stall of the process, which says nothing about the load.
+/// A longer time between two reviews is a stall of the process, which says nothing about the load.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(50);
 /// The service rate is trusted after this cost, in seconds. One slow turn must not refuse a burst of quick ones.
 const MIN_OBSERVED_COST: f64 = 0.01;
@@ -95,7 +95,7 @@ pub(crate) struct FairQueue<T> {
     fresh: VecDeque<FlowId>,
     /// By finish time. A key that a charge has outdated is corrected when it reaches the top.
     served: BinaryHeap<Reverse<(Duration, FlowId)>>,
-    /// The flows whose first entry could not start in this pass.
+    /// The flows whose first entry could not start in this review.
     paused: Vec<FlowId>,
     virtual_time: Duration,
     length: usize,
@@ -107,7 +107,7 @@ pub(crate) struct FairQueue<T> {
     /// The time since the queue was last empty, without stalls.
     backlog_age: Duration,
     reviewed_at: Duration,
-    /// The monotonic time of the last pass.
+    /// The monotonic time of the last review.
     passed_at: Duration,
 }
 
@@ -134,7 +134,7 @@ impl<T> FairQueue<T> {
         self.length
     }
 
-    /// Returns false if [`Self::pop`] can return nothing before the next pass.
+    /// Returns false if [`Self::pop`] can return nothing before the next review.
     pub fn has_ready_entry(&self) -> bool {
         self.length > 0 && !(self.fresh.is_empty() && self.served.is_empty())
     }
@@ -171,7 +171,7 @@ impl<T> FairQueue<T> {
     }
 
     /// Advances the clock, lets paused flows try again, and returns the entries that the rule now refuses.
-    pub fn begin_pass(&mut self, now: Duration) -> Vec<(T, Overload)> {
+    pub fn begin_review(&mut self, now: Duration) -> Vec<(T, Overload)> {
         let step = now.saturating_sub(mem::replace(&mut self.passed_at, now)).min(MAX_CLOCK_STEP);
         if self.length == 0 {
             return Vec::new();

@@ -9,7 +9,7 @@ use super::*;
 const MAX_DELAY: Duration = Duration::from_millis(75);
 const SECOND: Duration = Duration::from_secs(1);
 const MESSAGES_PER_CALL: usize = 10;
-const PASS_TIME: Duration = Duration::from_millis(1);
+const RUN_TIME: Duration = Duration::from_millis(1);
 
 /// Requests at a constant rate, spread evenly over `timelines`.
 #[derive(Clone)]
@@ -46,7 +46,7 @@ fn run_loads(loads: &[Load], can_start: impl Fn(Duration, FlowId) -> bool) -> Ve
     let mut sent_counts = vec![0; loads.len()];
     let mut now = Duration::ZERO;
     while queue.len() > 0 || loads.iter().any(|load| now < load.period.end) {
-        let mut refused = queue.begin_pass(now);
+        let mut refused = queue.begin_review(now);
         for (index, load) in loads.iter().enumerate() {
             loop {
                 let arrival = load.period.start + load.cost.mul_f64(f64::from(sent_counts[index]) / load.utilization);
@@ -59,11 +59,11 @@ fn run_loads(loads: &[Load], can_start: impl Fn(Duration, FlowId) -> bool) -> Ve
             }
         }
         refused.into_iter().for_each(|((index, arrival), _)| tallies[index].refusal_delays.push(now - arrival));
-        let pass_end = now + PASS_TIME;
-        while now < pass_end {
+        let run_end = now + RUN_TIME;
+        while now < run_end {
             let Some((flow, (index, arrival))) = queue.pop(|flow, _| can_start(now, flow)) else {
                 queue.end_backlog();
-                now = pass_end;
+                now = run_end;
                 break;
             };
             tallies[index].started.push((arrival, now - arrival));
@@ -112,7 +112,7 @@ fn overloaded_vats_get_equal_execution_time() {
 
 #[test]
 fn burst_that_drains_within_the_allowance_is_not_refused() {
-    let burst = Load { period: SECOND..SECOND + PASS_TIME, ..create_load(0..1, 50, 400.0, 0..0) };
+    let burst = Load { period: SECOND..SECOND + RUN_TIME, ..create_load(0..1, 50, 400.0, 0..0) };
     let tallies = run_loads(&[create_load(0..100, 50, 0.4, 0..3), burst], |_, _| true);
     assert_eq!(tallies[1].started.len(), 8000);
     assert_eq!(tallies[0].refusal_delays.len(), 0);

@@ -2,13 +2,13 @@
 
 mod cost;
 mod fetched;
+mod footprint;
 pub(crate) mod limits;
 mod scan;
 mod table;
-mod work;
 mod workspace;
 
 pub use fetched::{Fetched, Needs};
+pub(crate) use footprint::*;
 pub(crate) use scan::overlay_scan;
-pub(crate) use work::*;
 pub(crate) use workspace::{RowSource, Workspace, WorkspaceTurn};

@@ -11,7 +11,7 @@ use vatline_model::{
 };
 
 use super::{
-    Addition, Digest, Needs, RowBase, RowWork, ScanRead, Sending, Work, Works, Write,
+    Addition, Digest, Footprint, Footprints, Needs, RowBase, RowFootprint, ScanRead, Sending, Write,
     cost::MAX_COMMIT_COST,
     limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
     overlay_scan,
@@ -51,23 +51,23 @@ pub(crate) trait RowSource {
 struct RowState {
     /// The row as the source returned it. It is present if any cell was read.
     original: Option<Row>,
-    work: RowWork,
+    footprint: RowFootprint,
     is_declared: bool,
 }
 
 impl RowState {
     /// Returns true if the value of the cell depends on the source.
     fn is_inherited(&self, column: &[u8]) -> bool {
-        let is_put = || self.work.get_cell(column).is_some_and(|cell| matches!(cell.write, Write::Put(_)));
-        self.work.base == RowBase::Existing && !is_put()
+        let is_put = || self.footprint.get_cell(column).is_some_and(|cell| matches!(cell.write, Write::Put(_)));
+        self.footprint.base == RowBase::Existing && !is_put()
     }
 
     /// Returns the write of the cell.
     fn mark_read(&mut self, column: &[u8]) -> Option<&Write> {
-        if self.work.base != RowBase::Existing {
-            return self.work.get_cell(column).map(|cell| &cell.write);
+        if self.footprint.base != RowBase::Existing {
+            return self.footprint.get_cell(column).map(|cell| &cell.write);
         }
-        let cell = self.work.get_or_insert_cell(column);
+        let cell = self.footprint.get_or_insert_cell(column);
         cell.is_read |= !matches!(cell.write, Write::Put(_));
         Some(&cell.write)
     }
@@ -82,7 +82,7 @@ impl RowState {
 
     /// Like [`Self::read_value`], but the cell does not count as read.
     fn get_value(&self, column: &[u8]) -> Option<CellValue> {
-        match self.work.get_cell(column).map(|cell| &cell.write) {
+        match self.footprint.get_cell(column).map(|cell| &cell.write) {
             Some(Write::Put(value)) => value.clone(),
             Some(Write::Add(addition)) => Some(addition.apply(self.get_original(column))),
             _ => self.get_original(column).map(CellValue::from),
@@ -90,16 +90,17 @@ impl RowState {
     }
 
     fn get_original(&self, column: &[u8]) -> Option<&[u8]> {
-        self.original.as_ref().filter(|_| self.work.base == RowBase::Existing)?.get_column(column)
+        self.original.as_ref().filter(|_| self.footprint.base == RowBase::Existing)?.get_column(column)
     }
 
     fn get_row(&self) -> Row {
-        self.work.apply(self.original.as_ref().unwrap_or(&Row::default()))
+        self.footprint.apply(self.original.as_ref().unwrap_or(&Row::default()))
     }
 
-    fn into_work(mut self, is_versioned: bool) -> RowWork {
-        self.work.version = self.original.filter(|_| is_versioned).and_then(|row| self.work.compute_version(&row));
-        self.work
+    fn into_footprint(mut self, is_versioned: bool) -> RowFootprint {
+        self.footprint.version =
+            self.original.filter(|_| is_versioned).and_then(|row| self.footprint.compute_version(&row));
+        self.footprint
     }
 }
 
@@ -107,7 +108,7 @@ impl RowState {
 pub(crate) struct Workspace {
     rows: Table<RowAddress, RowState>,
     /// Everything but the rows.
-    works: Table<TimelineId, Work>,
+    footprints: Table<TimelineId, Footprint>,
     /// For each replica count, the index of the next spare vat to consider.
     vat_cursors: BTreeMap<Option<u8>, usize>,
     savepoints: Vec<savepoints::Savepoint>,
@@ -119,29 +120,29 @@ pub(crate) struct Workspace {
 }
 
 impl Workspace {
-    pub fn get_work(&mut self, timeline: TimelineId) -> &mut Work {
+    pub fn get_footprint(&mut self, timeline: TimelineId) -> &mut Footprint {
         if let Some(savepoint) = self.savepoints.last_mut() {
-            savepoint.record_work(timeline, self.works.get(&timeline));
+            savepoint.record_footprint(timeline, self.footprints.get(&timeline));
         }
-        self.works.get_or_insert(&timeline)
+        self.footprints.get_or_insert(&timeline)
     }
 
     pub fn write_cell(&mut self, address: &RowAddress, column: &[u8], write: Write) {
-        self.get_state(address).work.write_cell(column, write);
+        self.get_state(address).footprint.write_cell(column, write);
     }
 
     pub fn create_row(&mut self, address: &RowAddress) {
-        self.get_state(address).work.base = RowBase::New;
+        self.get_state(address).footprint.base = RowBase::New;
     }
 
     fn iter_used_rows(&self) -> impl Iterator<Item = &RowAddress> {
-        self.rows.iter().filter(|(_, state)| !state.work.is_empty()).map(|(address, _)| address)
+        self.rows.iter().filter(|(_, state)| !state.footprint.is_empty()).map(|(address, _)| address)
     }
 
     /// Iterates over the timelines that are read or written, with repetitions.
     fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> {
         let row_timelines = self.iter_used_rows().map(|address| address.timeline);
-        row_timelines.chain(self.works.iter().map(|(timeline, _)| *timeline))
+        row_timelines.chain(self.footprints.iter().map(|(timeline, _)| *timeline))
     }
 
     /// Returns the timelines that are read or written, in ascending order.
@@ -157,12 +158,12 @@ impl Workspace {
         timelines
     }
 
-    pub fn get_row_work(&self, address: &RowAddress) -> Option<&RowWork> {
-        self.rows.get(address).map(|state| &state.work)
+    pub fn get_row_footprint(&self, address: &RowAddress) -> Option<&RowFootprint> {
+        self.rows.get(address).map(|state| &state.footprint)
     }
 
-    pub fn iter_row_works(&self) -> impl Iterator<Item = (&RowAddress, &RowWork)> {
-        self.rows.iter().map(|(address, state)| (address, &state.work))
+    pub fn iter_row_footprints(&self) -> impl Iterator<Item = (&RowAddress, &RowFootprint)> {
+        self.rows.iter().map(|(address, state)| (address, &state.footprint))
     }
 
     /// Returns the rows that the source has supplied.
@@ -172,9 +173,13 @@ impl Workspace {
 
     pub fn get_written_byte_count(&self) -> usize {
         let get_cell_bytes =
-            |cell: &super::CellWork| if let Write::Put(Some(value)) = &cell.write { value.len() } else { 0 };
-        let cells = self.rows.iter().flat_map(|(_, state)| &state.work.cells).map(get_cell_bytes);
-        let sends = self.works.iter().flat_map(|(_, work)| &work.sends).map(|sending| sending.message.arguments.len());
+            |cell: &super::CellFootprint| if let Write::Put(Some(value)) = &cell.write { value.len() } else { 0 };
+        let cells = self.rows.iter().flat_map(|(_, state)| &state.footprint.cells).map(get_cell_bytes);
+        let sends = self
+            .footprints
+            .iter()
+            .flat_map(|(_, footprint)| &footprint.sends)
+            .map(|sending| sending.message.arguments.len());
         cells.chain(sends).map(|byte_count| byte_count + size_of::<Key>()).sum()
     }
 
@@ -182,7 +187,7 @@ impl Workspace {
     pub fn check_limits(&self) -> Result<(), Failure> {
         self.check_new_vat_count()?;
         check_limit("commit_cost", self.compute_commit_cost(), MAX_COMMIT_COST)?;
-        if self.rows.len() + self.works.len() <= MAX_PARTICIPANT_COUNT {
+        if self.rows.len() + self.footprints.len() <= MAX_PARTICIPANT_COUNT {
             return Ok(());
         }
         check_limit("participant_count", self.list_timelines().len(), MAX_PARTICIPANT_COUNT)
@@ -193,8 +198,8 @@ impl Workspace {
     }
 
     fn compute_commit_cost(&self) -> usize {
-        let row_costs = self.rows.iter().map(|(_, state)| state.work.get_commit_cost());
-        row_costs.chain(self.works.iter().map(|(_, work)| work.compute_commit_cost())).sum()
+        let row_costs = self.rows.iter().map(|(_, state)| state.footprint.get_commit_cost());
+        row_costs.chain(self.footprints.iter().map(|(_, footprint)| footprint.compute_commit_cost())).sum()
     }
 
     /// Discards everything but the row `kept`, so that the failure of an oversized execution is cheap to commit.
@@ -209,51 +214,53 @@ impl Workspace {
     /// Keeps only what a failure depends on: the reads, and that earlier additions stayed within their bounds.
     pub fn discard_writes(&mut self) {
         for state in self.rows.values_mut() {
-            state.work.base = RowBase::Existing;
-            state.work.cells.retain_mut(|cell| {
+            state.footprint.base = RowBase::Existing;
+            state.footprint.cells.retain_mut(|cell| {
                 if let Write::Add(addition @ Addition { bounds: Some(_), .. }) = mem::take(&mut cell.write) {
                     cell.write = Write::Add(Addition { delta: 0, ..addition });
                 }
                 cell.is_read || cell.write != Write::None
             });
         }
-        for (timeline, work) in mem::take(&mut self.works).into_iter().filter(|(_, work)| !work.scans.is_empty()) {
-            *self.get_work(timeline) = Work { sends: Vec::new(), ..work };
+        for (timeline, footprint) in
+            mem::take(&mut self.footprints).into_iter().filter(|(_, footprint)| !footprint.scans.is_empty())
+        {
+            *self.get_footprint(timeline) = Footprint { sends: Vec::new(), ..footprint };
         }
     }
 
-    /// Like [`Self::into_works`], for an execution whose reads need no validation.
-    pub fn into_unversioned_works(self) -> impl Iterator<Item = (TimelineId, Work)> {
+    /// Like [`Self::into_footprints`], for an execution whose reads need no validation.
+    pub fn into_unversioned_footprints(self) -> impl Iterator<Item = (TimelineId, Footprint)> {
         self.split_by_timeline(false).into_iter()
     }
 
-    pub fn into_works(self) -> Works {
-        self.split_by_timeline(true).into_iter().map(|(timeline, work)| (timeline, Arc::new(work))).collect()
+    pub fn into_footprints(self) -> Footprints {
+        self.split_by_timeline(true).into_iter().map(|(timeline, footprint)| (timeline, Arc::new(footprint))).collect()
     }
 
-    fn split_by_timeline(mut self, is_versioned: bool) -> Table<TimelineId, Work> {
+    fn split_by_timeline(mut self, is_versioned: bool) -> Table<TimelineId, Footprint> {
         let mut rows = self.rows.into_sorted();
-        rows.retain(|(_, state)| !state.work.is_empty());
+        rows.retain(|(_, state)| !state.footprint.is_empty());
         for rows in rows.chunk_by_mut(|(first, _), (second, _)| first.timeline == second.timeline) {
-            let work = self.works.get_or_insert(&rows[0].0.timeline);
+            let footprint = self.footprints.get_or_insert(&rows[0].0.timeline);
             let take_row = |(address, state): &mut (RowAddress, RowState)| {
-                (mem::take(&mut address.key), mem::take(state).into_work(is_versioned))
+                (mem::take(&mut address.key), mem::take(state).into_footprint(is_versioned))
             };
-            work.rows = rows.iter_mut().map(take_row).collect();
+            footprint.rows = rows.iter_mut().map(take_row).collect();
         }
-        self.works
+        self.footprints
     }
 
-    /// Returns the work of a workspace that is confined to one timeline. `is_versioned` may be false if the work is
+    /// Returns the footprint of a workspace that is confined to one timeline. `is_versioned` may be false if the footprint is
     /// applied before anything else can change the source.
-    pub fn into_work(self, is_versioned: bool) -> Work {
-        let mut work = self.works.into_iter().next().map(|(_, work)| work).unwrap_or_default();
-        work.rows = Vec::with_capacity(self.rows.len());
-        for (address, state) in self.rows.into_iter().filter(|(_, state)| !state.work.is_empty()) {
-            work.rows.push((address.key, state.into_work(is_versioned)));
+    pub fn into_footprint(self, is_versioned: bool) -> Footprint {
+        let mut footprint = self.footprints.into_iter().next().map(|(_, footprint)| footprint).unwrap_or_default();
+        footprint.rows = Vec::with_capacity(self.rows.len());
+        for (address, state) in self.rows.into_iter().filter(|(_, state)| !state.footprint.is_empty()) {
+            footprint.rows.push((address.key, state.into_footprint(is_versioned)));
         }
-        work.rows.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
-        work
+        footprint.rows.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
+        footprint
     }
 
     fn get_state(&mut self, address: &RowAddress) -> &mut RowState {
@@ -275,7 +282,7 @@ impl WorkspaceTurn<'_> {
         self.workspace.record_row(address);
         let state = self.workspace.rows.get_or_insert(address);
         if state.original.is_none()
-            && column.map_or(state.work.base == RowBase::Existing, |column| state.is_inherited(column))
+            && column.map_or(state.footprint.base == RowBase::Existing, |column| state.is_inherited(column))
         {
             state.original = self.source.get_row(address);
             if state.original.is_none() {
@@ -294,7 +301,7 @@ impl Turn for WorkspaceTurn<'_> {
 
     fn read_row(&mut self, row: &RowAddress) -> Result<Row, NotFetched> {
         let state = self.load_state(row, None)?;
-        state.work.is_read_whole |= state.work.base == RowBase::Existing;
+        state.footprint.is_read_whole |= state.footprint.base == RowBase::Existing;
         Ok(state.get_row())
     }
 
@@ -315,7 +322,7 @@ impl Turn for WorkspaceTurn<'_> {
         let locate = |key: &Key| RowAddress { timeline, key: key.clone() };
         let states = workspace.rows.iter_range(locate(&scan.range.start)..locate(&scan.range.end));
         let changed_keys: Vec<Key> =
-            states.filter(|(_, state)| state.work.is_changed()).map(|(address, _)| address.key.clone()).collect();
+            states.filter(|(_, state)| state.footprint.is_changed()).map(|(address, _)| address.key.clone()).collect();
         // Rounding the margin lets a loop that writes and scans reuse one fetch.
         let margin = if changed_keys.is_empty() { 0 } else { changed_keys.len().next_power_of_two().max(16) };
         let base_scan = Scan { limit: scan.limit.saturating_add(margin as u32), ..scan.clone() };
@@ -324,7 +331,7 @@ impl Turn for WorkspaceTurn<'_> {
             return Err(NotFetched);
         };
         let rows =
-            overlay_scan(scan, &base, changed_keys, |key, row| workspace.get_state(&locate(key)).work.apply(&row));
+            overlay_scan(scan, &base, changed_keys, |key, row| workspace.get_state(&locate(key)).footprint.apply(&row));
 
         let KeyRange { start, end } = scan.range.clone();
         let range = match rows.last().filter(|_| rows.len() == scan.limit as usize) {
@@ -337,7 +344,7 @@ impl Turn for WorkspaceTurn<'_> {
             covered.reverse();
         }
         let read = ScanRead { range, row_count: covered.len() as u32, version: Digest::from_rows(covered) };
-        workspace.get_work(timeline).scans.push(read);
+        workspace.get_footprint(timeline).scans.push(read);
 
         Ok(rows)
     }
@@ -351,7 +358,7 @@ impl Turn for WorkspaceTurn<'_> {
     }
 
     fn delete_row(&mut self, row: &RowAddress) {
-        self.workspace.get_state(row).work.clear_cells();
+        self.workspace.get_state(row).footprint.clear_cells();
     }
 
     fn add_to_cell(
@@ -373,7 +380,7 @@ impl Turn for WorkspaceTurn<'_> {
         } else {
             self.workspace.get_state(row)
         };
-        state.work.write_cell(column, Write::Add(addition));
+        state.footprint.write_cell(column, Write::Add(addition));
         Ok(())
     }
 
@@ -389,7 +396,7 @@ impl Turn for WorkspaceTurn<'_> {
             let column = Key::from(&[0xff, 0xff][..]).with_suffix(&message.target.timeline.0.to_be_bytes());
             self.workspace.write_cell(&RowAddress { timeline, key: Key::from_object(sender) }, &column, Write::Lock);
         }
-        self.workspace.get_work(timeline).sends.push(Sending { message, due_ms, is_from_call: false });
+        self.workspace.get_footprint(timeline).sends.push(Sending { message, due_ms, is_from_call: false });
     }
 
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched> {
@@ -407,10 +414,10 @@ impl Turn for WorkspaceTurn<'_> {
             let address = RowAddress { timeline, key: Key::new(KeySpace::VatClaim) };
             let original = self.source.get_row(&address).unwrap_or_default();
             let state = self.workspace.get_state(&address);
-            if original.is_empty() && state.work.is_empty() {
+            if original.is_empty() && state.footprint.is_empty() {
                 state.original = Some(original);
                 state.mark_read(&[]);
-                state.work.write_cell(&[], Write::Put(Some(CellValue::new())));
+                state.footprint.write_cell(&[], Write::Put(Some(CellValue::new())));
                 self.workspace.new_vat_count += 1;
                 return Ok(timeline);
             }
@@ -430,7 +437,7 @@ impl Turn for WorkspaceTurn<'_> {
             return;
         }
         let state = self.workspace.rows.get_or_insert(object);
-        if mem::replace(&mut state.is_declared, true) || state.work.base != RowBase::Existing {
+        if mem::replace(&mut state.is_declared, true) || state.footprint.base != RowBase::Existing {
             return;
         }
         state.original = state.original.take().or_else(|| self.source.get_row(object));
@@ -443,7 +450,7 @@ impl Turn for WorkspaceTurn<'_> {
     }
 
     fn prefetch_row(&mut self, row: &RowAddress) {
-        let is_detached = self.workspace.rows.get(row).is_some_and(|state| state.work.base != RowBase::Existing);
+        let is_detached = self.workspace.rows.get(row).is_some_and(|state| state.footprint.base != RowBase::Existing);
         if !is_detached && self.peek_row(row).is_none() {
             self.workspace.needs.rows.entry(row.clone()).or_insert(false);
         }

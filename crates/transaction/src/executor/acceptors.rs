@@ -8,29 +8,29 @@ use rand::Rng;
 use smallvec::SmallVec;
 use vatline_model::TimelineId;
 
-use crate::{Host, router::Health, shared::Shared};
+use crate::{Host, router::Health, services::Services};
 
 /// How many participants, and then how many other timelines, are considered for each acceptor.
 const MAX_CANDIDATES: usize = 8;
 
 /// Returns `None` if fewer than three timelines are known.
 pub(super) fn choose_acceptors(
-    shared: &mut Shared,
+    services: &mut Services,
     host: &Host,
     participants: &[TimelineId],
     root: TimelineId,
 ) -> Option<[TimelineId; 3]> {
-    let (before, after) = participants.split_at(shared.random.random_range(0..participants.len()));
+    let (before, after) = participants.split_at(services.random.random_range(0..participants.len()));
     let others = after.iter().chain(before).copied().filter(|&timeline| timeline != root);
     let candidates = others.take(MAX_CANDIDATES);
     let mut chosen = SmallVec::<[TimelineId; 3]>::from_slice(&[root]);
     while chosen.len() < 3 {
-        let mut best = choose_independent(shared, host, &chosen, candidates.clone());
+        let mut best = choose_independent(services, host, &chosen, candidates.clone());
         if best.is_none_or(|(risk, _)| risk > 0 && chosen.len() == 2) {
-            let witnesses = draw_witnesses(shared, host)?;
+            let witnesses = draw_witnesses(services, host)?;
             best = best
                 .into_iter()
-                .chain(choose_independent(shared, host, &chosen, witnesses))
+                .chain(choose_independent(services, host, &chosen, witnesses))
                 .min_by_key(|(risk, _)| *risk);
         }
         chosen.push(best?.1);
@@ -38,16 +38,16 @@ pub(super) fn choose_acceptors(
     chosen.into_inner().ok()
 }
 
-fn draw_witnesses(shared: &mut Shared, host: &Host) -> Option<impl Iterator<Item = TimelineId> + use<>> {
+fn draw_witnesses(services: &mut Services, host: &Host) -> Option<impl Iterator<Item = TimelineId> + use<>> {
     let vat_count = Some(host.placement.get_witness_count()).filter(|&count| count > 0)?;
     // Consecutive timelines are on different copysets.
-    let first = shared.random.random_range(0..vat_count);
+    let first = services.random.random_range(0..vat_count);
     Some((0..vat_count.min(4 * MAX_CANDIDATES as u32)).map(move |offset| TimelineId(1 + (first + offset) % vat_count)))
 }
 
 /// Returns the first candidate with the lowest risk of failing together with one of `chosen`, and that risk.
 fn choose_independent(
-    shared: &Shared,
+    services: &Services,
     host: &Host,
     chosen: &[TimelineId],
     candidates: impl Iterator<Item = TimelineId>,
@@ -58,7 +58,7 @@ fn choose_independent(
         let count_shared_nodes = |&other: &TimelineId| {
             host.placement.get_replicas(other).iter().filter(|node| replicas.contains(node)).count()
         };
-        let is_usable = !replicas.is_empty() && shared.router.get_health(candidate) == Health::Healthy;
+        let is_usable = !replicas.is_empty() && services.router.get_health(candidate) == Health::Healthy;
         let risk = if is_usable {
             chosen.iter().map(count_shared_nodes).max().unwrap_or(0).saturating_sub(1)
         } else {

@@ -1,108 +1,114 @@
-//! One pass of a transaction: find its outcome or execute it, and act on the result.
+//! One step of a transaction: find its outcome or execute it, and act on the result.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, client::ResponseBody};
 
-use super::{Guessing, Phase, Transaction, answers::Durability, source::LocalSource};
+use super::{Executor, Guessing, Phase, Transaction, answers::Durability, source::LocalSource};
 use crate::{
-    Host, Output, Transactions,
-    cells::{RowBase, RowWork, Work, Workspace},
+    Output,
+    cells::{Footprint, RowBase, RowFootprint, Workspace},
     claim::{Claim, Retention, execute_turn, is_same_request},
+    context::Context,
     leader::Freshness,
     outcomes::{OutcomeId, Outcomes, Verdict},
     router::Health,
     wire::Refusal,
 };
 
-impl Transactions {
-    pub(super) fn advance(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
+impl Executor {
+    pub(super) fn advance(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
         let root = transaction.get_root();
         let claim = transaction.get_claim();
         if let Some(claim) = &claim {
-            let Some(leader) = self.leaders.get(&root).filter(|leader| leader.epoch == transaction.epoch) else {
-                return self.interrupt(host, transaction);
+            let Some(leader) = context.leaders.get(&root).filter(|leader| leader.epoch == transaction.epoch) else {
+                return self.interrupt(context, transaction);
             };
             let answer = match *claim {
                 Claim::Outcome { id, retention } => {
-                    read_recorded_answer(leader.open_outcomes(host), &transaction, id, retention)
+                    read_recorded_answer(leader.open_outcomes(context.host), &transaction, id, retention)
                 }
                 Claim::Inbox { source, position, .. } => {
-                    (leader.read_inbox_position(host, source) >= position).then_some(ResponseBody::Done)
+                    (leader.read_inbox_position(context.host, source) >= position).then_some(ResponseBody::Done)
                 }
             };
             if let Some(body) = answer {
-                return self.finish(host, transaction, body, Durability::Proposed);
+                return self.finish(context, transaction, body, Durability::Proposed);
             }
-            if let Some(original) = self.executor.find_original(&transaction) {
+            if let Some(original) = self.find_original(&transaction) {
                 original.repeats.push(transaction.id);
-                return self.suspend(host, transaction, Phase::Repeating);
+                return self.suspend(context, transaction, Phase::Repeating);
             }
             let key = claim.get_key();
             if leader.is_prepared(&key) {
                 // Another attempt of this transaction is undecided.
                 transaction.is_in_doubt = true;
-                let rows = vec![(key, RowWork { base: RowBase::Cleared, ..RowWork::default() })];
-                return self.reserve(host, transaction, &[(root, Arc::new(Work { rows, ..Work::default() }))].into());
+                let rows = vec![(key, RowFootprint { base: RowBase::Cleared, ..RowFootprint::default() })];
+                return self.reserve(
+                    context,
+                    transaction,
+                    &[(root, Arc::new(Footprint { rows, ..Footprint::default() }))].into(),
+                );
             }
         }
         if let Some(failure) = transaction.forced_failure.clone() {
-            return self.submit(host, transaction, Workspace::default(), Err(failure), Freshness::Current);
+            return self.submit(context, transaction, Workspace::default(), Err(failure), Freshness::Current);
         }
-        if let Err(failure) = transaction.check_deadline(host) {
-            return self.refuse(host, transaction, failure);
+        if let Err(failure) = transaction.check_deadline(context.host) {
+            return self.refuse(context, transaction, failure);
         }
         if transaction.is_restarting {
-            return self.refresh_snapshot(host, transaction);
+            return self.refresh_snapshot(context, transaction);
         }
         if transaction.lane == Lane::Background {
-            return self.start_job(host, transaction);
+            return self.start_job(context, transaction);
         }
         let Transaction { invocation, cache, sequenced_rows, guessing, .. } = &mut *transaction;
         let freshness = if sequenced_rows.is_empty() { Freshness::Current } else { Freshness::Unknown };
         let (execution, workspace) = if claim.is_some() {
-            self.shared.counters.executions_total += 1;
+            context.services.counters.executions_total += 1;
             let mut source = LocalSource {
-                leaders: &self.leaders,
-                timelines: host.timelines,
+                leaders: &*context.leaders,
+                timelines: context.host.timelines,
                 sequenced_rows,
                 fetched: cache,
                 read_bytes: 0,
-                hot_hints: &self.executor.hot_hints,
-                now: host.now,
-                guesses: (*guessing == Guessing::Allowed).then_some((&self.executor.guesses, &invocation.method)),
+                hot_hints: &self.hot_hints,
+                now: context.host.now,
+                guesses: (*guessing == Guessing::Allowed).then_some((&self.guesses, &invocation.method)),
             };
-            execute_turn(host.engine, invocation, claim.as_ref(), &mut source)
+            execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source)
         } else {
-            self.execute_query(host, &mut transaction)
+            self.execute_query(context, &mut transaction)
         };
         if !workspace.guessed_objects.is_empty() {
-            if !self.is_guess_usable(host, &execution, &workspace) {
-                self.executor.guesses.record_failure(&transaction.invocation.method);
+            if !self.is_guess_usable(context, &execution, &workspace) {
+                self.guesses.record_failure(&transaction.invocation.method);
                 transaction.guessing = Guessing::Ended;
-                return self.advance(host, transaction);
+                return self.advance(context, transaction);
             }
             transaction.guessing = Guessing::Used;
         } else if !workspace.remote_objects.is_empty() && execution != Execution::Incomplete {
-            self.executor.guesses.record_fetches(&transaction.invocation.method, &workspace, &transaction.cache);
+            self.guesses.record_fetches(&transaction.invocation.method, &workspace, &transaction.cache);
         }
-        self.handle_execution(host, transaction, execution, workspace, freshness);
+        self.handle_execution(context, transaction, execution, workspace, freshness);
     }
 
     /// No failure may follow from a guess, not even that of a timeline to which it has led.
-    fn is_guess_usable(&self, host: &Host, execution: &Execution, workspace: &Workspace) -> bool {
-        let is_healthy = |&timeline: &_| self.shared.router.get_health(timeline) == Health::Healthy;
-        let is_streamed =
-            || workspace.iter_row_works().any(|(address, row)| self.find_row_stream(host, address, row).is_some());
+    fn is_guess_usable(&self, context: &Context, execution: &Execution, workspace: &Workspace) -> bool {
+        let is_healthy = |&timeline: &_| context.services.router.get_health(timeline) == Health::Healthy;
+        let is_streamed = || {
+            workspace.iter_row_footprints().any(|(address, row)| self.find_row_stream(context, address, row).is_some())
+        };
         matches!(execution, Execution::Returned(_))
-            && self.executor.guesses.requires_stream(workspace).is_some_and(|is_required| !is_required || is_streamed())
+            && self.guesses.requires_stream(workspace).is_some_and(|is_required| !is_required || is_streamed())
             && workspace.list_timelines().iter().all(is_healthy)
     }
 
     pub(super) fn handle_execution(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         mut transaction: Box<Transaction>,
         execution: Execution,
         workspace: Workspace,
@@ -110,37 +116,37 @@ impl Transactions {
     ) {
         match execution {
             Execution::Returned(result) => {
-                let (memory, written_bytes) = (&self.shared.settings.memory, workspace.get_written_byte_count());
-                let is_running = |task: &_| self.executor.waiting.contains_key(task);
-                if !self.shared.large_commits.admit_commit(memory, transaction.id, written_bytes, is_running) {
-                    return self.refuse(host, transaction, memory.describe_shortage());
+                let (memory, written_bytes) = (&context.services.settings.memory, workspace.get_written_byte_count());
+                let is_running = |task: &_| self.waiting.contains_key(task);
+                if !self.large_commits.admit_commit(memory, transaction.id, written_bytes, is_running) {
+                    return self.refuse(context, transaction, memory.describe_shortage());
                 }
-                self.submit(host, transaction, workspace, Ok(result), freshness);
+                self.submit(context, transaction, workspace, Ok(result), freshness);
             }
             Execution::MethodMissing(_) if !transaction.has_checked_deploy => {
                 transaction.has_checked_deploy = true;
-                self.shared.outputs.push(Output::CheckDeploy { ticket: transaction.id.0 });
-                self.suspend(host, transaction, Phase::CheckingDeploy);
+                context.services.outputs.push(Output::CheckDeploy { ticket: transaction.id.0 });
+                self.suspend(context, transaction, Phase::CheckingDeploy);
             }
             Execution::Failed(failure) | Execution::MethodMissing(failure) => {
-                self.submit(host, transaction, workspace, Err(failure), freshness);
+                self.submit(context, transaction, workspace, Err(failure), freshness);
             }
             Execution::Incomplete => {
                 transaction.incomplete_count += 1;
                 // Repeating the execution after each round costs the square of the number of rounds.
-                if transaction.incomplete_count > self.shared.settings.max_inline_rounds {
+                if transaction.incomplete_count > context.services.settings.max_inline_rounds {
                     transaction.lane = Lane::Background;
                 }
-                self.fetch(host, transaction, workspace.needs);
+                self.fetch(context, transaction, workspace.needs);
             }
             Execution::DeployMissing(_) => {
-                host.placement.request_refresh();
-                self.suspend(host, transaction, Phase::Sleeping);
+                context.host.placement.request_refresh();
+                self.suspend(context, transaction, Phase::Sleeping);
             }
-            Execution::UpgradesRequired(arguments) => self.commit_upgrades(host, transaction, arguments),
+            Execution::UpgradesRequired(arguments) => self.commit_upgrades(context, transaction, arguments),
             Execution::OverBudget => {
                 transaction.lane = Lane::Background;
-                self.resume(host, transaction);
+                self.resume(context, transaction);
             }
         }
     }
@@ -148,66 +154,75 @@ impl Transactions {
     /// Commits the result of a complete execution.
     fn submit(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         mut transaction: Box<Transaction>,
         mut workspace: Workspace,
         verdict: Verdict,
         freshness: Freshness,
     ) {
         let Some(claim) = transaction.get_claim() else {
-            self.shared.counters.queries_total += 1;
+            context.services.counters.queries_total += 1;
             let body = match verdict {
                 Ok(result) => ResponseBody::QueryResult(result),
                 Err(failure) if failure.code == ErrorCode::TimelineUnavailable => ResponseBody::Refused(failure),
                 Err(failure) => ResponseBody::Aborted { failure, is_retained: false },
             };
-            return self.finish(host, transaction, body, Durability::Durable);
+            return self.finish(context, transaction, body, Durability::Durable);
         };
         let root = transaction.get_root();
         claim.record_verdict(&mut workspace, &transaction.invocation, &verdict);
-        let Some(leader) = self.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch) else {
-            return self.interrupt(host, transaction);
+        let Some(leader) = context.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch) else {
+            return self.interrupt(context, transaction);
         };
         if workspace.is_confined_to(root) {
-            let work = workspace.into_work(freshness == Freshness::Unknown);
-            return match leader.check_work(&mut self.shared, host, &work, transaction.priority, freshness) {
+            let footprint = workspace.into_footprint(freshness == Freshness::Unknown);
+            return match leader.check_footprint(
+                context.services,
+                context.host,
+                &footprint,
+                transaction.priority,
+                freshness,
+            ) {
                 Ok(()) => {
-                    leader.commit_directly(&mut self.shared, host, &work);
-                    self.shared.counters.single_timeline_commits_total += u64::from(verdict.is_ok());
-                    self.answer_with_verdict(host, transaction, verdict, Durability::Proposed);
+                    leader.commit_directly(context.services, context.host, &footprint);
+                    context.services.counters.single_timeline_commits_total += u64::from(verdict.is_ok());
+                    self.answer_with_verdict(context, transaction, verdict, Durability::Proposed);
                 }
                 Err(refusal) => {
-                    let works = [(root, Arc::new(work))].into();
+                    let footprints = [(root, Arc::new(footprint))].into();
                     match self
-                        .find_stream(host, &transaction, &works)
+                        .find_stream(context, &transaction, &footprints)
                         .filter(|_| matches!(refusal, Refusal::Conflict(_)))
                     {
-                        Some(destination) => self.join_stream(host, transaction, destination, works, Vec::new()),
+                        Some(destination) => {
+                            self.join_stream(context, transaction, destination, footprints, Vec::new())
+                        }
                         None => {
                             // A reservation that shares the locks of a stream would be granted at once, and the retry would spin.
                             transaction.last_submission = None;
-                            self.retry(host, transaction, &works, vec![(root, refusal)])
+                            self.retry(context, transaction, &footprints, vec![(root, refusal)])
                         }
                     }
                 }
             };
         }
         let inputs = workspace.list_inputs();
-        let works = workspace.into_works();
-        let mut participant_health = works.keys().map(|&timeline| (timeline, self.shared.router.get_health(timeline)));
+        let footprints = workspace.into_footprints();
+        let mut participant_health =
+            footprints.keys().map(|&timeline| (timeline, context.services.router.get_health(timeline)));
         if let Some((timeline, _)) = participant_health.find(|(_, health)| *health != Health::Healthy) {
-            return self.wait_for_timeline(host, transaction, timeline);
+            return self.wait_for_timeline(context, transaction, timeline);
         }
-        match self.find_stream(host, &transaction, &works) {
-            Some(destination) => self.join_stream(host, transaction, destination, works, inputs),
+        match self.find_stream(context, &transaction, &footprints) {
+            Some(destination) => self.join_stream(context, transaction, destination, footprints, inputs),
             None => {
                 transaction.last_submission = None;
-                match self.start_attempt(host, transaction.id, root, transaction.priority, &works) {
+                match self.start_attempt(context, transaction.id, root, transaction.priority, &footprints) {
                     Ok(_) => {
-                        self.shared.counters.attempts_total += 1;
-                        self.suspend(host, transaction, Phase::Committing { verdict, works });
+                        context.services.counters.attempts_total += 1;
+                        self.suspend(context, transaction, Phase::Committing { verdict, footprints });
                     }
-                    Err(refusals) => self.retry(host, transaction, &works, refusals),
+                    Err(refusals) => self.retry(context, transaction, &footprints, refusals),
                 }
             }
         }

@@ -2,8 +2,8 @@
 
 use vatline_model::{ErrorCode, Failure, client::ResponseBody};
 
-use super::{Origin, Phase, Transaction};
-use crate::{Host, Transactions, claim::Claim, outcomes::Verdict, wire::Request};
+use super::{Executor, Origin, Phase, Transaction};
+use crate::{claim::Claim, context::Context, outcomes::Verdict, wire::Request};
 
 /// Whether an answer can leave now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,62 +13,62 @@ pub(super) enum Durability {
     Proposed,
 }
 
-impl Transactions {
+impl Executor {
     /// Aborts the transaction for a cause outside its code. A message is not consumed by one, and waits instead.
-    pub(super) fn fail(&mut self, host: &mut Host, mut transaction: Box<Transaction>, failure: Failure) {
+    pub(super) fn fail(&mut self, context: &mut Context, mut transaction: Box<Transaction>, failure: Failure) {
         transaction.invalidate_cache();
-        self.release_reservations(host, &mut transaction);
+        self.release_reservations(context, &mut transaction);
         if matches!(transaction.origin, Origin::Delivery { .. }) && failure.code == ErrorCode::TimelineUnavailable {
-            return self.suspend(host, transaction, Phase::Sleeping);
+            return self.suspend(context, transaction, Phase::Sleeping);
         }
         let is_locked = |claim: Claim| {
-            self.leaders.get(&transaction.get_root()).is_some_and(|leader| leader.is_prepared(&claim.get_key()))
+            context.leaders.get(&transaction.get_root()).is_some_and(|leader| leader.is_prepared(&claim.get_key()))
         };
         if transaction.get_claim().is_some_and(is_locked) {
             // The id belongs to an attempt in doubt, so it cannot be aborted either.
-            return self.finish(host, transaction, ResponseBody::Interrupted { leader: None }, Durability::Durable);
+            return self.finish(context, transaction, ResponseBody::Interrupted { leader: None }, Durability::Durable);
         }
         transaction.forced_failure = Some(failure);
-        self.resume(host, transaction);
+        self.resume(context, transaction);
     }
 
     /// Ends the transaction without an outcome, so that its id can be used again.
-    pub(super) fn refuse(&mut self, host: &mut Host, mut transaction: Box<Transaction>, failure: Failure) {
+    pub(super) fn refuse(&mut self, context: &mut Context, mut transaction: Box<Transaction>, failure: Failure) {
         if matches!(transaction.origin, Origin::Delivery { .. }) {
             transaction.invalidate_cache();
-            self.release_reservations(host, &mut transaction);
-            return self.suspend(host, transaction, Phase::Sleeping);
+            self.release_reservations(context, &mut transaction);
+            return self.suspend(context, transaction, Phase::Sleeping);
         }
         let body = if transaction.is_in_doubt {
             ResponseBody::Interrupted { leader: None }
         } else {
             ResponseBody::Refused(failure)
         };
-        self.finish(host, transaction, body, Durability::Durable);
+        self.finish(context, transaction, body, Durability::Durable);
     }
 
-    pub(super) fn interrupt(&mut self, host: &mut Host, transaction: Box<Transaction>) {
-        let leader = self.find_other_leader(host, transaction.get_root());
+    pub(super) fn interrupt(&mut self, context: &mut Context, transaction: Box<Transaction>) {
+        let leader = context.find_other_leader(transaction.get_root());
         let body = if transaction.is_in_doubt {
             ResponseBody::Interrupted { leader }
         } else {
             ResponseBody::NotLeader { leader }
         };
-        self.finish(host, transaction, body, Durability::Durable);
+        self.finish(context, transaction, body, Durability::Durable);
     }
 
     /// Answers with the verdict that this transaction has just recorded.
     pub(super) fn answer_with_verdict(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         transaction: Box<Transaction>,
         verdict: Verdict,
         durability: Durability,
     ) {
         if transaction.guessing == super::Guessing::Used {
-            self.executor.guesses.record_success(&transaction.invocation.method);
+            self.guesses.record_success(&transaction.invocation.method);
         }
-        let counters = &mut self.shared.counters;
+        let counters = &mut context.services.counters;
         let is_retained = transaction.get_claim().is_some_and(|claim| claim.needs_acknowledgement(&verdict));
         counters.aborts_total += u64::from(verdict.is_err());
         let body = match (&transaction.origin, verdict) {
@@ -81,48 +81,49 @@ impl Transactions {
             (_, Ok(result)) => ResponseBody::Committed { result: Some(result), is_retained },
             (_, Err(failure)) => ResponseBody::Aborted { failure, is_retained },
         };
-        self.finish(host, transaction, body, durability);
+        self.finish(context, transaction, body, durability);
     }
 
     pub(super) fn finish(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         mut transaction: Box<Transaction>,
         body: ResponseBody,
         durability: Durability,
     ) {
-        self.release_reservations(host, &mut transaction);
-        if self.is_message_unconsumed(host, &transaction) {
+        self.release_reservations(context, &mut transaction);
+        if self.is_message_unconsumed(context, &transaction) {
             transaction.invalidate_cache();
-            return self.resume(host, transaction);
+            return self.resume(context, transaction);
         }
-        self.abandon_job(&mut transaction);
-        self.leave_window(host, &mut transaction, false);
-        self.executor.resume_repeats(&transaction);
-        self.executor.backlog.remove_call(&transaction);
+        self.abandon_job(context, &mut transaction);
+        self.leave_window(context, &mut transaction, false);
+        self.resume_repeats(&transaction);
+        self.backlog.remove_call(&transaction);
         if !transaction.is_in_doubt {
-            transaction.cache.vats.iter().for_each(|&(_, timeline)| host.placement.return_spare_vat(timeline));
+            transaction.cache.vats.iter().for_each(|&(_, timeline)| context.host.placement.return_spare_vat(timeline));
         }
-        let leader = self.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
+        let leader =
+            context.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
         match transaction.origin {
             Origin::Call { requester, .. } | Origin::Outcome { requester, .. } | Origin::Query { requester, .. } => {
                 match durability {
-                    Durability::Durable => self.shared.respond(requester, body),
+                    Durability::Durable => context.services.respond(requester, body),
                     Durability::Proposed => {
                         leader.expect("the root's rows were just used").respond_after_commit(
-                            &mut self.shared,
-                            host,
+                            context.services,
+                            context.host,
                             requester,
                             body,
                         );
                     }
                 }
             }
-            Origin::Upgrade { query, .. } => self.finish_upgrade(host, query, body),
+            Origin::Upgrade { query, .. } => self.finish_upgrade(context, query, body),
             Origin::Delivery { claim } => {
                 let (Some(leader), Claim::Inbox { source, .. }) = (leader, claim) else { return };
-                if let Some(next) = leader.take_next_message(&mut self.shared, host, source) {
-                    self.start_delivery(host, transaction.epoch, next);
+                if let Some(next) = leader.take_next_message(context.services, context.host, source) {
+                    self.start_delivery(context, transaction.epoch, next);
                 }
             }
         }
@@ -130,18 +131,18 @@ impl Transactions {
 
     /// Only the position in the root's rows lets a channel continue. The executor can learn of a commit before the root
     /// has applied it, and an attempt in doubt can still abort.
-    fn is_message_unconsumed(&self, host: &mut Host, transaction: &Transaction) -> bool {
+    fn is_message_unconsumed(&self, context: &mut Context, transaction: &Transaction) -> bool {
         let Origin::Delivery { claim: Claim::Inbox { source, position, .. } } = transaction.origin else {
             return false;
         };
-        let leader = self.leaders.get(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
-        leader.is_some_and(|leader| leader.read_inbox_position(host, source) < position)
+        let leader = context.leaders.get(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
+        leader.is_some_and(|leader| leader.read_inbox_position(context.host, source) < position)
     }
 
-    pub(super) fn release_reservations(&mut self, host: &mut Host, transaction: &mut Transaction) {
+    pub(super) fn release_reservations(&mut self, context: &mut Context, transaction: &mut Transaction) {
         for timeline in transaction.reserved.drain(..) {
-            self.shared.send_request(
-                host,
+            context.services.router.send_request(
+                context.host,
                 timeline,
                 Request::Release { priority: transaction.priority, round: transaction.round },
                 false,

@@ -9,8 +9,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use vatline_model::{Failure, TimelineId};
 
-use super::{Origin, Transaction};
-use crate::{Host, Transactions, admission::AdmissionRule, wire::TaskId};
+use super::{Executor, Origin, Transaction};
+use crate::{admission::AdmissionRule, context::Context, wire::TaskId};
 
 /// The number of calls of each root that may wait for any time.
 const RETAINED_CALL_COUNT: usize = 4;
@@ -27,19 +27,23 @@ impl Backlog {
     }
 }
 
-impl Transactions {
+impl Executor {
     /// Records that `transaction` must wait because of a conflict, or returns the reason to end it without an outcome.
-    pub(super) fn enter_backlog(&mut self, host: &Host, transaction: &mut Transaction) -> Result<(), Failure> {
+    pub(super) fn enter_backlog(
+        &mut self,
+        context: &mut Context,
+        transaction: &mut Transaction,
+    ) -> Result<(), Failure> {
         if !matches!(transaction.origin, Origin::Call { .. }) {
             return Ok(());
         }
-        let (root, now, calls) = (transaction.get_root(), host.now.monotonic, &mut self.executor.backlog.0);
+        let (root, now, calls) = (transaction.get_root(), context.host.now.monotonic, &mut self.backlog.0);
         let entry = (root, *transaction.first_conflict_at.get_or_insert(now), transaction.id);
         calls.insert(entry);
         let retained = calls.range((root, Duration::ZERO, TaskId(0))..entry).take(RETAINED_CALL_COUNT);
         let (length, delay) = retained.fold((0, Duration::ZERO), |(length, _), &(_, time, _)| (length + 1, now - time));
-        AdmissionRule::new(self.shared.settings.max_contention_delay, RETAINED_CALL_COUNT)
+        AdmissionRule::new(context.services.settings.max_contention_delay, RETAINED_CALL_COUNT)
             .check_delay(delay, length, Duration::ZERO)
-            .map_err(|overload| self.describe_delay(&format!("contended objects in timeline {root}"), overload))
+            .map_err(|overload| context.describe_delay(&format!("contended objects in timeline {root}"), overload))
     }
 }

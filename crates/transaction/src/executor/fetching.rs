@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use vatline_model::{ErrorCode, Failure, Lane, Row, RowAddress, TimelineId};
 
 use super::{
-    JobId, Origin, Phase, Transaction,
-    admission::describe_unavailable,
-    round::{Round, fetch_footprint},
+    Executor, JobId, Origin, Phase, Transaction,
+    requests::describe_unavailable,
+    round::{Round, fetch_lock_set},
 };
 use crate::{
-    Host, Output, Transactions,
-    cells::{Needs, Works},
+    Host, Output,
+    cells::{Footprints, Needs},
+    context::Context,
     router::Health,
     wire::{Fetch, FetchMode, FetchResult, TaskId},
 };
@@ -19,8 +20,8 @@ use crate::{
 const SPARE_VAT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RESERVATION_EXTENSION: Duration = Duration::from_secs(10);
 
-impl Transactions {
-    pub(super) fn fetch(&mut self, host: &mut Host, mut transaction: Box<Transaction>, needs: Needs) {
+impl Executor {
+    pub(super) fn fetch(&mut self, context: &mut Context, mut transaction: Box<Transaction>, needs: Needs) {
         transaction.round += 1;
         let create_fetch = || {
             (
@@ -57,49 +58,54 @@ impl Transactions {
         {
             fetches.retain(|&timeline, _| timeline == root);
         }
-        let is_lost = |timeline| self.shared.router.get_health(timeline) == Health::Unavailable;
+        let is_lost = |timeline| context.services.router.get_health(timeline) == Health::Unavailable;
         if let Some((&timeline, _)) =
             fetches.iter().find(|(timeline, (_, is_needed))| *is_needed && is_lost(**timeline))
         {
-            return self.wait_for_timeline(host, transaction, timeline);
+            return self.wait_for_timeline(context, transaction, timeline);
         }
         if fetches.is_empty() && needs.vats.is_empty() {
-            return self.suspend(host, transaction, Phase::Sleeping);
+            return self.suspend(context, transaction, Phase::Sleeping);
         }
         if let Origin::Query { query, .. } = &mut transaction.origin {
-            self.plan_snapshot_reads(host, query, transaction.lane, &mut fetches, create_fetch);
+            self.plan_snapshot_reads(context, query, transaction.lane, &mut fetches, create_fetch);
         }
-        let mut round = Round::new(host, fetches.len());
+        let mut round = Round::new(context.host, fetches.len());
         for (timeline, (fetch, is_needed)) in fetches {
-            round.send(&mut self.shared, host, timeline, fetch, is_needed);
+            round.send(context.services, context.host, timeline, fetch, is_needed);
         }
         round.missing_vats = needs.vats;
-        take_spare_vats(host, &mut transaction, &mut round);
-        self.continue_round(host, transaction, round);
+        take_spare_vats(context.host, &mut transaction, &mut round);
+        self.continue_round(context, transaction, round);
     }
 
-    /// Fetches the rows of `works` again, and holds their locks until the next attempt.
-    pub(super) fn reserve(&mut self, host: &mut Host, mut transaction: Box<Transaction>, works: &Works) {
-        if let Err(failure) = self.enter_backlog(host, &mut transaction) {
-            return self.refuse(host, transaction, failure);
+    /// Fetches the rows of `footprints` again, and holds their locks until the next attempt.
+    pub(super) fn reserve(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        footprints: &Footprints,
+    ) {
+        if let Err(failure) = self.enter_backlog(context, &mut transaction) {
+            return self.refuse(context, transaction, failure);
         }
         transaction.round += 1;
         transaction.invalidate_cache();
         transaction.exact_rows.sort();
         transaction.exact_rows.dedup();
         // A long execution needs a long reservation. Its age bounds how long the last one took.
-        let age = host.now.monotonic.saturating_sub(transaction.started_at);
+        let age = context.host.now.monotonic.saturating_sub(transaction.started_at);
         let extension =
             if transaction.lane == Lane::Background { age.min(MAX_RESERVATION_EXTENSION) } else { Duration::ZERO };
-        let mut round = Round::new(host, works.len());
-        for (&timeline, work) in works {
+        let mut round = Round::new(context.host, footprints.len());
+        for (&timeline, footprint) in footprints {
             let is_exact = |key: &vatline_model::Key| {
                 transaction.exact_rows.binary_search(&RowAddress { timeline, key: key.clone() }).is_ok()
             };
-            let footprint = Arc::new(work.to_footprint(is_exact));
+            let lock_set = Arc::new(footprint.to_lock_set(is_exact));
             let mode = FetchMode::Reserve {
                 priority: transaction.priority,
-                footprint: footprint.clone(),
+                lock_set: lock_set.clone(),
                 duration_ms: extension.as_millis() as u32,
                 is_alone: !transaction.can_join_stream(),
                 stream: transaction
@@ -109,33 +115,33 @@ impl Transactions {
                     .map(|last| last.stream.clone()),
             };
             round.send(
-                &mut self.shared,
-                host,
+                context.services,
+                context.host,
                 timeline,
-                fetch_footprint(transaction.id, transaction.round, &footprint, mode),
+                fetch_lock_set(transaction.id, transaction.round, &lock_set, mode),
                 false,
             );
         }
-        transaction.reserved.extend(works.keys());
+        transaction.reserved.extend(footprints.keys());
         transaction.reserved.sort_unstable();
         transaction.reserved.dedup();
-        self.continue_round(host, transaction, round);
+        self.continue_round(context, transaction, round);
     }
 
     pub(crate) fn handle_fetched(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         task: TaskId,
         round_number: u32,
         timeline: TimelineId,
         result: FetchResult,
     ) {
-        let Some(transaction) = self.executor.waiting.get_mut(&task) else {
+        let Some(transaction) = self.waiting.get_mut(&task) else {
             return;
         };
         let Phase::Fetching(round) = &mut transaction.phase else { return };
         let Some(pending) = round.take_pending(timeline, round_number) else { return };
-        let mut transaction = self.executor.waiting.remove(&task).expect("the transaction was just found");
+        let mut transaction = self.waiting.remove(&task).expect("the transaction was just found");
         let Phase::Fetching(mut round) = std::mem::replace(&mut transaction.phase, Phase::Ready) else {
             unreachable!()
         };
@@ -143,7 +149,7 @@ impl Transactions {
             FetchResult::Rows { rows, scans, hot_rows, validity } => {
                 let scanned_rows = scans.iter().flatten().map(|(_, row)| row);
                 let byte_count = rows.iter().chain(scanned_rows).map(Row::get_byte_count).sum();
-                let memory = &self.shared.settings.memory;
+                let memory = &context.services.settings.memory;
                 match transaction.cache.account.add_bytes(memory, &transaction.invocation, byte_count) {
                     Ok(()) => {}
                     // The execution may never use the prefetched rows, so it is repeated without them.
@@ -154,25 +160,25 @@ impl Transactions {
                         // It keeps its exemption from memory pressure.
                         account.remove_bytes(usize::MAX);
                         transaction.cache.account = account;
-                        return self.resume(host, transaction);
+                        return self.resume(context, transaction);
                     }
                     Err(failure) if failure.code == ErrorCode::LimitExceeded => {
-                        return self.fail(host, transaction, failure);
+                        return self.fail(context, transaction, failure);
                     }
-                    Err(failure) => return self.refuse(host, transaction, failure),
+                    Err(failure) => return self.refuse(context, transaction, failure),
                 }
                 pending.store_reply(timeline, rows, scans, &mut transaction.cache);
                 if let (Origin::Query { query, .. }, Some(validity)) = (&mut transaction.origin, validity) {
                     query.snapshot.record_read(timeline, *validity);
                     transaction.is_restarting = !query.snapshot.is_consistent();
                 } else {
-                    self.executor.hot_hints.update_rows(host.now, timeline, &pending.fetch.keys, hot_rows);
+                    self.hot_hints.update_rows(context.host.now, timeline, &pending.fetch.keys, hot_rows);
                 }
             }
             FetchResult::InDoubt { acceptors } => {
                 let is_snapshot = matches!(pending.fetch.mode, FetchMode::Snapshot { .. });
                 if !(is_snapshot && transaction.is_prefetching) {
-                    return self.fail(host, transaction, describe_doubt(timeline, &acceptors));
+                    return self.fail(context, transaction, describe_doubt(timeline, &acceptors));
                 }
                 // The locked row may be one that the query only prefetched.
                 transaction.is_prefetching = false;
@@ -182,45 +188,45 @@ impl Transactions {
             FetchResult::TooLarge { .. } if transaction.is_prefetching => transaction.is_prefetching = false,
             FetchResult::TooLarge { byte_count } => {
                 let message = format!("a scan in timeline {timeline} returned {byte_count} bytes; use a smaller limit");
-                return self.fail(host, transaction, Failure::new(ErrorCode::LimitExceeded, message));
+                return self.fail(context, transaction, Failure::new(ErrorCode::LimitExceeded, message));
             }
         }
-        self.continue_round(host, transaction, round);
+        self.continue_round(context, transaction, round);
     }
 
-    pub(super) fn poll_fetches(&mut self, host: &mut Host, mut transaction: Box<Transaction>, mut round: Round) {
+    pub(super) fn poll_fetches(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut round: Round) {
         if !transaction.reserved.is_empty()
             && transaction.job.is_none()
-            && let Err(failure) = self.enter_backlog(host, &mut transaction)
+            && let Err(failure) = self.enter_backlog(context, &mut transaction)
         {
-            return self.refuse(host, transaction, failure);
+            return self.refuse(context, transaction, failure);
         }
-        if let Some(timeline) = round.poll(&mut self.shared, host) {
-            return self.wait_for_timeline(host, transaction, timeline);
+        if let Some(timeline) = round.poll(context.services, context.host) {
+            return self.wait_for_timeline(context, transaction, timeline);
         }
-        take_spare_vats(host, &mut transaction, &mut round);
-        if !round.missing_vats.is_empty() && host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT {
-            return self.fail(host, transaction, describe_unavailable(TimelineId::DIRECTORY));
+        take_spare_vats(context.host, &mut transaction, &mut round);
+        if !round.missing_vats.is_empty() && context.host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT {
+            return self.fail(context, transaction, describe_unavailable(TimelineId::DIRECTORY));
         }
-        self.continue_round(host, transaction, round);
+        self.continue_round(context, transaction, round);
     }
 
-    fn continue_round(&mut self, host: &mut Host, mut transaction: Box<Transaction>, mut round: Round) {
-        round.fill_window(&mut self.shared, host);
+    fn continue_round(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut round: Round) {
+        round.fill_window(context.services, context.host);
         if !round.is_complete() {
-            return self.suspend(host, transaction, Phase::Fetching(round));
+            return self.suspend(context, transaction, Phase::Fetching(round));
         }
         if transaction.is_restarting {
-            return self.resume(host, transaction);
+            return self.resume(context, transaction);
         }
         match &mut transaction.job {
             Some(job) if job.is_waiting => {
                 job.is_waiting = false;
                 let fetched = Some(transaction.cache.take_contents());
-                self.shared.outputs.push(Output::ResumeJob { job: JobId(transaction.id), fetched });
-                self.suspend(host, transaction, Phase::InBackground);
+                context.services.outputs.push(Output::ResumeJob { job: JobId(transaction.id), fetched });
+                self.suspend(context, transaction, Phase::InBackground);
             }
-            _ => self.resume(host, transaction),
+            _ => self.resume(context, transaction),
         }
     }
 }

@@ -93,7 +93,7 @@ impl Guesses {
         let mut requires_stream = false;
         for (address, class) in &workspace.guessed_objects {
             let (sample, row) =
-                (&self.samples[class], workspace.get_row_work(address).filter(|row| !row.is_read_whole)?);
+                (&self.samples[class], workspace.get_row_footprint(address).filter(|row| !row.is_read_whole)?);
             for cell in row.cells.iter().filter(|cell| cell.is_read && !sample.is_common(&cell.column)) {
                 sample.row.get_column(&cell.column).is_none_or(|value| value.len() <= MAX_SCALAR_BYTES).then_some(())?;
                 requires_stream = true;

@@ -9,28 +9,32 @@ use smallvec::SmallVec;
 use vatline_commit::Process;
 use vatline_model::{NodeId, TimelineId};
 
-use crate::{Host, processes::MIN_KNOWN_PROCESS_COUNT, shared::Shared};
+use crate::{Host, router::MIN_KNOWN_PROCESS_COUNT, services::Services};
 
 /// For each participant, the number of holders on nodes without a replica of it.
 const INDEPENDENT_HOLDER_COUNT: u8 = 2;
 const MAX_LEADER_CANDIDATES: usize = 8;
 
-pub(super) fn choose_holders(shared: &mut Shared, host: &Host, participants: &[TimelineId]) -> SmallVec<[Process; 2]> {
-    let offset = shared.random.random::<u32>() as usize;
-    let shared = &*shared;
+pub(super) fn choose_holders(
+    services: &mut Services,
+    host: &Host,
+    participants: &[TimelineId],
+) -> SmallVec<[Process; 2]> {
+    let offset = services.random.random::<u32>() as usize;
+    let services = &*services;
     let leaders = iter_from_offset(participants, offset, MAX_LEADER_CANDIDATES)
-        .filter_map(|timeline| shared.router.choose_node(host, timeline));
-    let others = iter_from_offset(shared.processes.get_nodes(), offset, MIN_KNOWN_PROCESS_COUNT);
+        .filter_map(|timeline| services.router.choose_node(host, timeline));
+    let others = iter_from_offset(services.router.processes.get_nodes(), offset, MIN_KNOWN_PROCESS_COUNT);
     // The failure detector watches only a few nodes, so a recent message is the only sign that another is running.
-    let recent_time = host.now.monotonic.saturating_sub(shared.settings.recovery_timeout);
+    let recent_time = host.now.monotonic.saturating_sub(services.timeouts().recovery);
     let candidates = leaders
-        .chain(others.clone().filter(|&node| shared.processes.was_heard_since(node, recent_time)))
+        .chain(others.clone().filter(|&node| services.router.processes.was_heard_since(node, recent_time)))
         .chain(others)
         // The votes for a hub would wait at its relays.
-        .filter(|&node| shared.router.is_usable(host, node) && !shared.relays.is_hub(node))
-        .filter_map(|node| shared.processes.get_process(node));
+        .filter(|&node| services.router.peers.is_usable(host, node) && !services.router.relays.is_hub(node))
+        .filter_map(|node| services.router.processes.get_process(node));
     let replica_sets = participants.iter().map(|&timeline| host.placement.get_replicas(timeline));
-    place_holders(replica_sets, shared.node, candidates)
+    place_holders(replica_sets, services.node, candidates)
 }
 
 fn iter_from_offset<T: Copy>(items: &[T], offset: usize, max_count: usize) -> impl Iterator<Item = T> + Clone {

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use super::{BackgroundJob, JobId};
+use super::{BackgroundJob, Executor, JobId};
 use crate::{
-    Host, Output, Transactions,
+    Output,
     admission::{AdmissionRule, FairQueue, FlowId, Overload},
+    context::Context,
 };
 
 const MAX_JOB_DELAY: Duration = Duration::from_secs(1);
@@ -28,57 +29,64 @@ impl JobQueue {
     }
 }
 
-impl Transactions {
+impl Executor {
     /// `is_repeated` says that the transaction has had a job before, whose work a refusal would waste.
-    pub(super) fn queue_job(&mut self, host: &mut Host, flow: FlowId, job: Box<BackgroundJob>, is_repeated: bool) {
+    pub(super) fn queue_job(
+        &mut self,
+        context: &mut Context,
+        flow: FlowId,
+        job: Box<BackgroundJob>,
+        is_repeated: bool,
+    ) {
         if flow.is_message || is_repeated {
-            self.executor.jobs.queued.push_required(flow, job);
-        } else if let Err((job, overload)) = self.executor.jobs.queued.offer(flow, job) {
-            self.shed_job(host, *job, overload);
+            self.jobs.queued.push_required(flow, job);
+        } else if let Err((job, overload)) = self.jobs.queued.offer(flow, job) {
+            self.refuse_job(context, *job, overload);
         }
-        self.start_queued_jobs(host);
+        self.start_queued_jobs(context);
     }
 
-    pub(super) fn review_jobs(&mut self, host: &mut Host) {
-        for (job, overload) in self.executor.jobs.queued.begin_pass(host.now.monotonic) {
-            self.shed_job(host, *job, overload);
+    pub(super) fn review_jobs(&mut self, context: &mut Context) {
+        for (job, overload) in self.jobs.queued.begin_review(context.host.now.monotonic) {
+            self.refuse_job(context, *job, overload);
         }
-        self.start_queued_jobs(host);
+        self.start_queued_jobs(context);
     }
 
     /// Frees the thread of a job that has ended. The next run starts another.
-    pub(super) fn release_thread(&mut self, host: &Host, job: JobId) {
-        let JobQueue { queued, running } = &mut self.executor.jobs;
+    pub(super) fn release_thread(&mut self, context: &mut Context, job: JobId) {
+        let JobQueue { queued, running } = &mut self.jobs;
         for (_, flow, started_at) in running.extract_if(.., |(id, ..)| *id == job) {
-            let thread_count = self.shared.settings.background_thread_count as u32;
-            queued.record_service(flow, (host.now.monotonic - started_at) / thread_count);
+            let thread_count = context.services.settings.background_thread_count as u32;
+            queued.record_service(flow, (context.host.now.monotonic - started_at) / thread_count);
         }
     }
 
-    fn start_queued_jobs(&mut self, host: &mut Host) {
-        let thread_count = self.shared.settings.background_thread_count;
-        while self.executor.jobs.running.len() < thread_count {
-            let JobQueue { queued, running } = &mut self.executor.jobs;
+    fn start_queued_jobs(&mut self, context: &mut Context) {
+        let thread_count = context.services.settings.background_thread_count;
+        while self.jobs.running.len() < thread_count {
+            let JobQueue { queued, running } = &mut self.jobs;
             // A job cannot be preempted, so the last thread is kept for a vat that has none.
             let can_start = |flow: FlowId, _: &_| {
                 let has_thread = || running.iter().any(|(_, other, _)| other.timeline == flow.timeline);
-                (running.len() + 1 < thread_count || !has_thread()) && !host.timelines.is_backlogged(flow.timeline)
+                (running.len() + 1 < thread_count || !has_thread())
+                    && !context.host.timelines.is_backlogged(flow.timeline)
             };
             let Some((flow, job)) = queued.pop(can_start) else { return queued.end_backlog() };
-            match self.executor.waiting.get(&job.id().0).map(|owner| owner.check_deadline(host)) {
+            match self.waiting.get(&job.id().0).map(|owner| owner.check_deadline(context.host)) {
                 Some(Ok(())) => {
-                    running.push((job.id(), flow, host.now.monotonic));
-                    self.shared.counters.background_executions_total += 1;
-                    self.shared.outputs.push(Output::StartJob(job));
+                    running.push((job.id(), flow, context.host.now.monotonic));
+                    context.services.counters.background_executions_total += 1;
+                    context.services.outputs.push(Output::StartJob(job));
                 }
-                Some(Err(failure)) => self.cancel_job(host, *job, failure),
+                Some(Err(failure)) => self.cancel_job(context, *job, failure),
                 None => {}
             }
         }
     }
 
-    fn shed_job(&mut self, host: &mut Host, job: BackgroundJob, overload: Overload) {
-        let failure = self.describe_delay("a background thread", overload);
-        self.cancel_job(host, job, failure);
+    fn refuse_job(&mut self, context: &mut Context, job: BackgroundJob, overload: Overload) {
+        let failure = context.describe_delay("a background thread", overload);
+        self.cancel_job(context, job, failure);
     }
 }

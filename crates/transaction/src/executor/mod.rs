@@ -1,11 +1,10 @@
 //! Runs transactions from their arrival to their answer.
 //!
 //! A transaction is never suspended inside application code. Whenever something that it waits for arrives, it goes
-//! through [`Transactions::advance`](crate::Transactions) again: look for an existing outcome, execute, and then fetch
+//! through [`Executor::advance`] again: look for an existing outcome, execute, and then fetch
 //! what was missing, commit, or join a stream. Retries, duplicates and recovery after a lost message are all that one path.
 
 mod acceptors;
-mod admission;
 mod advance;
 mod answers;
 mod attempts;
@@ -15,8 +14,10 @@ mod fetching;
 mod guesses;
 mod holders;
 mod job_queue;
+mod large_commits;
 mod queries;
 mod repeats;
+mod requests;
 mod retries;
 mod round;
 mod scheduling;
@@ -31,8 +32,8 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use admission::Target;
 pub use background::{BackgroundJob, JobId, JobResult};
+pub(crate) use requests::{Target, describe_unavailable};
 use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
 use vatline_model::{
@@ -44,13 +45,14 @@ use self::{
     backlog::Backlog,
     guesses::{Guesses, Guessing},
     job_queue::JobQueue,
+    large_commits::LargeCommits,
     round::Round,
     scheduling::{QueuedTurn, create_turn_queue},
 };
 use crate::{
     Requester, Settings,
     admission::FairQueue,
-    cells::{Fetched, Works},
+    cells::{Fetched, Footprints},
     claim::Claim,
     outcomes::{OutcomeId, Verdict},
     stream::{HotHints, StreamWindow},
@@ -94,7 +96,7 @@ enum Phase {
     Fetching(Round),
     Committing {
         verdict: Verdict,
-        works: Works,
+        footprints: Footprints,
     },
     Streaming(Box<streaming::StreamedAttempt>),
     /// Until the window of its stream has room.
@@ -214,7 +216,7 @@ pub(crate) struct Executor {
     guesses: Guesses,
     /// By sequencer.
     windows: BTreeMap<TimelineId, StreamWindow>,
-
+    large_commits: LargeCommits,
     backlog: Backlog,
 }
 
@@ -234,7 +236,7 @@ impl Executor {
             hot_hints: HotHints::default(),
             guesses: Guesses::default(),
             windows: BTreeMap::new(),
-
+            large_commits: LargeCommits::default(),
             backlog: Backlog::default(),
         }
     }

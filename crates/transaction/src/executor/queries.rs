@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use vatline_model::{Execution, Key, Lane, Row, RowAddress, Scan, TimelineId, Timelines};
 
-use super::{Origin, Transaction};
+use super::{Executor, Origin, Transaction};
 use crate::{
-    Host, Transactions,
     cells::{Fetched, Needs, RowSource, Workspace, limits::MAX_INLINE_READ_BYTES},
     claim::execute_turn,
+    context::Context,
     leader::{Leaders, MAX_SCAN_BYTES},
     router::Health,
     snapshot::Snapshot,
@@ -75,14 +75,18 @@ impl RowSource for GuessingSource<'_> {
     }
 }
 
-impl Transactions {
+impl Executor {
     /// The snapshot includes every transaction that has been answered.
-    pub(super) fn create_query(&mut self, host: &Host) -> Box<Query> {
-        let snapshot = Snapshot::new(self.shared.node, self.shared.clock.tick(host.now));
+    pub(super) fn create_query(&mut self, context: &mut Context) -> Box<Query> {
+        let snapshot = Snapshot::new(context.services.node, context.services.clock.tick(context.host.now));
         Box::new(Query { snapshot, guessed_result: None })
     }
 
-    pub(super) fn execute_query(&mut self, host: &mut Host, transaction: &mut Transaction) -> (Execution, Workspace) {
+    pub(super) fn execute_query(
+        &mut self,
+        context: &mut Context,
+        transaction: &mut Transaction,
+    ) -> (Execution, Workspace) {
         let Transaction { origin: Origin::Query { query, .. }, invocation, cache, is_prefetching, .. } = transaction
         else {
             unreachable!("only a query has no claim");
@@ -90,16 +94,16 @@ impl Transactions {
         if let Some((_, result)) = query.guessed_result.take().filter(|(guesses, _)| cache.contains_all(guesses)) {
             return (Execution::Returned(result), Workspace::default());
         }
-        self.shared.counters.executions_total += 1;
-        let leaders = is_prefetching.then_some(&self.leaders);
+        context.services.counters.executions_total += 1;
+        let leaders = is_prefetching.then_some(&*context.leaders);
         let mut source = GuessingSource {
             leaders,
-            timelines: host.timelines,
+            timelines: context.host.timelines,
             fetched: cache,
             read_bytes: 0,
             guesses: Fetched::default(),
         };
-        let (execution, mut workspace) = execute_turn(host.engine, invocation, None, &mut source);
+        let (execution, mut workspace) = execute_turn(context.host.engine, invocation, None, &mut source);
 
         let (mut guesses, used_timelines) = (source.guesses, workspace.list_timelines());
         let prefetched = guesses.remove_timelines(|timeline| !used_timelines.contains(&timeline));
@@ -121,18 +125,18 @@ impl Transactions {
     /// Makes `fetches` reads of the snapshot of `query`, and adds an empty one for the sequencer of each hot row.
     pub(super) fn plan_snapshot_reads(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         query: &mut Query,
         lane: Lane,
         fetches: &mut BTreeMap<TimelineId, (Fetch, bool)>,
         create_fetch: impl Fn() -> (Fetch, bool),
     ) {
         let snapshot = &mut query.snapshot;
-        snapshot.advance_if_unused(self.shared.clock.tick(host.now));
+        snapshot.advance_if_unused(context.services.clock.tick(context.host.now));
         let mut sequencers = Vec::new();
         for (&timeline, (fetch, _)) in fetches.iter() {
             sequencers
-                .extend(self.executor.hot_hints.iter_sequencers(host.now, timeline, |key| fetch.contains_key(key)));
+                .extend(self.hot_hints.iter_sequencers(context.host.now, timeline, |key| fetch.contains_key(key)));
         }
         for &sequencer in sequencers.iter().filter(|&&sequencer| !snapshot.has_horizon(sequencer)) {
             fetches.entry(sequencer).or_insert_with(&create_fetch);
@@ -142,20 +146,20 @@ impl Transactions {
             if asked_timelines.len() == MAX_ASKED_TIMELINE_COUNT {
                 break;
             }
-            if self.shared.router.get_health(timeline) == Health::Healthy && !asked_timelines.contains(&timeline) {
+            if context.services.router.get_health(timeline) == Health::Healthy && !asked_timelines.contains(&timeline) {
                 asked_timelines.push(timeline);
             }
         }
         for (&timeline, (fetch, _)) in fetches {
-            let node = self.shared.router.choose_node(host, timeline);
+            let node = context.services.router.choose_node(context.host, timeline);
             let request = snapshot.create_request(timeline, node, &asked_timelines, lane == Lane::Background);
             fetch.mode = FetchMode::Snapshot(Box::new(request));
         }
     }
 
     /// Reads again what is not valid at the query's timestamp. Its round has ended.
-    pub(super) fn refresh_snapshot(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
-        self.shared.counters.query_restarts_total += 1;
+    pub(super) fn refresh_snapshot(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
+        context.services.counters.query_restarts_total += 1;
         transaction.is_restarting = false;
         let mut needs = Needs::default();
         if let Origin::Query { query, .. } = &mut transaction.origin {
@@ -167,8 +171,8 @@ impl Transactions {
         if transaction.lane == Lane::Background {
             transaction.invalidate_cache();
         } else if transaction.is_prefetching && !(needs.rows.is_empty() && needs.scans.is_empty()) {
-            return self.fetch(host, transaction, needs);
+            return self.fetch(context, transaction, needs);
         }
-        self.resume(host, transaction);
+        self.resume(context, transaction);
     }
 }

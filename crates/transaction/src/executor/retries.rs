@@ -3,52 +3,52 @@
 use vatline_commit::Conclusion;
 use vatline_model::{RowAddress, TimelineId};
 
-use super::{Phase, Transaction, admission::describe_unavailable, answers::Durability};
-use crate::{Host, Transactions, admission::PROGRESS_INTERVAL, cells::Works, router::Health, wire::Refusal};
+use super::{Executor, Phase, Transaction, answers::Durability, requests::describe_unavailable};
+use crate::{admission::PROGRESS_INTERVAL, cells::Footprints, context::Context, router::Health, wire::Refusal};
 
-impl Transactions {
+impl Executor {
     pub(super) fn conclude_transaction(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         mut transaction: Box<Transaction>,
         conclusion: Conclusion,
         refusals: Vec<(TimelineId, Refusal)>,
     ) {
-        let (verdict, works) = match std::mem::replace(&mut transaction.phase, Phase::Ready) {
-            Phase::Committing { verdict, works } => (verdict, works),
+        let (verdict, footprints) = match std::mem::replace(&mut transaction.phase, Phase::Ready) {
+            Phase::Committing { verdict, footprints } => (verdict, footprints),
 
             phase => unreachable!("the owner of an attempt has phase={phase:?}"),
         };
         match conclusion {
             Conclusion::Committed(_) => {
-                self.shared.counters.cross_timeline_commits_total += u64::from(verdict.is_ok());
+                context.services.counters.cross_timeline_commits_total += u64::from(verdict.is_ok());
 
-                transaction.cache.vats.retain(|(_, timeline)| !works.contains_key(timeline));
-                self.answer_with_verdict(host, transaction, verdict, Durability::Durable);
+                transaction.cache.vats.retain(|(_, timeline)| !footprints.contains_key(timeline));
+                self.answer_with_verdict(context, transaction, verdict, Durability::Durable);
             }
-            Conclusion::Aborted => self.retry(host, transaction, &works, refusals),
-            Conclusion::Unknown => self.restart_in_doubt(host, transaction),
+            Conclusion::Aborted => self.retry(context, transaction, &footprints, refusals),
+            Conclusion::Unknown => self.restart_in_doubt(context, transaction),
         }
     }
 
     /// Starts over after an attempt whose decision only the root's log can tell.
-    pub(super) fn restart_in_doubt(&mut self, host: &mut Host, mut transaction: Box<Transaction>) {
+    pub(super) fn restart_in_doubt(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
         transaction.is_in_doubt = true;
         transaction.invalidate_cache();
-        self.release_reservations(host, &mut transaction);
-        self.resume(host, transaction);
+        self.release_reservations(context, &mut transaction);
+        self.resume(context, transaction);
     }
 
     /// Starts over after a conflict, with a reservation on what the last execution used.
     pub(super) fn retry(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         mut transaction: Box<Transaction>,
-        works: &Works,
+        footprints: &Footprints,
         refusals: Vec<(TimelineId, Refusal)>,
     ) {
         if transaction.guessing == super::Guessing::Used {
-            self.executor.guesses.record_failure(&transaction.invocation.method);
+            self.guesses.record_failure(&transaction.invocation.method);
         }
         for (timeline, refusal) in refusals {
             match refusal {
@@ -63,46 +63,46 @@ impl Transactions {
                 }
                 Refusal::TooLarge => transaction.refusal_score = super::streaming::MAX_REFUSAL_SCORE,
                 Refusal::Uncovered(rows) if transaction.can_join_stream() => {
-                    return self.predict_again(host, transaction, works, timeline, rows);
+                    return self.predict_again(context, transaction, footprints, timeline, rows);
                 }
                 Refusal::Uncovered(_) => {}
                 // After `ClassRetired` it runs again on the new code, or on the old if the deploy is refused.
                 Refusal::ClassRetired | Refusal::Unready => {
-                    host.placement.request_refresh();
+                    context.host.placement.request_refresh();
                     transaction.invalidate_cache();
-                    self.release_reservations(host, &mut transaction);
-                    return self.suspend(host, transaction, Phase::Sleeping);
+                    self.release_reservations(context, &mut transaction);
+                    return self.suspend(context, transaction, Phase::Sleeping);
                 }
                 Refusal::OutboxFull { destination } => {
-                    let failure = self.describe_overload(&format!(
+                    let failure = context.describe_overload(&format!(
                         "the handlers in timeline {destination} are behind with the messages of timeline {timeline}"
                     ));
-                    return self.refuse(host, transaction, failure.with_retry_delay(PROGRESS_INTERVAL));
+                    return self.refuse(context, transaction, failure.with_retry_delay(PROGRESS_INTERVAL));
                 }
             }
         }
-        self.reserve(host, transaction, works);
+        self.reserve(context, transaction, footprints);
     }
 
     /// Handles a transaction that needs a timeline that is not healthy.
     pub(super) fn wait_for_timeline(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         mut transaction: Box<Transaction>,
         timeline: TimelineId,
     ) {
-        self.release_reservations(host, &mut transaction);
+        self.release_reservations(context, &mut transaction);
         if transaction.window != Some(timeline) {
-            self.leave_window(host, &mut transaction, false);
+            self.leave_window(context, &mut transaction, false);
         }
         let vat_count = transaction.cache.vats.len();
         transaction.cache.vats.retain(|(_, vat)| *vat != timeline);
         if transaction.cache.vats.len() < vat_count {
-            return self.resume(host, transaction);
+            return self.resume(context, transaction);
         }
-        if self.shared.probe_timeline(host, timeline) == Health::Unavailable {
-            return self.fail(host, transaction, describe_unavailable(timeline));
+        if context.services.router.probe_timeline(context.host, timeline) == Health::Unavailable {
+            return self.fail(context, transaction, describe_unavailable(timeline));
         }
-        self.suspend(host, transaction, Phase::Sleeping);
+        self.suspend(context, transaction, Phase::Sleeping);
     }
 }

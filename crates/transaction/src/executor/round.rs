@@ -13,9 +13,9 @@ use vatline_model::{RowAddress, TimelineId};
 
 use crate::{
     Host,
-    cells::{Fetched, RowBase, Work},
+    cells::{Fetched, Footprint, RowBase},
     router::{Health, Route},
-    shared::Shared,
+    services::Services,
     wire::{Fetch, FetchMode, Request, TaskId},
 };
 
@@ -49,10 +49,9 @@ impl PendingFetch {
         if let FlowState::Granted { byte_count } = self.flow_state { byte_count } else { 0 }
     }
 
-    fn send(&mut self, shared: &mut Shared, host: &mut Host, timeline: TimelineId) {
-        self.route = shared.send_request(host, timeline, Request::Fetch(self.fetch.clone()), false);
-        self.resend_at =
-            host.now.monotonic + shared.scale_interval(shared.settings.probe_delay * (3 + self.send_count.min(7)));
+    fn send(&mut self, services: &mut Services, host: &mut Host, timeline: TimelineId) {
+        self.route = services.router.send_request(host, timeline, Request::Fetch(self.fetch.clone()), false);
+        self.resend_at = host.now.monotonic + services.timeouts().get_fetch_interval(self.send_count);
         self.send_count += 1;
     }
     /// Stores the rows of the reply.
@@ -103,7 +102,14 @@ impl Round {
         self.pending.is_empty() && self.missing_vats.is_empty()
     }
 
-    pub fn send(&mut self, shared: &mut Shared, host: &mut Host, timeline: TimelineId, fetch: Fetch, is_needed: bool) {
+    pub fn send(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        timeline: TimelineId,
+        fetch: Fetch,
+        is_needed: bool,
+    ) {
         let mut pending = PendingFetch {
             fetch: Arc::new(Fetch { credit_kib: self.credit_kib, ..fetch }),
             is_needed,
@@ -113,9 +119,9 @@ impl Round {
             flow_state: FlowState::Initial,
         };
         // A leader that is suspected may only be overloaded, so it gets nothing new until it has answered.
-        let is_healthy = shared.router.get_health(timeline) == Health::Healthy;
+        let is_healthy = services.router.get_health(timeline) == Health::Healthy;
         if is_healthy {
-            pending.send(shared, host, timeline);
+            pending.send(services, host, timeline);
         }
         if is_healthy || is_needed {
             self.pending.insert(timeline, pending);
@@ -139,7 +145,7 @@ impl Round {
     }
 
     /// Repeats deferred fetches until the window is full.
-    pub fn fill_window(&mut self, shared: &mut Shared, host: &mut Host) {
+    pub fn fill_window(&mut self, services: &mut Services, host: &mut Host) {
         let (step_time, step_bytes) = &mut self.step;
         if std::mem::replace(step_time, host.now.monotonic) != host.now.monotonic {
             *step_bytes = 0;
@@ -157,15 +163,15 @@ impl Round {
             if let FetchMode::Snapshot(request) = &mut fetch.mode {
                 request.is_long = true;
             }
-            if shared.router.get_health(timeline) == Health::Healthy {
-                pending.send(shared, host, timeline);
+            if services.router.get_health(timeline) == Health::Healthy {
+                pending.send(services, host, timeline);
             }
         }
     }
 
     /// Probes and resends what is late. Returns a needed timeline that is unavailable, if there is one.
-    pub fn poll(&mut self, shared: &mut Shared, host: &mut Host) -> Option<TimelineId> {
-        let (now, probe_delay) = (host.now.monotonic, shared.settings.probe_delay);
+    pub fn poll(&mut self, services: &mut Services, host: &mut Host) -> Option<TimelineId> {
+        let (now, probe_delay) = (host.now.monotonic, services.timeouts().probe_delay);
         let mut unavailable = None;
         if now < self.started_at + probe_delay {
             return None;
@@ -174,16 +180,16 @@ impl Round {
             if pending.flow_state == FlowState::Deferred {
                 return true;
             }
-            let health = shared.probe_timeline(host, timeline);
+            let health = services.router.probe_timeline(host, timeline);
             if health == Health::Unavailable && pending.is_needed {
                 unavailable = Some(timeline);
             }
             if health != Health::Healthy {
                 return pending.is_needed;
             }
-            let has_moved = pending.route.is_some_and(|route| shared.has_better_route(host, timeline, route));
+            let has_moved = pending.route.is_some_and(|route| services.router.has_better_route(host, timeline, route));
             if has_moved || now >= pending.resend_at {
-                pending.send(shared, host, timeline);
+                pending.send(services, host, timeline);
             }
             true
         });
@@ -191,9 +197,9 @@ impl Round {
     }
 }
 
-/// Returns a fetch of the existing rows of `footprint`.
-pub(super) fn fetch_footprint(task: TaskId, round: u32, footprint: &Work, mode: FetchMode) -> Fetch {
-    let existing = footprint.rows.iter().filter(|(_, row)| row.base != RowBase::New);
+/// Returns a fetch of the existing rows of `lock_set`.
+pub(super) fn fetch_lock_set(task: TaskId, round: u32, lock_set: &Footprint, mode: FetchMode) -> Fetch {
+    let existing = lock_set.rows.iter().filter(|(_, row)| row.base != RowBase::New);
     Fetch {
         task,
         round,

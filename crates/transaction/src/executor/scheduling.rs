@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use vatline_model::{ErrorCode, Failure, Lane};
 
-use super::{Origin, Transaction};
+use super::{Executor, Origin, Transaction};
 use crate::{
-    Host, Settings, Transactions,
+    Host, Settings,
     admission::{AdmissionRule, FairQueue, FlowId, Overload, REVIEW_INTERVAL},
     claim::Claim,
+    context::Context,
     wire::TaskId,
 };
 
@@ -43,105 +44,92 @@ impl Transaction {
     }
 }
 
-impl Transactions {
+impl Executor {
     /// Queues a new transaction, and returns false if it is refused instead.
-    pub(super) fn admit_transaction(&mut self, host: &mut Host, transaction: Box<Transaction>) -> bool {
-        let (flow, memory) = (transaction.get_flow(), &self.shared.settings.memory);
+    pub(super) fn admit_transaction(&mut self, context: &mut Context, transaction: Box<Transaction>) -> bool {
+        let (flow, memory) = (transaction.get_flow(), &context.services.settings.memory);
         // Its arguments would hold the memory that it waits for.
         let is_short_of_memory =
             transaction.invocation.arguments.len() > MAX_SMALL_ARGUMENT_BYTES && memory.is_exhausted();
         let turn = QueuedTurn::New(transaction);
         if flow.is_message {
-            self.executor.turns.push_required(flow, turn);
+            self.turns.push_required(flow, turn);
         } else if is_short_of_memory {
-            self.shed_turn(host, turn, Overload::default());
+            self.refuse_turn(context, turn, Overload::default());
             return false;
-        } else if let Err((turn, overload)) = self.executor.turns.offer(flow, turn) {
-            self.shed_turn(host, turn, overload);
+        } else if let Err((turn, overload)) = self.turns.offer(flow, turn) {
+            self.refuse_turn(context, turn, overload);
             return false;
         }
         true
     }
 
     /// Refuses the queued turns and jobs that can no longer start in time. It precedes the inputs of each run.
-    pub(crate) fn review_queues(&mut self, host: &mut Host) {
-        self.executor.next_review_at = host.now.monotonic + REVIEW_INTERVAL;
-        for (turn, overload) in self.executor.turns.begin_pass(host.now.monotonic) {
-            self.shed_turn(host, turn, overload);
+    pub(crate) fn review_queues(&mut self, context: &mut Context) {
+        self.next_review_at = context.host.now.monotonic + REVIEW_INTERVAL;
+        for (turn, overload) in self.turns.begin_review(context.host.now.monotonic) {
+            self.refuse_turn(context, turn, overload);
         }
-        self.review_jobs(host);
+        self.review_jobs(context);
     }
 
-    fn shed_turn(&mut self, host: &mut Host, turn: QueuedTurn, overload: Overload) {
+    fn refuse_turn(&mut self, context: &mut Context, turn: QueuedTurn, overload: Overload) {
         let QueuedTurn::New(transaction) = turn else { unreachable!("a resumed turn is not refusable") };
-        let leader = self.leaders.get(&transaction.get_root());
+        let leader = context.leaders.get(&transaction.get_root());
         // The repeat of a finished call needs no execution, so its answer costs no more than a refusal.
         if let (Some(leader), Some(Claim::Outcome { id, .. })) = (leader, transaction.get_claim())
-            && leader.open_outcomes(host).find_outcome(&id).is_some()
+            && leader.open_outcomes(context.host).find_outcome(&id).is_some()
         {
-            return self.advance(host, transaction);
+            return self.advance(context, transaction);
         }
-        let is_paused = leader.is_some() && host.timelines.is_backlogged(transaction.get_root());
-        let memory = &self.shared.settings.memory;
+        let is_paused = leader.is_some() && context.host.timelines.is_backlogged(transaction.get_root());
+        let memory = &context.services.settings.memory;
         let failure = if memory.is_exhausted() {
-            self.describe_overload(&memory.describe_shortage().message).with_retry_delay(overload.get_retry_delay())
+            context.describe_overload(&memory.describe_shortage().message).with_retry_delay(overload.get_retry_delay())
         } else {
-            self.describe_delay(if is_paused { "replication" } else { "execution" }, overload)
+            context.describe_delay(if is_paused { "replication" } else { "execution" }, overload)
         };
-        self.refuse(host, transaction, failure.with_vat_scope());
+        self.refuse(context, transaction, failure.with_vat_scope());
     }
 
     /// Runs the next transaction that is ready. Returns false if there is none.
-    pub(crate) fn run_transaction(&mut self, host: &mut Host) -> bool {
-        let executor = &mut self.executor;
-        if let Some(id) = executor.resumed.pop_front() {
-            let Some(transaction) = executor.waiting.remove(&id) else { return true };
+    pub(crate) fn run_transaction(&mut self, context: &mut Context) -> bool {
+        if let Some(id) = self.resumed.pop_front() {
+            let Some(transaction) = self.waiting.remove(&id) else { return true };
             let flow = transaction.get_flow();
-            if transaction.reserved.is_empty() && executor.turns.get_debt(flow) > MAX_RESUMED_DEBT {
-                executor.waiting.insert(id, transaction);
-                executor.turns.push_required(flow, QueuedTurn::Resumed(id));
+            if transaction.reserved.is_empty() && self.turns.get_debt(flow) > MAX_RESUMED_DEBT {
+                self.waiting.insert(id, transaction);
+                self.turns.push_required(flow, QueuedTurn::Resumed(id));
             } else {
-                let cost = self.run_turn(host, transaction);
-                self.executor.turns.charge_flow(flow, cost);
+                let cost = self.run_turn(context, transaction);
+                self.turns.charge_flow(flow, cost);
             }
             return true;
         }
-        let has_room = executor.waiting.len() < self.shared.settings.max_running_transactions;
+        let has_room = self.waiting.len() < context.services.settings.max_running_transactions;
         let can_start = |flow: FlowId, turn: &QueuedTurn| {
-            matches!(turn, QueuedTurn::Resumed(_)) || (has_room && !host.timelines.is_backlogged(flow.timeline))
+            matches!(turn, QueuedTurn::Resumed(_)) || (has_room && !context.host.timelines.is_backlogged(flow.timeline))
         };
-        let Some((flow, turn)) = executor.turns.pop(can_start) else {
-            executor.turns.end_backlog();
+        let Some((flow, turn)) = self.turns.pop(can_start) else {
+            self.turns.end_backlog();
             return false;
         };
         let transaction = match turn {
             QueuedTurn::New(transaction) => Some(transaction),
-            QueuedTurn::Resumed(id) => executor.waiting.remove(&id),
+            QueuedTurn::Resumed(id) => self.waiting.remove(&id),
         };
-        let cost = transaction.map_or(Duration::ZERO, |transaction| self.run_turn(host, transaction));
-        self.executor.turns.record_service(flow, cost);
+        let cost = transaction.map_or(Duration::ZERO, |transaction| self.run_turn(context, transaction));
+        self.turns.record_service(flow, cost);
         true
     }
 
     /// Returns the cost. Time above the engine's budget is a stall of the process, for which no vat should pay.
-    fn run_turn(&mut self, host: &mut Host, transaction: Box<Transaction>) -> Duration {
-        let start = host.engine.get_busy_time();
-        self.advance(host, transaction);
-        if self.shared.settings.is_time_virtual {
+    fn run_turn(&mut self, context: &mut Context, transaction: Box<Transaction>) -> Duration {
+        let start = context.host.engine.get_busy_time();
+        self.advance(context, transaction);
+        if context.services.settings.is_time_virtual {
             return TURN_OVERHEAD;
         }
-        TURN_OVERHEAD + (host.engine.get_busy_time() - start).min(Lane::INLINE_CPU_BUDGET)
-    }
-
-    /// Returns the refusal of a request that would wait too long for `cause`, with a retry hint.
-    pub(super) fn describe_delay(&mut self, cause: &str, overload: Overload) -> Failure {
-        let (delay_ms, limit_ms) = (overload.delay.as_millis(), overload.limit.as_millis());
-        self.describe_overload(&format!("the wait for {cause} has delay_ms={delay_ms}, above limit_ms={limit_ms}"))
-            .with_retry_delay(overload.get_retry_delay())
-    }
-
-    pub(super) fn describe_overload(&mut self, reason: &str) -> Failure {
-        self.shared.counters.overloaded_total += 1;
-        Failure::new(ErrorCode::Overloaded, format!("node {} is overloaded: {reason}", self.shared.node))
+        TURN_OVERHEAD + (context.host.engine.get_busy_time() - start).min(Lane::INLINE_CPU_BUDGET)
     }
 }

@@ -9,13 +9,14 @@ use vatline_commit::{
 };
 use vatline_model::{Key, Lane, Row, RowAddress, TimelineId};
 
-use super::{Phase, Transaction, answers::Durability};
+use super::{Executor, Phase, Transaction, answers::Durability};
 use crate::{
-    Host, Transactions,
-    cells::{RowWork, Work, Works},
+    Host,
+    cells::{Footprint, Footprints, RowFootprint},
+    context::Context,
     outcomes::Verdict,
     router::{Health, Route},
-    shared::Shared,
+    services::Services,
     stream::{
         Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES, PreparedBranch, StreamWindow,
         Submission, is_preferred,
@@ -40,8 +41,8 @@ pub(super) struct StreamedAttempt {
     learner: Learner,
     /// The votes complete it.
     submission: Arc<Submission>,
-    /// The predicted work, also in the sequencer's timeline.
-    works: Works,
+    /// The predicted footprint, also in the sequencer's timeline.
+    footprints: Footprints,
     hot_rows: Vec<RowAddress>,
     /// The route of each request that has been sent.
     routes: Vec<(TimelineId, Option<Route>)>,
@@ -72,15 +73,20 @@ impl PreparedBranch {
     }
 }
 
-impl Transactions {
+impl Executor {
     /// Returns the stream that the transaction should join, if it uses a hot row.
-    pub(super) fn find_stream(&self, host: &Host, transaction: &Transaction, works: &Works) -> Option<Destination> {
+    pub(super) fn find_stream(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        footprints: &Footprints,
+    ) -> Option<Destination> {
         transaction.can_join_stream().then_some(())?;
         let (mut chosen, mut hot_rows) = (None, Vec::new());
-        for (&timeline, work) in works {
-            for (key, row) in &work.rows {
+        for (&timeline, footprint) in footprints {
+            for (key, row) in &footprint.rows {
                 let address = RowAddress { timeline, key: key.clone() };
-                let Some(stream) = self.find_row_stream(host, &address, row) else { continue };
+                let Some(stream) = self.find_row_stream(context, &address, row) else { continue };
                 chosen = chosen.filter(|chosen: &&Arc<Stream>| !is_preferred(stream, chosen)).or(Some(stream));
                 hot_rows.push(address);
             }
@@ -89,131 +95,156 @@ impl Transactions {
     }
 
     /// Returns the stream of the row at `address`, if `row` uses hot columns of it.
-    pub(super) fn find_row_stream(&self, host: &Host, address: &RowAddress, row: &RowWork) -> Option<&Arc<Stream>> {
-        let hints = &self.executor.hot_hints;
-        let stream = match self.leaders.get(&address.timeline) {
-            Some(leader) => leader.contention.find_stream(host.now, &address.key, row),
-            None => hints.find_stream(host.now, address, row),
+    pub(super) fn find_row_stream<'a>(
+        &'a self,
+        context: &'a Context,
+        address: &RowAddress,
+        row: &RowFootprint,
+    ) -> Option<&'a Arc<Stream>> {
+        let hints = &self.hot_hints;
+        let stream = match context.leaders.get(&address.timeline) {
+            Some(leader) => leader.contention.find_stream(context.host.now, &address.key, row),
+            None => hints.find_stream(context.host.now, address, row),
         };
         stream.map(|stream| hints.get_latest_stream(stream))
     }
 
-    /// `inputs` are the rows from which the execution has predicted `works`.
+    /// `inputs` are the rows from which the execution has predicted `footprints`.
     pub(super) fn join_stream(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         mut transaction: Box<Transaction>,
         Destination { stream, hot_rows }: Destination,
-        mut works: Works,
+        mut footprints: Footprints,
         mut inputs: Vec<(RowAddress, Row)>,
     ) {
         let sequencer = stream.sequencer;
-        if self.shared.router.get_health(sequencer) != Health::Healthy {
+        if context.services.router.get_health(sequencer) != Health::Healthy {
             // The transaction does not use that timeline, and its hot rows will soon name another.
-            hot_rows.iter().for_each(|address| self.executor.hot_hints.remove_hint(address));
-            return self.retry(host, transaction, &works, vec![(sequencer, Refusal::Unready)]);
+            hot_rows.iter().for_each(|address| self.hot_hints.remove_hint(address));
+            return self.retry(context, transaction, &footprints, vec![(sequencer, Refusal::Unready)]);
         }
         if transaction.window != Some(sequencer) {
-            self.leave_window(host, &mut transaction, false);
-            let create_window = || StreamWindow::new(&self.shared.settings, self.shared.node_count);
-            let window = self.executor.windows.entry(sequencer).or_insert_with(create_window);
+            self.leave_window(context, &mut transaction, false);
+            let create_window =
+                || StreamWindow::new(&context.services.settings, context.host.placement.get_node_count());
+            let window = self.windows.entry(sequencer).or_insert_with(create_window);
             // One that has reservations would delay others while it waits.
             let is_new = transaction.refusal_score == 0 && transaction.reserved.is_empty();
-            match if is_new { window.admit_transaction(host.now.monotonic, transaction.id) } else { Ok(true) } {
+            match if is_new { window.admit_transaction(context.host.now.monotonic, transaction.id) } else { Ok(true) } {
                 Ok(true) => window.record_start(),
-                Ok(false) => return self.suspend(host, transaction, Phase::AwaitingWindow),
+                Ok(false) => return self.suspend(context, transaction, Phase::AwaitingWindow),
                 Err(overload) => {
-                    let failure = self.describe_delay(&format!("a hot object in timeline {sequencer}"), overload);
-                    return self.refuse(host, transaction, failure);
+                    let failure = context.describe_delay(&format!("a hot object in timeline {sequencer}"), overload);
+                    return self.refuse(context, transaction, failure);
                 }
             }
             transaction.window = Some(sequencer);
         } else if transaction.reserved.is_empty()
-            && let Some(window) = self.executor.windows.get_mut(&sequencer)
-            && window.defer_retry(host.now.monotonic, transaction.id)
+            && let Some(window) = self.windows.get_mut(&sequencer)
+            && window.defer_retry(context.host.now.monotonic, transaction.id)
         {
             transaction.window = None;
-            return self.suspend(host, transaction, Phase::AwaitingWindow);
+            return self.suspend(context, transaction, Phase::AwaitingWindow);
         }
-        let range_row_count = self.widen_locks(host, &mut transaction, &mut works);
+        let range_row_count = self.widen_locks(context, &mut transaction, &mut footprints);
         inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
         if inputs.is_empty() {
             // Without a version, the vote brings the row.
-            works.values_mut().flat_map(|work| &mut Arc::make_mut(work).rows).for_each(|(_, row)| row.version = None);
+            footprints
+                .values_mut()
+                .flat_map(|footprint| &mut Arc::make_mut(footprint).rows)
+                .for_each(|(_, row)| row.version = None);
         }
-        let create_branch = |(&timeline, work): (&TimelineId, &Arc<Work>)| {
+        let create_branch = |(&timeline, footprint): (&TimelineId, &Arc<Footprint>)| {
             let start = inputs.partition_point(|(address, _)| address.timeline < timeline);
             let copies = inputs[start..].iter().take_while(|(address, _)| address.timeline == timeline);
             let project = |(RowAddress { key, .. }, row): &(RowAddress, Row)| {
-                Some((key.clone(), work.get_row(key)?.project(row)))
+                Some((key.clone(), footprint.get_row(key)?.project(row)))
             };
             let snapshot = BranchSnapshot { rows: copies.filter_map(project).collect(), ..BranchSnapshot::default() };
-            PreparedBranch { timeline, work: work.clone(), snapshot }
+            PreparedBranch { timeline, footprint: footprint.clone(), snapshot }
         };
         let branches: Vec<_> =
-            works.iter().filter(|(timeline, _)| **timeline != sequencer).map(create_branch).collect();
+            footprints.iter().filter(|(timeline, _)| **timeline != sequencer).map(create_branch).collect();
         let rows = branches.iter().flat_map(|branch| &branch.snapshot.rows);
         let row_bytes: usize = rows.map(|(key, row)| key.len() + row.get_byte_count()).sum();
         if row_bytes + transaction.invocation.arguments.len() > MAX_STREAMED_BYTES {
-            return self.retry(host, transaction, &works, vec![(sequencer, Refusal::TooLarge)]);
+            return self.retry(context, transaction, &footprints, vec![(sequencer, Refusal::TooLarge)]);
         }
 
-        let (attempt, priority) = (self.shared.create_attempt_id(host.now), transaction.priority);
+        let (attempt, priority) = (context.services.create_attempt_id(context.host.now), transaction.priority);
         let is_joint = hot_rows.iter().any(|address| address.timeline != hot_rows[0].timeline);
-        let mut routes = Vec::with_capacity(works.len());
-        for &PreparedBranch { timeline, ref work, .. } in &branches {
-            let (stream, work) = (stream.clone(), work.clone());
-            let request =
-                Request::PrepareBranch(BranchRequest { attempt, stream, priority, work, range_row_count, is_joint });
-            routes.push((timeline, self.shared.send_request(host, timeline, request, false)));
+        let mut routes = Vec::with_capacity(footprints.len());
+        for &PreparedBranch { timeline, ref footprint, .. } in &branches {
+            let (stream, footprint) = (stream.clone(), footprint.clone());
+            let request = Request::PrepareBranch(BranchRequest {
+                attempt,
+                stream,
+                priority,
+                footprint,
+                range_row_count,
+                is_joint,
+            });
+            routes.push((timeline, context.services.router.send_request(context.host, timeline, request, false)));
         }
         transaction.refusal_score += 1;
-        self.shared.counters.attempts_total += 1;
-        self.executor.streamed_attempts.insert(attempt, transaction.id);
+        context.services.counters.attempts_total += 1;
+        self.streamed_attempts.insert(attempt, transaction.id);
         let (invocation, vats) = (transaction.invocation.clone(), transaction.cache.vats.clone());
         let claim = transaction.get_claim().expect("a query does not commit");
         let mut streamed = Box::new(StreamedAttempt {
             learner: Learner::new(attempt, stream.clone(), branches.iter().map(|branch| branch.timeline)),
             submission: Arc::new(Submission { attempt, stream, priority, invocation, claim, branches, vats }),
-            works,
+            footprints,
             hot_rows,
             routes,
             verdict: None,
             is_late: false,
-            started_at: host.now.monotonic,
-            sent_at: host.now.monotonic,
+            started_at: context.host.now.monotonic,
+            sent_at: context.host.now.monotonic,
         });
-        streamed.submit_if_prepared(&mut self.shared, host);
-        self.suspend(host, transaction, Phase::Streaming(streamed));
+        streamed.submit_if_prepared(context.services, context.host);
+        self.suspend(context, transaction, Phase::Streaming(streamed));
     }
 
     /// Ends the transaction's use of its window, and resumes those for which that makes room.
-    pub(super) fn leave_window(&mut self, host: &Host, transaction: &mut Transaction, is_timely_commit: bool) {
+    pub(super) fn leave_window(
+        &mut self,
+        context: &mut Context,
+        transaction: &mut Transaction,
+        is_timely_commit: bool,
+    ) {
         let Some(sequencer) = transaction.window.take() else { return };
-        let super::Executor { windows, waiting, resumed, .. } = &mut self.executor;
+        let Executor { windows, waiting, resumed, .. } = self;
         let window = windows.get_mut(&sequencer).expect("a window with transactions is kept");
         window.record_end(is_timely_commit);
-        while let Some(task) = window.pop_transaction(host.now.monotonic) {
+        while let Some(task) = window.pop_transaction(context.host.now.monotonic) {
             let next = waiting.get_mut(&task).expect("a queued transaction waits until it is resumed");
             (next.phase, next.window) = (Phase::Ready, Some(sequencer));
             resumed.push_back(task);
         }
-        if window.is_obsolete(host.now.monotonic, &self.shared.settings) {
+        if window.is_obsolete(context.host.now.monotonic, &context.services.settings) {
             windows.remove(&sequencer);
         }
     }
 
     /// Adds the locks that earlier attempts have lacked. Returns [`crate::stream::Widening::range_row_count`].
-    fn widen_locks(&mut self, host: &Host, transaction: &mut Transaction, works: &mut Works) -> Option<u32> {
-        let (hints, method) = (&mut self.executor.hot_hints, &transaction.invocation.method);
-        let mut widening = hints.get_widening(host.now, method);
+    fn widen_locks(
+        &mut self,
+        context: &mut Context,
+        transaction: &mut Transaction,
+        footprints: &mut Footprints,
+    ) -> Option<u32> {
+        let (hints, method) = (&mut self.hot_hints, &transaction.invocation.method);
+        let mut widening = hints.get_widening(context.host.now, method);
         if let Some(last) = transaction.last_submission.as_ref().filter(|_| !transaction.sequenced_rows.is_empty()) {
-            widening.merge_locks(works, &last.branches);
-            hints.set_widening(host.now, method, widening.clone());
+            widening.merge_locks(footprints, &last.branches);
+            hints.set_widening(context.host.now, method, widening.clone());
         }
         if !(widening.counter_columns.is_empty() && transaction.exact_rows.is_empty()) {
-            for (&timeline, work) in works {
-                for (key, row) in &mut Arc::make_mut(work).rows {
+            for (&timeline, footprint) in footprints {
+                for (key, row) in &mut Arc::make_mut(footprint).rows {
                     let is_exact = transaction.exact_rows.contains(&RowAddress { timeline, key: key.clone() });
                     row.lock_counters(|column| is_exact || widening.counter_columns.contains(column));
                 }
@@ -224,221 +255,237 @@ impl Transactions {
 
     pub(crate) fn handle_branch_vote(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         attempt: AttemptId,
         timeline: TimelineId,
         reply: BranchReply,
     ) {
-        let Some(streamed) = self.executor.get_streamed_attempt(attempt) else { return };
+        let Some(streamed) = self.get_streamed_attempt(attempt) else { return };
         if !streamed.learner.handle_vote(timeline) {
             return;
         }
         let branches = &mut Arc::make_mut(&mut streamed.submission).branches;
         let branch = branches.iter_mut().find(|branch| branch.timeline == timeline).expect("a voter has a branch");
         branch.add_vote(reply.snapshot);
-        let work = branch.work.clone();
-        streamed.submit_if_prepared(&mut self.shared, host);
-        self.executor.hot_hints.update_rows(host.now, timeline, work.rows.iter().map(|(key, _)| key), reply.hot_rows);
+        let footprint = branch.footprint.clone();
+        streamed.submit_if_prepared(context.services, context.host);
+        self.hot_hints.update_rows(
+            context.host.now,
+            timeline,
+            footprint.rows.iter().map(|(key, _)| key),
+            reply.hot_rows,
+        );
     }
 
     pub(crate) fn handle_sequenced_verdict(&mut self, attempt: AttemptId, verdict: Verdict) {
-        if let Some(streamed) = self.executor.get_streamed_attempt(attempt) {
+        if let Some(streamed) = self.get_streamed_attempt(attempt) {
             streamed.verdict = Some(verdict);
         }
     }
 
     pub(crate) fn handle_stream_refusal(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         attempt: AttemptId,
         timeline: TimelineId,
         refusal: Refusal,
     ) {
-        let Some(streamed) = self.executor.get_streamed_attempt(attempt) else { return };
+        let Some(streamed) = self.get_streamed_attempt(attempt) else { return };
         // A participant that has voted may still refuse a duplicate of the request.
         if timeline == streamed.submission.stream.sequencer
             || streamed.learner.iter_missing_votes().any(|other| other == timeline)
         {
-            let (mut transaction, streamed) = self.end_streamed_attempt(host, attempt, &Resolution::Discarded);
+            let (mut transaction, streamed) = self.end_streamed_attempt(context, attempt, &Resolution::Discarded);
             tracing::debug!(?attempt, %timeline, ?refusal, "a streamed attempt was refused");
             if matches!(refusal, Refusal::Conflict(_) | Refusal::Uncovered(_)) {
                 transaction.refusal_score += REFUSAL_COST;
             }
-            self.retry(host, transaction, &streamed.works, vec![(timeline, refusal)]);
+            self.retry(context, transaction, &streamed.footprints, vec![(timeline, refusal)]);
         }
     }
 
-    /// Executes the transaction on the `rows` on which `sequencer` has found that `works` lock too little.
+    /// Executes the transaction on the `rows` on which `sequencer` has found that `footprints` lock too little.
     pub(super) fn predict_again(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         mut transaction: Box<Transaction>,
-        works: &Works,
+        footprints: &Footprints,
         sequencer: TimelineId,
         rows: Vec<(RowAddress, Row)>,
     ) {
         let mut sequenced_rows = BTreeMap::new();
         for (address, row) in rows {
-            let locked = works.get(&address.timeline).and_then(|work| work.get_row(&address.key));
+            let locked = footprints.get(&address.timeline).and_then(|footprint| footprint.get_row(&address.key));
             let row = match locked.filter(|locked| address.timeline != sequencer && !locked.is_read_whole) {
                 None => row,
                 // The sequencer has only the locked columns.
                 Some(locked) => {
-                    let local = self
+                    let local = context
                         .leaders
                         .contains_key(&address.timeline)
-                        .then(|| host.timelines.read_row(address.timeline, &address.key));
+                        .then(|| context.host.timelines.read_row(address.timeline, &address.key));
                     let copy = local.or_else(|| transaction.cache.rows.get(&address).cloned());
-                    let Some(copy) = copy.or_else(|| self.executor.hot_hints.get_copy(host.now, &address)) else {
+                    let Some(copy) = copy.or_else(|| self.hot_hints.get_copy(context.host.now, &address)) else {
                         continue;
                     };
                     copy.with_changes(locked.cells.iter().map(|cell| (&cell.column[..], row.get_column(&cell.column))))
                 }
             };
-            self.executor.hot_hints.update_copy(&address, &row);
+            self.hot_hints.update_copy(&address, &row);
             sequenced_rows.insert(address, row);
         }
         transaction.invalidate_cache();
         transaction.sequenced_rows = sequenced_rows;
-        self.resume(host, transaction);
+        self.resume(context, transaction);
     }
 
-    pub(crate) fn handle_learner_message(&mut self, host: &mut Host, attempt: AttemptId, message: LearnerMessage) {
-        let streamed = self.executor.get_streamed_attempt(attempt);
+    pub(crate) fn handle_learner_message(
+        &mut self,
+        context: &mut Context,
+        attempt: AttemptId,
+        message: LearnerMessage,
+    ) {
+        let streamed = self.get_streamed_attempt(attempt);
         let Some(resolution) = streamed.and_then(|streamed| streamed.learner.handle_message(message)) else { return };
-        let (transaction, streamed) = self.end_streamed_attempt(host, attempt, &resolution);
+        let (transaction, streamed) = self.end_streamed_attempt(context, attempt, &resolution);
         match resolution {
-            Resolution::Committed(commit) => self.answer_streamed_commit(host, transaction, *streamed, &commit),
-            Resolution::Discarded => self.restart_in_doubt(host, transaction),
+            Resolution::Committed(commit) => self.answer_streamed_commit(context, transaction, *streamed, &commit),
+            Resolution::Discarded => self.restart_in_doubt(context, transaction),
         }
     }
 
     fn answer_streamed_commit(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         mut transaction: Box<Transaction>,
-        StreamedAttempt { submission, mut works, hot_rows, mut verdict, is_late, .. }: StreamedAttempt,
+        StreamedAttempt { submission, mut footprints, hot_rows, mut verdict, is_late, .. }: StreamedAttempt,
         commit: &Commit,
     ) {
-        self.leave_window(host, &mut transaction, !is_late);
+        self.leave_window(context, &mut transaction, !is_late);
         for address in hot_rows.iter().filter(|address| address.timeline == submission.stream.sequencer) {
             if commit.is_contended {
-                self.executor.hot_hints.renew_hint(host.now, address);
+                self.hot_hints.renew_hint(context.host.now, address);
             } else {
-                self.executor.hot_hints.remove_hint(address);
+                self.hot_hints.remove_hint(address);
             }
         }
         let root = transaction.get_root();
-        if let Some((branch, work)) =
-            commit.branches.iter().find(|branch| branch.timeline == root).zip(works.get_mut(&root))
+        if let Some((branch, footprint)) =
+            commit.branches.iter().find(|branch| branch.timeline == root).zip(footprints.get_mut(&root))
         {
-            branch.amendment.iter().for_each(|amendment| _ = Amendment::apply(amendment, work));
-            verdict = Some(submission.claim.read_verdict(work));
+            branch.amendment.iter().for_each(|amendment| _ = Amendment::apply(amendment, footprint));
+            verdict = Some(submission.claim.read_verdict(footprint));
         }
-        transaction.cache.vats.retain(|(_, timeline)| !works.contains_key(timeline));
-        let Some(verdict) = verdict else { return self.restart_in_doubt(host, transaction) };
-        let counters = &mut self.shared.counters;
-        let commit_count = if works.len() == 1 {
+        transaction.cache.vats.retain(|(_, timeline)| !footprints.contains_key(timeline));
+        let Some(verdict) = verdict else { return self.restart_in_doubt(context, transaction) };
+        let counters = &mut context.services.counters;
+        let commit_count = if footprints.len() == 1 {
             &mut counters.single_timeline_commits_total
         } else {
             &mut counters.cross_timeline_commits_total
         };
         *commit_count += u64::from(verdict.is_ok());
         transaction.reserved.retain(|timeline| commit.branches.iter().all(|branch| branch.timeline != *timeline));
-        self.answer_with_verdict(host, transaction, verdict, Durability::Durable);
+        self.answer_with_verdict(context, transaction, verdict, Durability::Durable);
     }
 
     /// Removes the attempt, and tells its participants.
     fn end_streamed_attempt(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         attempt: AttemptId,
         resolution: &Resolution,
     ) -> (Box<Transaction>, Box<StreamedAttempt>) {
-        let (transaction, streamed) = self.executor.take_streamed_attempt(attempt);
+        let (transaction, streamed) = self.take_streamed_attempt(attempt);
         streamed
             .learner
             .create_decisions(resolution)
             .into_iter()
-            .for_each(|decision| self.shared.send_envelope(host, decision));
+            .for_each(|decision| context.services.send_envelope(context.host, decision));
         (transaction, streamed)
     }
 
     /// Repeats or gives up what the attempt has waited too long for.
     pub(super) fn poll_streamed_attempt(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         transaction: Box<Transaction>,
         mut streamed: Box<StreamedAttempt>,
     ) {
-        let (attempt, shared) = (streamed.submission.attempt, &mut self.shared);
-        if host.now.monotonic >= streamed.started_at + StreamWindow::get_target_latency(&shared.settings)
+        let (attempt, services) = (streamed.submission.attempt, &mut *context.services);
+        if context.host.now.monotonic >= streamed.started_at + StreamWindow::get_target_latency(&services.settings)
             && !std::mem::replace(&mut streamed.is_late, true)
-            && let Some(window) = self.executor.windows.get_mut(&streamed.submission.stream.sequencer)
+            && let Some(window) = self.windows.get_mut(&streamed.submission.stream.sequencer)
         {
-            window.record_late_attempt(host.now.monotonic);
+            window.record_late_attempt(context.host.now.monotonic);
         }
         let is_submitted = streamed.learner.iter_missing_votes().next().is_none();
-        let has_failed = host.now.monotonic >= streamed.sent_at + shared.settings.probe_delay / 2
-            && if is_submitted { streamed.poll_sequencer(shared, host) } else { streamed.poll_branches(shared, host) };
-        self.suspend(host, transaction, Phase::Streaming(streamed));
+        let has_failed = context.host.now.monotonic >= streamed.sent_at + services.timeouts().poll_interval
+            && if is_submitted {
+                streamed.poll_sequencer(services, context.host)
+            } else {
+                streamed.poll_branches(services, context.host)
+            };
+        self.suspend(context, transaction, Phase::Streaming(streamed));
         if has_failed && is_submitted {
-            let (transaction, _) = self.executor.take_streamed_attempt(attempt);
-            self.restart_in_doubt(host, transaction);
+            let (transaction, _) = self.take_streamed_attempt(attempt);
+            self.restart_in_doubt(context, transaction);
         } else if has_failed {
-            let (transaction, streamed) = self.end_streamed_attempt(host, attempt, &Resolution::Discarded);
-            self.reserve(host, transaction, &streamed.works);
+            let (transaction, streamed) = self.end_streamed_attempt(context, attempt, &Resolution::Discarded);
+            self.reserve(context, transaction, &streamed.footprints);
         }
     }
 }
 
 impl StreamedAttempt {
-    fn submit_if_prepared(&mut self, shared: &mut Shared, host: &mut Host) {
+    fn submit_if_prepared(&mut self, services: &mut Services, host: &mut Host) {
         if self.learner.iter_missing_votes().next().is_none() {
             let (sequencer, request) =
                 (self.submission.stream.sequencer, SequencerRequest::Submit(self.submission.clone()));
             self.routes.clear();
-            self.routes.push((sequencer, shared.send_request(host, sequencer, Request::Sequencer(request), false)));
+            self.routes
+                .push((sequencer, services.router.send_request(host, sequencer, Request::Sequencer(request), false)));
             self.sent_at = host.now.monotonic;
         }
     }
 
     /// Returns true if a vote is unlikely to arrive.
-    fn poll_branches(&self, shared: &mut Shared, host: &mut Host) -> bool {
+    fn poll_branches(&self, services: &mut Services, host: &mut Host) -> bool {
         let age = host.now.monotonic - self.started_at;
-        let mut has_failed = age > shared.settings.recovery_timeout * 3 / 2;
+        let mut has_failed = age > services.timeouts().branch;
         for &(timeline, route) in &self.routes {
             if self.learner.iter_missing_votes().any(|other| other == timeline) {
-                has_failed |= route.is_some_and(|route| shared.is_route_broken(route))
-                    || (age >= shared.settings.probe_delay && shared.probe_timeline(host, timeline) != Health::Healthy);
+                has_failed |= route.is_some_and(|route| services.router.is_route_broken(route))
+                    || (age >= services.timeouts().probe_delay
+                        && services.router.probe_timeline(host, timeline) != Health::Healthy);
             }
         }
         has_failed
     }
 
     /// Returns true if the decision is unlikely to arrive. The branches then ask for it themselves.
-    fn poll_sequencer(&mut self, shared: &mut Shared, host: &mut Host) -> bool {
+    fn poll_sequencer(&mut self, services: &mut Services, host: &mut Host) -> bool {
         let (sequencer, route) = self.routes[0];
-        let (probe_delay, recovery_timeout) = (shared.settings.probe_delay, shared.settings.recovery_timeout);
+        let timeouts = *services.timeouts();
         let age = host.now.monotonic - self.started_at;
-        if age < probe_delay * 2 || shared.probe_timeline(host, sequencer) == Health::Healthy {
+        if age < timeouts.sequencer_probe_delay || services.router.probe_timeline(host, sequencer) == Health::Healthy {
             // Every root repeats at once when the sequencer is slow, so the interval grows with the cluster and the age.
-            let interval = shared.scale_interval(recovery_timeout / 2) + (self.sent_at - self.started_at);
-            if route.is_some_and(|route| shared.has_better_route(host, sequencer, route))
+            let interval = timeouts.submission_interval + (self.sent_at - self.started_at);
+            if route.is_some_and(|route| services.router.has_better_route(host, sequencer, route))
                 || host.now.monotonic > self.sent_at + interval
             {
-                self.submit_if_prepared(shared, host);
+                self.submit_if_prepared(services, host);
             }
-        } else if age > recovery_timeout && host.now.monotonic > self.sent_at + recovery_timeout / 2 {
+        } else if age > timeouts.recovery && host.now.monotonic > self.sent_at + timeouts.witness_interval {
             self.sent_at = host.now.monotonic;
-            shared.probe_timeline(host, TimelineId::DIRECTORY);
-            shared.send_envelope(host, Envelope::Witness(WitnessMessage::Inquire(self.learner.create_inquiry())));
+            services.router.probe_timeline(host, TimelineId::DIRECTORY);
+            services.send_envelope(host, Envelope::Witness(WitnessMessage::Inquire(self.learner.create_inquiry())));
         }
-        age > recovery_timeout * 4
+        age > timeouts.streamed_attempt
     }
 }
 
-impl super::Executor {
+impl Executor {
     fn get_streamed_attempt(&mut self, attempt: AttemptId) -> Option<&mut StreamedAttempt> {
         let transaction = self.waiting.get_mut(self.streamed_attempts.get(&attempt)?)?;
         if let Phase::Streaming(streamed) = &mut transaction.phase { Some(streamed) } else { None }

@@ -8,10 +8,10 @@ use std::io::Read;
 use bytes::Bytes;
 use vatline_model::{InvocationKind, SessionId, client::ResponseBody};
 
-use super::{Origin, Phase, Target, Transaction};
+use super::{Executor, Origin, Phase, Target, Transaction};
 use crate::{
-    Host, Transactions,
     claim::{Claim, Retention},
+    context::Context,
     outcomes::OutcomeId,
     wire::TaskId,
 };
@@ -29,34 +29,39 @@ pub(super) struct Upgrades {
     running_count: usize,
 }
 
-impl Transactions {
-    pub(super) fn commit_upgrades(&mut self, host: &mut Host, mut query: Box<Transaction>, arguments: Vec<Bytes>) {
+impl Executor {
+    pub(super) fn commit_upgrades(
+        &mut self,
+        context: &mut Context,
+        mut query: Box<Transaction>,
+        arguments: Vec<Bytes>,
+    ) {
         query.invalidate_cache();
         let mut session = SessionId([0; 16]);
-        self.executor.seeds.read_exact(&mut session.0).expect("the output of BLAKE3 is endless");
+        self.seeds.read_exact(&mut session.0).expect("the output of BLAKE3 is endless");
         let upgrades = Upgrades { pending: arguments.into_iter(), session, started_count: 0, running_count: 0 };
-        self.continue_upgrades(host, query, Box::new(upgrades));
+        self.continue_upgrades(context, query, Box::new(upgrades));
     }
 
     /// Passes the answer of an upgrade to its query, unless that has ended.
-    pub(super) fn finish_upgrade(&mut self, host: &mut Host, query: TaskId, answer: ResponseBody) {
-        let Some(mut query) = self.executor.waiting.remove(&query) else { return };
+    pub(super) fn finish_upgrade(&mut self, context: &mut Context, query: TaskId, answer: ResponseBody) {
+        let Some(mut query) = self.waiting.remove(&query) else { return };
         let mut upgrades = match std::mem::replace(&mut query.phase, Phase::Ready) {
             Phase::Upgrading(upgrades) => upgrades,
             // An earlier upgrade has failed, and the query is about to report that.
-            _ => return drop(self.executor.waiting.insert(query.id, query)),
+            _ => return drop(self.waiting.insert(query.id, query)),
         };
         upgrades.running_count -= 1;
         match answer {
-            ResponseBody::Committed { .. } => self.continue_upgrades(host, query, upgrades),
-            ResponseBody::Refused(failure) => self.refuse(host, query, failure),
-            ResponseBody::Aborted { failure, .. } => self.fail(host, query, failure),
-            _ => self.interrupt(host, query),
+            ResponseBody::Committed { .. } => self.continue_upgrades(context, query, upgrades),
+            ResponseBody::Refused(failure) => self.refuse(context, query, failure),
+            ResponseBody::Aborted { failure, .. } => self.fail(context, query, failure),
+            _ => self.interrupt(context, query),
         }
     }
 
-    fn continue_upgrades(&mut self, host: &mut Host, mut query: Box<Transaction>, mut upgrades: Box<Upgrades>) {
-        let timeout = query.deadline.saturating_sub(host.now.monotonic);
+    fn continue_upgrades(&mut self, context: &mut Context, mut query: Box<Transaction>, mut upgrades: Box<Upgrades>) {
+        let timeout = query.deadline.saturating_sub(context.host.now.monotonic);
         let mut transactions = Vec::new();
         for arguments in upgrades.pending.by_ref().take(MAX_RUNNING_UPGRADES - upgrades.running_count) {
             upgrades.started_count += 1;
@@ -65,19 +70,19 @@ impl Transactions {
             let (kind, reference) = (InvocationKind::Upgrade, query.invocation.target);
             let target = Target { kind, reference, method: "migrate".into(), arguments };
             let origin = Origin::Upgrade { query: query.id, claim };
-            transactions.push(self.create_transaction(host, query.epoch, target, origin, timeout));
+            transactions.push(self.create_transaction(context, query.epoch, target, origin, timeout));
         }
         upgrades.running_count += transactions.len();
         if upgrades.running_count == 0 {
             if let Origin::Query { query: state, .. } = &mut query.origin {
-                *state = self.create_query(host);
+                *state = self.create_query(context);
             }
-            return self.resume(host, query);
+            return self.resume(context, query);
         }
         // The query waits first, because an upgrade can be refused at once.
-        self.suspend(host, query, Phase::Upgrading(upgrades));
+        self.suspend(context, query, Phase::Upgrading(upgrades));
         for transaction in transactions {
-            self.admit_transaction(host, transaction);
+            self.admit_transaction(context, transaction);
         }
     }
 }

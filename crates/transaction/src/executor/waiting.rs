@@ -1,74 +1,102 @@
 //! How a transaction waits, and what its timer does in each [`Phase`].
 
-use super::{JobId, Origin, Phase, Transaction};
-use crate::{Host, Output, Transactions, timers::Timer, wire::TaskId};
+use super::{Executor, JobId, Origin, Phase, Transaction};
+use crate::{
+    Output,
+    context::Context,
+    timers::Timer,
+    wire::{Reply, TaskId},
+};
 
-impl Transactions {
+impl Executor {
     /// Tells a job that waits for rows that none will come.
-    pub(super) fn abandon_job(&mut self, transaction: &mut Transaction) {
+    pub(super) fn abandon_job(&mut self, context: &mut Context, transaction: &mut Transaction) {
         if let Some(job) = transaction.job.as_mut().filter(|job| job.is_waiting) {
             job.is_waiting = false;
-            self.shared.outputs.push(Output::ResumeJob { job: JobId(transaction.id), fetched: None });
+            context.services.outputs.push(Output::ResumeJob { job: JobId(transaction.id), fetched: None });
         }
     }
 
-    pub(super) fn suspend(&mut self, host: &Host, mut transaction: Box<Transaction>, phase: Phase) {
+    pub(super) fn suspend(&mut self, context: &mut Context, mut transaction: Box<Transaction>, phase: Phase) {
         // A retry keeps its share of the window, or timeouts would admit more work. Only a message can sleep without end.
         if matches!(phase, Phase::InBackground)
             || matches!((&phase, &transaction.origin), (Phase::Sleeping, Origin::Delivery { .. }))
         {
-            self.leave_window(host, &mut transaction, false);
+            self.leave_window(context, &mut transaction, false);
         }
         if !matches!(phase, Phase::Fetching(_)) {
-            self.abandon_job(&mut transaction);
+            self.abandon_job(context, &mut transaction);
         }
         // A transaction with a job continues only when the job has ended.
         let is_blocked_by_job = transaction.job.is_some() && matches!(phase, Phase::Ready | Phase::Sleeping);
         transaction.phase = if is_blocked_by_job { Phase::InBackground } else { phase };
         match transaction.phase {
-            Phase::Ready => self.executor.resumed.push_back(transaction.id),
+            Phase::Ready => self.resumed.push_back(transaction.id),
             Phase::Committing { .. } | Phase::InBackground | Phase::Repeating | Phase::AwaitingWindow => {}
             _ if transaction.has_timer => {}
             _ => {
                 transaction.has_timer = true;
-                self.shared.schedule(host.now, self.shared.settings.probe_delay / 2, Timer::Task(transaction.id));
+                context.services.schedule(
+                    context.host.now,
+                    context.services.timeouts().poll_interval,
+                    Timer::Task(transaction.id),
+                );
             }
         }
-        self.executor.register_original(&mut transaction);
-        self.executor.waiting.insert(transaction.id, transaction);
+        self.register_original(&mut transaction);
+        self.waiting.insert(transaction.id, transaction);
     }
 
-    pub(super) fn resume(&mut self, host: &Host, transaction: Box<Transaction>) {
-        self.suspend(host, transaction, Phase::Ready);
+    pub(super) fn resume(&mut self, context: &mut Context, transaction: Box<Transaction>) {
+        self.suspend(context, transaction, Phase::Ready);
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, reply: Reply) {
+        match reply {
+            Reply::Fetched { task, round, timeline, result } => {
+                self.handle_fetched(context, task, round, timeline, result)
+            }
+            Reply::Concluded { attempt, conclusion } => self.conclude_attempt(context, attempt, conclusion),
+            Reply::Refusal { attempt, timeline, refusal } => self.handle_refusal(attempt, timeline, refusal),
+            Reply::BranchPrepared { attempt, timeline, reply } => {
+                self.handle_branch_vote(context, attempt, timeline, reply)
+            }
+            Reply::StreamRefusal { attempt, timeline, refusal } => {
+                self.handle_stream_refusal(context, attempt, timeline, refusal)
+            }
+            Reply::Executed { attempt, verdict } => self.handle_sequenced_verdict(attempt, verdict),
+            Reply::Learner { attempt, message } => self.handle_learner_message(context, attempt, message),
+            Reply::CurrentStream(stream) => self.hot_hints.update_stream(stream),
+        }
     }
 
     /// Continues a transaction after [`Output::CheckDeploy`].
     pub fn handle_deploy_check(&mut self, ticket: u64) {
-        let transaction = self.executor.waiting.get_mut(&TaskId(ticket));
+        let transaction = self.waiting.get_mut(&TaskId(ticket));
         if let Some(transaction) = transaction.filter(|transaction| matches!(transaction.phase, Phase::CheckingDeploy))
         {
             transaction.phase = Phase::Ready;
-            self.executor.resumed.push_back(transaction.id);
+            self.resumed.push_back(transaction.id);
         }
     }
 
-    pub(crate) fn handle_task_timer(&mut self, host: &mut Host, id: TaskId) {
-        let Some(mut transaction) = self.executor.waiting.remove(&id) else { return };
+    pub(crate) fn handle_task_timer(&mut self, context: &mut Context, id: TaskId) {
+        let Some(mut transaction) = self.waiting.remove(&id) else { return };
         transaction.has_timer = false;
         if matches!(transaction.phase, Phase::Ready | Phase::Committing { .. } | Phase::InBackground) {
-            self.executor.waiting.insert(id, transaction);
+            self.waiting.insert(id, transaction);
             return;
         }
         if matches!(transaction.origin, Origin::Query { .. })
-            && let Err(failure) = transaction.check_deadline(host)
+            && let Err(failure) = transaction.check_deadline(context.host)
         {
-            return self.refuse(host, transaction, failure);
+            return self.refuse(context, transaction, failure);
         }
         match std::mem::replace(&mut transaction.phase, Phase::Ready) {
-            Phase::Sleeping => self.resume(host, transaction),
-            Phase::Fetching(round) => self.poll_fetches(host, transaction, round),
-            Phase::Streaming(streamed) => self.poll_streamed_attempt(host, transaction, streamed),
-            phase => self.suspend(host, transaction, phase),
+            Phase::Sleeping => self.resume(context, transaction),
+            Phase::Fetching(round) => self.poll_fetches(context, transaction, round),
+            Phase::Streaming(streamed) => self.poll_streamed_attempt(context, transaction, streamed),
+            phase => self.suspend(context, transaction, phase),
         }
     }
 }

@@ -13,14 +13,14 @@ use vatline_model::{Key, KeyRange, KeySpace, Now, Row, Scan, TimelineId};
 
 use super::{
     Gated, Leader, LockRequest, Obstacle,
-    locks::{Holder, Owner, StreamLock},
+    locks::{LockGrant, Owner, StreamLock},
 };
 use crate::{
     Host,
-    cells::{RowWork, Work},
+    cells::{Footprint, RowFootprint},
     codec::{encode_row, get_attempt_key},
     router::Health,
-    shared::Shared,
+    services::Services,
     stream::{Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES},
     timers::LeaderTimer,
     wire::{Priority, Refusal, Reply, Request},
@@ -32,7 +32,7 @@ pub(super) const BRANCH_TAG: u8 = 1;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BranchRecord {
     pub vote: BranchVote,
-    work: Arc<Work>,
+    footprint: Arc<Footprint>,
     ranges: Vec<KeyRange>,
 }
 
@@ -41,62 +41,60 @@ fn get_branch_key(attempt: AttemptId) -> Key {
 }
 
 impl Leader {
-    pub fn handle_branch_request(&mut self, shared: &mut Shared, host: &mut Host, request: BranchRequest) {
+    pub fn handle_branch_request(&mut self, services: &mut Services, host: &mut Host, request: BranchRequest) {
         let (attempt, timeline) = (request.attempt, self.timeline);
         if self.branches.get_vote(attempt).is_some() {
             return;
         }
-        match self.prepare_branch(shared, host, &request) {
+        match self.prepare_branch(services, host, &request) {
             Ok(reply) => {
                 let vote = Reply::BranchPrepared { attempt, timeline, reply };
-                self.after_paced_commit(shared, host, Gated::Reply(attempt.executor, vote));
+                self.after_paced_commit(services, host, Gated::Reply(attempt.executor, vote));
             }
-            Err(Obstacle::Holder(holder)) => {
-                self.wait_for_holder(holder, attempt.executor, Request::PrepareBranch(request))
-            }
+            Err(Obstacle::Lock(grant)) => self.wait_for_lock(grant, attempt.executor, Request::PrepareBranch(request)),
             Err(Obstacle::Refusal(refusal)) => {
-                shared.reply(attempt.executor, Reply::StreamRefusal { attempt, timeline, refusal });
+                services.router.reply(attempt.executor, Reply::StreamRefusal { attempt, timeline, refusal });
             }
         }
     }
 
     fn prepare_branch(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         request: &BranchRequest,
     ) -> Result<BranchReply, Obstacle> {
-        let &BranchRequest { attempt, ref stream, priority, ref work, range_row_count, is_joint } = request;
-        self.branches.raise_horizon(shared.compute_horizon(host.now));
+        let &BranchRequest { attempt, ref stream, priority, ref footprint, range_row_count, is_joint } = request;
+        self.branches.raise_horizon(services.compute_horizon(host.now));
         if !self.branches.can_prepare(attempt, stream.id)
-            || shared.router.get_health(stream.sequencer) != Health::Healthy
+            || services.router.get_health(stream.sequencer) != Health::Healthy
         {
             return Err(Refusal::Unready.into());
         }
-        for (key, row) in &work.rows {
+        for (key, row) in &footprint.rows {
             // Sharing a lock would have been a conflict without the stream.
             let columns =
                 self.locks.iter_stream_row(stream.id, key).next_back().and_then(|last| row.find_conflict(last));
-            self.contention.record_branch(&shared.settings, host.now, key, columns, stream, is_joint);
+            self.contention.record_branch(&services.settings, host.now, key, columns, stream, is_joint);
         }
-        if self.contention.is_attracted_elsewhere(host.now, work, stream) {
+        if self.contention.is_attracted_elsewhere(host.now, footprint, stream) {
             return Err(Refusal::Conflict(Vec::new()).into());
         }
-        let ranges = range_row_count.map(|row_count| self.find_ranges(host, work, row_count)).unwrap_or_default();
-        let locks = LockRequest { work, ranges: &ranges, priority, stream: Some(stream.id) };
-        self.check_streamed_work(shared, host, locks, |leader, timelines, key| {
+        let ranges = range_row_count.map(|row_count| self.find_ranges(host, footprint, row_count)).unwrap_or_default();
+        let locks = LockRequest { footprint, ranges: &ranges, priority, stream: Some(stream.id) };
+        self.check_streamed_footprint(services, host, locks, |leader, timelines, key| {
             timelines.read_row(leader.timeline, key)
         })?;
 
         let (mut rows, mut hot_rows) = (Vec::new(), Vec::new());
-        for (key, row) in work.rows.iter().filter(|(_, row)| row.is_read()) {
+        for (key, row) in footprint.rows.iter().filter(|(_, row)| row.is_read()) {
             let current = host.timelines.read_row(self.timeline, key);
             hot_rows.extend(self.contention.describe_hot_row(host.now, key, &current));
             if row.version != row.compute_version(&current) {
                 rows.push((key.clone(), row.project(&current)));
             }
         }
-        for range in work.scans.iter().map(|scan| &scan.range).chain(&ranges) {
+        for range in footprint.scans.iter().map(|scan| &scan.range).chain(&ranges) {
             let scan = Scan::forward(range.clone(), u32::MAX);
             rows.extend(host.timelines.scan_page(self.timeline, &scan, MAX_STREAMED_BYTES).rows);
             if rows.iter().map(|(key, row)| key.len() + row.get_byte_count()).sum::<usize>() > MAX_STREAMED_BYTES {
@@ -104,44 +102,45 @@ impl Leader {
             }
         }
 
-        let voted_at = shared.clock.tick(host.now);
+        let voted_at = services.clock.tick(host.now);
         let vote = BranchVote { attempt, stream: stream.clone(), timestamp: voted_at };
         let watermark = self.branches.vote_prepared(vote.clone());
-        let record = BranchRecord { vote, work: work.clone(), ranges: ranges.clone() };
-        host.timelines.close_full_batch(self.timeline);
+        let record = BranchRecord { vote, footprint: footprint.clone(), ranges: ranges.clone() };
+        host.timelines.close_full_entry(self.timeline);
         host.timelines.insert_row(self.timeline, get_branch_key(attempt), encode_row(&record));
         self.lock_branch(host, record, priority);
         // Other branches of the stream could share its locks, but not its reservation.
-        self.release_reservation(shared, host, priority);
+        self.release_reservation(services, host, priority);
         // The root asks first, for all its branches.
-        let timeout = shared.add_jitter(shared.settings.recovery_timeout * 3 / 2);
-        self.schedule(shared, host, timeout, LeaderTimer::InquireBranch { attempt, is_repeated: true });
+        let timeout = services.add_jitter(services.timeouts().branch);
+        self.schedule(services, host, timeout, LeaderTimer::InquireBranch { attempt, is_repeated: true });
         Ok(BranchReply { snapshot: BranchSnapshot { voted_at, watermark, rows, ranges }, hot_rows })
     }
 
     pub(super) fn lock_branch(
         &mut self,
         host: &Host,
-        BranchRecord { vote, work, ranges }: BranchRecord,
+        BranchRecord { vote, footprint, ranges }: BranchRecord,
         priority: Priority,
     ) {
         let stream = Some(StreamLock { stream: vote.stream, priority: Some(priority), ranges });
-        let holder = Holder { stream, ..Holder::new(work, vote.timestamp, host.now.monotonic) };
-        self.locks.insert(Owner::Prepared(vote.attempt), holder);
+        let grant = LockGrant { stream, ..LockGrant::new(footprint, vote.timestamp, host.now.monotonic) };
+        self.locks.insert(Owner::Prepared(vote.attempt), grant);
     }
 
     /// Takes the locks of a pending batch of this timeline's own stream. The start of `id` is the batch's timestamp.
-    pub fn lock_batch(&mut self, now: Now, id: AttemptId, stream: &Arc<Stream>, work: Arc<Work>) {
+    pub fn lock_batch(&mut self, now: Now, id: AttemptId, stream: &Arc<Stream>, footprint: Arc<Footprint>) {
         let stream = Some(StreamLock { stream: stream.clone(), priority: None, ranges: Vec::new() });
-        self.locks.insert(Owner::Prepared(id), Holder { stream, ..Holder::new(work, id.start, now.monotonic) });
+        self.locks
+            .insert(Owner::Prepared(id), LockGrant { stream, ..LockGrant::new(footprint, id.start, now.monotonic) });
     }
 
     /// Iterates over what the pending batches of `stream` do to `key`, in order.
-    pub fn iter_pending_works<'a>(
+    pub fn iter_pending_footprints<'a>(
         &'a self,
         stream: StreamId,
         key: &Key,
-    ) -> impl Iterator<Item = &'a RowWork> + use<'a> {
+    ) -> impl Iterator<Item = &'a RowFootprint> + use<'a> {
         self.locks.iter_stream_row(stream, key)
     }
 
@@ -149,7 +148,7 @@ impl Leader {
         self.locks.iter_keys(range)
     }
 
-    pub fn handle_branch_message(&mut self, shared: &mut Shared, host: &mut Host, message: ParticipantMessage) {
+    pub fn handle_branch_message(&mut self, services: &mut Services, host: &mut Host, message: ParticipantMessage) {
         let mut effects = Vec::new();
         self.branches.handle_message(message, &mut effects);
         for effect in effects {
@@ -157,43 +156,45 @@ impl Leader {
                 ParticipantEffect::Commit { attempt, slot, amendment } => (attempt, Some(slot.timestamp), amendment),
                 ParticipantEffect::Abort { attempt } => (attempt, None, None),
                 ParticipantEffect::Send(envelope, gate) => {
-                    self.send_envelope(shared, host, envelope, gate);
+                    self.send_envelope(services, host, envelope, gate);
                     continue;
                 }
                 ParticipantEffect::AwaitPredecessor { predecessor } => {
                     let timer = LeaderTimer::InquireBranch { attempt: predecessor, is_repeated: false };
-                    self.schedule(shared, host, shared.settings.probe_delay, timer);
+                    self.schedule(services, host, services.timeouts().probe_delay, timer);
                     continue;
                 }
             };
-            host.timelines.close_full_batch(self.timeline);
+            host.timelines.close_full_entry(self.timeline);
             host.timelines.write_row(self.timeline, get_branch_key(attempt), Row::default());
-            self.release_prepared(shared, host, attempt, timestamp, |work| Amendment::apply(&amendment?, work));
+            self.release_prepared(services, host, attempt, timestamp, |footprint| {
+                Amendment::apply(&amendment?, footprint)
+            });
         }
-        self.wake_overtaken_reads(shared, host);
+        self.wake_overtaken_reads(services, host);
     }
 
     /// Asks the sequencer for the decision of a branch, and also the witness if the sequencer does not answer.
     pub(super) fn inquire_branch(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         attempt: AttemptId,
         is_repeated: bool,
     ) {
         let Some(inquiry) = self.branches.create_inquiry(attempt) else { return };
         let sequencer = inquiry.stream.sequencer;
-        shared.counters.recoveries_total += 1;
-        if shared.probe_timeline(host, sequencer) == Health::Healthy {
-            shared.send_envelope(host, Envelope::Sequencer(sequencer, SequencerMessage::Inquire(inquiry)));
+        services.counters.recoveries_total += 1;
+        if services.router.probe_timeline(host, sequencer) == Health::Healthy {
+            services.send_envelope(host, Envelope::Sequencer(sequencer, SequencerMessage::Inquire(inquiry)));
         } else {
             self.contention.forget_sequencer(sequencer);
-            shared.probe_timeline(host, TimelineId::DIRECTORY);
-            shared.send_envelope(host, Envelope::Witness(WitnessMessage::Inquire(inquiry)));
+            services.router.probe_timeline(host, TimelineId::DIRECTORY);
+            services.send_envelope(host, Envelope::Witness(WitnessMessage::Inquire(inquiry)));
         }
         if is_repeated {
-            let interval = self.compute_recovery_interval(shared, host, attempt);
-            self.schedule(shared, host, interval, LeaderTimer::InquireBranch { attempt, is_repeated });
+            let interval = self.compute_recovery_interval(services, host, attempt);
+            self.schedule(services, host, interval, LeaderTimer::InquireBranch { attempt, is_repeated });
         }
     }
 }

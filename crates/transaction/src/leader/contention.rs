@@ -13,7 +13,7 @@ use vatline_model::{Key, KeySpace, Now, Row, TimelineId, admin::transaction::Con
 
 use crate::{
     Settings,
-    cells::{RowWork, Work},
+    cells::{Footprint, RowFootprint},
     stream::is_preferred,
     wire::HotRow,
 };
@@ -56,7 +56,7 @@ pub(crate) struct Contention {
 }
 
 /// Returns true if `row` uses any of `columns`.
-pub(crate) fn touches_columns(row: &RowWork, columns: &[Key]) -> bool {
+pub(crate) fn touches_columns(row: &RowFootprint, columns: &[Key]) -> bool {
     row.is_read_whole || columns.iter().any(|column| row.get_cell(column).is_some())
 }
 
@@ -138,14 +138,14 @@ impl Contention {
         self.get_hot_state(now, key).is_some_and(|state| self.get_stream(now, state).is_none())
     }
 
-    /// Returns true if a row of `work` belongs to an older stream than `stream`, of another sequencer.
-    pub fn is_attracted_elsewhere(&self, now: Now, work: &Work, stream: &Stream) -> bool {
-        let mut streams = work.rows.iter().filter_map(|(key, row)| self.find_stream(now, key, row));
+    /// Returns true if a row of `footprint` belongs to an older stream than `stream`, of another sequencer.
+    pub fn is_attracted_elsewhere(&self, now: Now, footprint: &Footprint, stream: &Stream) -> bool {
+        let mut streams = footprint.rows.iter().filter_map(|(key, row)| self.find_stream(now, key, row));
         streams.any(|other| other.sequencer != stream.sequencer && is_preferred(other, stream))
     }
 
     /// Returns `None` unless `row` uses hot columns of `key`.
-    pub fn find_stream(&self, now: Now, key: &Key, row: &RowWork) -> Option<&Arc<Stream>> {
+    pub fn find_stream(&self, now: Now, key: &Key, row: &RowFootprint) -> Option<&Arc<Stream>> {
         self.get_stream(now, self.get_hot_state(now, key).filter(|state| touches_columns(row, &state.columns))?)
     }
 

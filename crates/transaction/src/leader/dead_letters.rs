@@ -6,7 +6,7 @@ use vatline_model::{
 };
 
 use super::{Leader, outbox::append_position};
-use crate::{Host, codec::decode_row, shared::Shared, wire::Position};
+use crate::{Host, codec::decode_row, services::Services, wire::Position};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct StoredDeadLetter {
@@ -54,13 +54,19 @@ impl Leader {
     }
 
     /// Deletes a dead letter and, unless `is_discarded`, sends its message again. Returns false if there is none.
-    pub fn resolve_dead_letter(&mut self, shared: &mut Shared, host: &mut Host, id: &str, is_discarded: bool) -> bool {
+    pub fn resolve_dead_letter(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        id: &str,
+        is_discarded: bool,
+    ) -> bool {
         let Some(key) = parse_id(id) else { return false };
         let Some(letter) = decode_row::<StoredDeadLetter>(&host.timelines.read_row(self.timeline, &key)) else {
             return false;
         };
         host.timelines.write_row(self.timeline, key, Row::default());
-        self.enqueue_messages(shared, host, (!is_discarded).then_some(letter.message).into_iter());
+        self.enqueue_messages(services, host, (!is_discarded).then_some(letter.message).into_iter());
         true
     }
 }

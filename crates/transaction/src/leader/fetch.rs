@@ -8,12 +8,12 @@ use vatline_model::{Key, NodeId, Row, Scan};
 use super::{
     Leader, LockRequest,
     history::Change,
-    locks::{Holder, Owner, StreamLock, Waiter},
+    locks::{LockGrant, Owner, StreamLock, Waiter},
 };
 use crate::{
     Host,
-    cells::{Work, overlay_scan},
-    shared::Shared,
+    cells::{Footprint, overlay_scan},
+    services::Services,
     snapshot::Validity,
     timers::LeaderTimer,
     wire::{Body, Fetch, FetchMode, FetchResult, Priority, Reply, Request, Routed},
@@ -35,37 +35,37 @@ pub(super) struct ReservationStep {
 }
 
 impl Leader {
-    pub fn handle_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
+    pub fn handle_fetch(&mut self, services: &mut Services, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
         match fetch.mode {
-            FetchMode::Latest => self.reply_latest(shared, host, origin, &fetch),
-            FetchMode::Reserve { priority, ref footprint, duration_ms, ref stream, .. } => {
+            FetchMode::Latest => self.reply_latest(services, host, origin, &fetch),
+            FetchMode::Reserve { priority, ref lock_set, duration_ms, ref stream, .. } => {
                 if !self.admit_step(priority, ReservationStep { round: fetch.round, is_release: false }) {
                     return;
                 }
                 let waiters = self.insert_reservation(
-                    shared,
+                    services,
                     host,
                     priority,
-                    footprint.clone(),
+                    lock_set.clone(),
                     Duration::from_millis(duration_ms.into()),
                     stream.clone(),
                 );
                 for conflict in self.locks.list_conflicts(LockRequest {
                     stream: stream.as_ref().map(|stream| stream.id),
-                    ..LockRequest::new(footprint, priority)
+                    ..LockRequest::new(lock_set, priority)
                 }) {
                     if let Some((key, columns)) = conflict.row {
-                        self.record_conflict(shared, host, key, columns);
+                        self.record_conflict(services, host, key, columns);
                     }
                 }
-                self.resume_fetch(shared, host, origin, fetch);
-                self.wake_waiters(shared, host, waiters);
+                self.resume_fetch(services, host, origin, fetch);
+                self.wake_waiters(services, host, waiters);
             }
             FetchMode::Snapshot(_) => {
                 if let FetchMode::Snapshot(request) = &mut Arc::make_mut(&mut fetch).mode {
-                    self.admit_snapshot_read(shared, host, request);
+                    self.admit_snapshot_read(services, host, request);
                 }
-                self.resume_fetch(shared, host, origin, fetch);
+                self.resume_fetch(services, host, origin, fetch);
             }
         }
     }
@@ -73,28 +73,28 @@ impl Leader {
     /// Returns the waiters of the reservation that it replaces.
     fn insert_reservation(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &Host,
         priority: Priority,
-        work: Arc<Work>,
+        footprint: Arc<Footprint>,
         extension: Duration,
         stream: Option<Arc<vatline_commit::stream::Stream>>,
     ) -> Vec<Waiter> {
         let previous = self.locks.remove(Owner::Reserved(priority));
-        let duration = shared.settings.reservation_timeout + extension;
+        let duration = services.timeouts().reservation + extension;
         let stream = stream.map(|stream| StreamLock { stream, priority: None, ranges: Vec::new() });
-        let holder = Holder { stream, ..Holder::new(work, priority.start, host.now.monotonic + duration) };
-        self.locks.insert(Owner::Reserved(priority), holder);
-        self.schedule(shared, host, duration, LeaderTimer::ExpireReservation(priority));
-        previous.map(|holder| holder.waiters).unwrap_or_default()
+        let grant = LockGrant { stream, ..LockGrant::new(footprint, priority.start, host.now.monotonic + duration) };
+        self.locks.insert(Owner::Reserved(priority), grant);
+        self.schedule(services, host, duration, LeaderTimer::ExpireReservation(priority));
+        previous.map(|grant| grant.waiters).unwrap_or_default()
     }
 
-    /// Returns `work` without its hot rows, or `None` if it has none.
-    fn strip_hot_rows(&self, host: &Host, work: &Work) -> Option<Arc<Work>> {
+    /// Returns `footprint` without its hot rows, or `None` if it has none.
+    fn strip_hot_rows(&self, host: &Host, footprint: &Footprint) -> Option<Arc<Footprint>> {
         let is_hot = |(key, row): &_| self.contention.find_stream(host.now, key, row).is_some();
-        work.rows.iter().any(is_hot).then(|| {
-            let rows = work.rows.iter().filter(|row| !is_hot(row)).cloned().collect();
-            Arc::new(Work { rows, scans: work.scans.clone(), ..Work::default() })
+        footprint.rows.iter().any(is_hot).then(|| {
+            let rows = footprint.rows.iter().filter(|row| !is_hot(row)).cloned().collect();
+            Arc::new(Footprint { rows, scans: footprint.scans.clone(), ..Footprint::default() })
         })
     }
 
@@ -105,42 +105,42 @@ impl Leader {
         *latest == step
     }
 
-    pub fn handle_release(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority, round: u32) {
+    pub fn handle_release(&mut self, services: &mut Services, host: &mut Host, priority: Priority, round: u32) {
         if !self.reservation_steps.contains_key(&priority) {
-            self.schedule(shared, host, shared.settings.reservation_timeout, LeaderTimer::ExpireReservation(priority));
+            self.schedule(services, host, services.timeouts().reservation, LeaderTimer::ExpireReservation(priority));
         }
         if self.admit_step(priority, ReservationStep { round, is_release: true }) {
-            self.release_reservation(shared, host, priority);
+            self.release_reservation(services, host, priority);
         }
     }
 
-    pub(super) fn release_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
-        if let Some(holder) = self.locks.remove(Owner::Reserved(priority)) {
-            self.wake_waiters(shared, host, holder.waiters);
+    pub(super) fn release_reservation(&mut self, services: &mut Services, host: &mut Host, priority: Priority) {
+        if let Some(grant) = self.locks.remove(Owner::Reserved(priority)) {
+            self.wake_waiters(services, host, grant.waiters);
         }
     }
 
-    pub(super) fn expire_reservation(&mut self, shared: &mut Shared, host: &mut Host, priority: Priority) {
-        if self.locks.get_holder(Owner::Reserved(priority)).is_none_or(|holder| holder.time <= host.now.monotonic) {
+    pub(super) fn expire_reservation(&mut self, services: &mut Services, host: &mut Host, priority: Priority) {
+        if self.locks.get_grant(Owner::Reserved(priority)).is_none_or(|grant| grant.time <= host.now.monotonic) {
             self.reservation_steps.remove(&priority);
-            self.release_reservation(shared, host, priority);
+            self.release_reservation(services, host, priority);
         }
     }
 
-    /// Repeats `request` when the prepared `holder` has released its locks.
-    pub fn wait_for_holder(&mut self, holder: AttemptId, origin: NodeId, request: Request) {
-        let holder = self.locks.get_holder(Owner::Prepared(holder)).expect("a blocker holds locks");
-        holder.waiters.push(Waiter { origin, request });
+    /// Repeats `request` when the prepared `grant` has released its locks.
+    pub fn wait_for_lock(&mut self, grant: AttemptId, origin: NodeId, request: Request) {
+        let grant = self.locks.get_grant(Owner::Prepared(grant)).expect("a blocker holds locks");
+        grant.waiters.push(Waiter { origin, request });
     }
 
-    pub(super) fn wake_waiters(&mut self, shared: &mut Shared, host: &mut Host, waiters: Vec<Waiter>) {
+    pub(super) fn wake_waiters(&mut self, services: &mut Services, host: &mut Host, waiters: Vec<Waiter>) {
         let mut waiters = std::collections::VecDeque::from(waiters);
         while let Some(Waiter { origin, request }) = waiters.pop_front() {
             if let Request::Fetch(fetch) = request {
                 waiters.extend(self.exclude_hot_rows(host, &fetch));
-                self.serve_fetch(shared, host, origin, fetch);
+                self.serve_fetch(services, host, origin, fetch);
             } else {
-                shared.loopback.push_back(Body::Request(Routed {
+                services.router.loopback.push_back(Body::Request(Routed {
                     timeline: self.timeline,
                     origin,
                     forward_count: 0,
@@ -150,57 +150,59 @@ impl Leader {
         }
     }
 
-    fn resume_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, fetch: Arc<Fetch>) {
-        self.wake_waiters(shared, host, vec![Waiter { origin, request: Request::Fetch(fetch) }]);
+    fn resume_fetch(&mut self, services: &mut Services, host: &mut Host, origin: NodeId, fetch: Arc<Fetch>) {
+        self.wake_waiters(services, host, vec![Waiter { origin, request: Request::Fetch(fetch) }]);
     }
 
     /// Removes the hot rows from the reservation of `fetch`, and returns the waiters that this may unblock.
     fn exclude_hot_rows(&mut self, host: &Host, fetch: &Fetch) -> Vec<Waiter> {
         let FetchMode::Reserve { priority, is_alone: false, .. } = fetch.mode else { return Vec::new() };
         let owner = Owner::Reserved(priority);
-        let work = self.locks.get_holder(owner).map(|holder| holder.work.clone());
-        let Some(work) = work.and_then(|work| self.strip_hot_rows(host, &work)) else { return Vec::new() };
-        let holder = self.locks.remove(owner).expect("the holder was just found");
-        self.locks.insert(owner, Holder { work, waiters: Vec::new(), ..holder });
-        holder.waiters
+        let footprint = self.locks.get_grant(owner).map(|grant| grant.footprint.clone());
+        let Some(footprint) = footprint.and_then(|footprint| self.strip_hot_rows(host, &footprint)) else {
+            return Vec::new();
+        };
+        let grant = self.locks.remove(owner).expect("the grant was just found");
+        self.locks.insert(owner, LockGrant { footprint, waiters: Vec::new(), ..grant });
+        grant.waiters
     }
 
-    fn serve_fetch(&mut self, shared: &mut Shared, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
+    fn serve_fetch(&mut self, services: &mut Services, host: &mut Host, origin: NodeId, mut fetch: Arc<Fetch>) {
         let blocker = match fetch.mode {
-            FetchMode::Snapshot(_) => match self.serve_snapshot_read(shared, host, origin, &mut fetch) {
+            FetchMode::Snapshot(_) => match self.serve_snapshot_read(services, host, origin, &mut fetch) {
                 Ok(()) => return,
                 Err(blocker) => Some(blocker),
             },
-            FetchMode::Reserve { priority, ref footprint, ref stream, .. } => {
+            FetchMode::Reserve { priority, ref lock_set, ref stream, .. } => {
                 // If the reservation has expired or was released, its executor repeats the fetch or needs it no more.
-                let Some(holder) = self.locks.get_holder(Owner::Reserved(priority)) else { return };
-                let reserved = holder.work.clone();
+                let Some(grant) = self.locks.get_grant(Owner::Reserved(priority)) else { return };
+                let reserved = grant.footprint.clone();
                 let mut conflicts = self.locks.list_conflicts(LockRequest {
                     stream: stream.as_ref().map(|stream| stream.id),
                     ..LockRequest::new(&reserved, priority)
                 });
-                if conflicts.is_empty() && !Arc::ptr_eq(&reserved, footprint) {
+                if conflicts.is_empty() && !Arc::ptr_eq(&reserved, lock_set) {
                     // It does not reserve its hot rows, and still waits for what would make their stream refuse it again.
-                    let is_obstacle = |holder: &Holder| {
-                        holder.stream.is_none() || host.now.monotonic > holder.time + shared.settings.recovery_timeout
+                    let is_obstacle = |grant: &LockGrant| {
+                        grant.stream.is_none() || host.now.monotonic > grant.time + services.timeouts().recovery
                     };
-                    conflicts = self.locks.list_conflicts_with(LockRequest::new(footprint, priority), is_obstacle);
+                    conflicts = self.locks.list_conflicts_with(LockRequest::new(lock_set, priority), is_obstacle);
                 }
                 conflicts.first().map(|conflict| conflict.owner)
             }
             FetchMode::Latest => None,
         };
-        let Some(blocker) = blocker else { return self.reply_latest(shared, host, origin, &fetch) };
-        if let Some(acceptors) = self.find_lost_acceptors(shared, host.now, blocker) {
-            return shared.reply(origin, self.create_reply(&fetch, FetchResult::InDoubt { acceptors }));
+        let Some(blocker) = blocker else { return self.reply_latest(services, host, origin, &fetch) };
+        if let Some(acceptors) = self.find_lost_acceptors(services, host.now, blocker) {
+            return services.router.reply(origin, self.create_reply(&fetch, FetchResult::InDoubt { acceptors }));
         }
         let waiter = Waiter { origin, request: Request::Fetch(fetch) };
-        self.locks.get_holder(blocker).expect("a blocker holds locks").waiters.push(waiter);
+        self.locks.get_grant(blocker).expect("a blocker holds locks").waiters.push(waiter);
     }
 
-    fn reply_latest(&self, shared: &mut Shared, host: &mut Host, origin: NodeId, fetch: &Fetch) {
+    fn reply_latest(&self, services: &mut Services, host: &mut Host, origin: NodeId, fetch: &Fetch) {
         let result = self.read_rows(host, fetch, &Undo::new(), None);
-        shared.reply(origin, self.create_reply(fetch, result));
+        services.router.reply(origin, self.create_reply(fetch, result));
     }
 
     pub(super) fn read_rows(

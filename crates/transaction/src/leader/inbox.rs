@@ -11,7 +11,7 @@ use crate::{
     admission::PROGRESS_INTERVAL,
     claim::{Claim, get_inbox_key},
     codec::decode_row,
-    shared::Shared,
+    services::Services,
     wire::{Position, Request},
 };
 
@@ -27,7 +27,7 @@ impl Leader {
     /// Returns the message to start, if the channel was idle.
     pub fn handle_deliver(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         source: TimelineId,
         messages: Vec<(Position, Message)>,
@@ -41,13 +41,13 @@ impl Leader {
         });
         let last = inbox.waiting.back().map_or(inbox.running, |(position, _)| *position);
         inbox.waiting.extend(messages.into_iter().filter(|(position, _)| *position > last));
-        if is_idle { self.take_next_message(shared, host, source) } else { None }
+        if is_idle { self.take_next_message(services, host, source) } else { None }
     }
 
     /// Returns the next message after the running one has finished, and acknowledges if there is none or it is time to.
     pub fn take_next_message(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         source: TimelineId,
     ) -> Option<(Claim, Message)> {
@@ -66,7 +66,7 @@ impl Leader {
         let request =
             Request::Delivered { destination: self.timeline, position: self.read_inbox_position(host, source) };
         self.after_commit(
-            shared,
+            services,
             host,
             Urgency::Immediate,
             Gated::Send { timeline: source, request, is_deferrable: false },

@@ -7,7 +7,7 @@
 //! the attempts that it protects, so that nothing slips in between an aborted attempt and the next.
 //!
 //! The branches, pending batches and reservations of one stream share their locks on application rows. A streamed
-//! request may wait for a prepared holder, if that one is older or waits for no lock itself.
+//! request may wait for a prepared grant, if that one is older or waits for no lock itself.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -19,7 +19,7 @@ use vatline_commit::{
 use vatline_model::{Key, KeyRange, KeySpace, NodeId, Scan, TimelineId, Timestamp};
 
 use crate::{
-    cells::{RowWork, Work},
+    cells::{Footprint, RowFootprint},
     wire::{Priority, Request},
 };
 
@@ -38,7 +38,7 @@ impl Owner {
     }
 }
 
-/// A request that is repeated when a holder is released.
+/// A request that is repeated when a grant is released.
 #[derive(Debug)]
 pub(super) struct Waiter {
     pub origin: NodeId,
@@ -46,8 +46,8 @@ pub(super) struct Waiter {
 }
 
 #[derive(Debug)]
-pub(super) struct Holder {
-    pub work: Arc<Work>,
+pub(super) struct LockGrant {
+    pub footprint: Arc<Footprint>,
     /// For a prepared attempt, the timestamp of the vote.
     pub timestamp: Timestamp,
     /// For a prepared attempt, when this leader took its locks. For a reservation, when it expires.
@@ -56,9 +56,9 @@ pub(super) struct Holder {
     pub stream: Option<StreamLock>,
 }
 
-impl Holder {
-    pub fn new(work: Arc<Work>, timestamp: Timestamp, time: Duration) -> Self {
-        Self { work, timestamp, time, waiters: Vec::new(), stream: None }
+impl LockGrant {
+    pub fn new(footprint: Arc<Footprint>, timestamp: Timestamp, time: Duration) -> Self {
+        Self { footprint, timestamp, time, waiters: Vec::new(), stream: None }
     }
 
     pub fn is_branch(&self) -> bool {
@@ -85,7 +85,7 @@ pub(super) struct StreamLock {
 
 #[derive(Clone, Copy)]
 pub(crate) struct LockRequest<'a> {
-    pub work: &'a Work,
+    pub footprint: &'a Footprint,
     /// See [`StreamLock::ranges`].
     pub ranges: &'a [KeyRange],
     pub priority: Priority,
@@ -93,23 +93,23 @@ pub(crate) struct LockRequest<'a> {
 }
 
 impl<'a> LockRequest<'a> {
-    pub fn new(work: &'a Work, priority: Priority) -> Self {
-        Self { work, ranges: &[], priority, stream: None }
+    pub fn new(footprint: &'a Footprint, priority: Priority) -> Self {
+        Self { footprint, ranges: &[], priority, stream: None }
     }
 }
 
 #[derive(Debug)]
 struct RowLock {
     owner: Owner,
-    work: Arc<Work>,
+    footprint: Arc<Footprint>,
     row_index: usize,
     stream: Option<StreamId>,
     is_branch: bool,
 }
 
 impl RowLock {
-    fn get_row(&self) -> &RowWork {
-        &self.work.rows[self.row_index].1
+    fn get_row(&self) -> &RowFootprint {
+        &self.footprint.rows[self.row_index].1
     }
 }
 
@@ -122,77 +122,83 @@ pub(super) struct Conflict<'a> {
 
 #[derive(Debug, Default)]
 pub(super) struct Locks {
-    holders: BTreeMap<Owner, Holder>,
+    grants: BTreeMap<Owner, LockGrant>,
     rows: BTreeMap<Key, SmallVec<[RowLock; 1]>>,
-    /// The holders that have locked a range, each with its stream.
-    range_holders: Vec<(Owner, Option<StreamId>)>,
+    /// The grants that have locked a range, each with its stream.
+    range_grants: Vec<(Owner, Option<StreamId>)>,
 }
 
 impl Locks {
     pub fn is_empty(&self) -> bool {
-        self.holders.is_empty()
+        self.grants.is_empty()
     }
 
-    pub fn get_holder(&mut self, owner: Owner) -> Option<&mut Holder> {
-        self.holders.get_mut(&owner)
+    pub fn get_grant(&mut self, owner: Owner) -> Option<&mut LockGrant> {
+        self.grants.get_mut(&owner)
     }
 
-    pub fn get_prepared(&self, id: AttemptId) -> Option<&Holder> {
-        self.holders.get(&Owner::Prepared(id))
+    pub fn get_prepared(&self, id: AttemptId) -> Option<&LockGrant> {
+        self.grants.get(&Owner::Prepared(id))
     }
 
-    pub fn get_work(&self, owner: Owner) -> Option<&Work> {
-        self.holders.get(&owner).map(|holder| &*holder.work)
+    pub fn get_footprint(&self, owner: Owner) -> Option<&Footprint> {
+        self.grants.get(&owner).map(|grant| &*grant.footprint)
     }
 
-    pub fn iter_prepared(&self) -> impl Iterator<Item = (AttemptId, &Holder)> {
-        self.holders.iter().map_while(|(owner, holder)| match owner {
-            Owner::Prepared(attempt) => Some((*attempt, holder)),
+    pub fn iter_prepared(&self) -> impl Iterator<Item = (AttemptId, &LockGrant)> {
+        self.grants.iter().map_while(|(owner, grant)| match owner {
+            Owner::Prepared(attempt) => Some((*attempt, grant)),
             Owner::Reserved(_) => None,
         })
     }
 
-    pub fn insert_prepared(&mut self, attempt: AttemptId, voted_at: Timestamp, work: Arc<Work>, now: Duration) {
-        self.insert(Owner::Prepared(attempt), Holder::new(work, voted_at, now));
+    pub fn insert_prepared(
+        &mut self,
+        attempt: AttemptId,
+        voted_at: Timestamp,
+        footprint: Arc<Footprint>,
+        now: Duration,
+    ) {
+        self.insert(Owner::Prepared(attempt), LockGrant::new(footprint, voted_at, now));
     }
 
-    pub fn insert(&mut self, owner: Owner, holder: Holder) {
-        let stream = holder.stream.as_ref().map(|lock| lock.stream.id);
-        let is_branch = holder.is_branch();
-        for (row_index, (key, _)) in holder.work.rows.iter().enumerate() {
+    pub fn insert(&mut self, owner: Owner, grant: LockGrant) {
+        let stream = grant.stream.as_ref().map(|lock| lock.stream.id);
+        let is_branch = grant.is_branch();
+        for (row_index, (key, _)) in grant.footprint.rows.iter().enumerate() {
             self.rows.entry(key.clone()).or_default().push(RowLock {
                 owner,
-                work: holder.work.clone(),
+                footprint: grant.footprint.clone(),
                 row_index,
                 stream,
                 is_branch,
             });
         }
-        if !(holder.work.scans.is_empty() && holder.get_written_ranges().is_empty()) {
-            self.range_holders.push((owner, stream));
+        if !(grant.footprint.scans.is_empty() && grant.get_written_ranges().is_empty()) {
+            self.range_grants.push((owner, stream));
         }
-        assert!(self.holders.insert(owner, holder).is_none(), "owner={owner:?} already holds locks");
+        assert!(self.grants.insert(owner, grant).is_none(), "owner={owner:?} already holds locks");
     }
 
-    pub fn remove(&mut self, owner: Owner) -> Option<Holder> {
-        let holder = self.holders.remove(&owner)?;
-        if self.holders.is_empty() {
+    pub fn remove(&mut self, owner: Owner) -> Option<LockGrant> {
+        let grant = self.grants.remove(&owner)?;
+        if self.grants.is_empty() {
             *self = Self::default();
-            return Some(holder);
+            return Some(grant);
         }
-        for (key, _) in &holder.work.rows {
-            let locks = self.rows.get_mut(key).expect("each row of a holder is indexed");
+        for (key, _) in &grant.footprint.rows {
+            let locks = self.rows.get_mut(key).expect("each row of a grant is indexed");
             locks.retain(|lock| lock.owner != owner);
             if locks.is_empty() {
                 self.rows.remove(key);
             }
         }
-        self.range_holders.retain(|&(other, _)| other != owner);
-        Some(holder)
+        self.range_grants.retain(|&(other, _)| other != owner);
+        Some(grant)
     }
 
     /// Iterates over the locks on `key`.
-    pub fn iter_row(&self, key: &Key) -> impl Iterator<Item = (Owner, &RowWork)> {
+    pub fn iter_row(&self, key: &Key) -> impl Iterator<Item = (Owner, &RowFootprint)> {
         self.rows.get(key).into_iter().flatten().map(|lock| (lock.owner, lock.get_row()))
     }
 
@@ -201,7 +207,7 @@ impl Locks {
         &'a self,
         stream: StreamId,
         key: &Key,
-    ) -> impl DoubleEndedIterator<Item = &'a RowWork> + use<'a> {
+    ) -> impl DoubleEndedIterator<Item = &'a RowFootprint> + use<'a> {
         self.rows
             .get(key)
             .into_iter()
@@ -211,7 +217,7 @@ impl Locks {
     }
 
     /// Iterates over the prepared locks on `key`, apart from the pending batches of `stream`.
-    pub fn iter_unordered_row(&self, key: &Key, stream: Option<StreamId>) -> impl Iterator<Item = &RowWork> {
+    pub fn iter_unordered_row(&self, key: &Key, stream: Option<StreamId>) -> impl Iterator<Item = &RowFootprint> {
         let prepared = self.rows.get(key).into_iter().flatten().filter(|lock| matches!(lock.owner, Owner::Prepared(_)));
         prepared.filter(move |lock| stream.is_none() || lock.stream != stream || lock.is_branch).map(RowLock::get_row)
     }
@@ -224,12 +230,12 @@ impl Locks {
         self.iter_keys(range).flat_map(|key| &self.rows[key])
     }
 
-    /// Iterates over the prepared holders that could change any of `keys` or the range of any of `scans`, with repetitions.
+    /// Iterates over the prepared grants that could change any of `keys` or the range of any of `scans`, with repetitions.
     pub fn iter_prepared_writers<'a>(
         &'a self,
         keys: &'a [Key],
         scans: &'a [Scan],
-    ) -> impl Iterator<Item = (AttemptId, &'a Holder)> {
+    ) -> impl Iterator<Item = (AttemptId, &'a LockGrant)> {
         // The latest is usually decided last, so that a waiter is woken once.
         let row_locks = keys.iter().filter_map(|key| self.rows.get(key)).flat_map(|locks| locks.iter().rev());
         let locks = row_locks.chain(scans.iter().flat_map(|scan| self.iter_range(&scan.range)));
@@ -240,12 +246,12 @@ impl Locks {
             keys.iter().any(|key| written.contains(key)) || scans.iter().any(|scan| overlaps(&scan.range, written))
         };
         let range_writers = self
-            .range_holders
+            .range_grants
             .iter()
             .map(|&(owner, _)| owner)
-            .filter(move |owner| self.holders[owner].get_written_ranges().iter().any(is_read));
+            .filter(move |owner| self.grants[owner].get_written_ranges().iter().any(is_read));
         writers.map(|lock| lock.owner).chain(range_writers).filter_map(|owner| match owner {
-            Owner::Prepared(id) => Some((id, &self.holders[&owner])),
+            Owner::Prepared(id) => Some((id, &self.grants[&owner])),
             Owner::Reserved(_) => None,
         })
     }
@@ -255,29 +261,29 @@ impl Locks {
         self.list_conflicts_with(request, |_| true)
     }
 
-    /// Like [`Self::list_conflicts`], among the holders that `is_relevant` selects.
+    /// Like [`Self::list_conflicts`], among the grants that `is_relevant` selects.
     pub fn list_conflicts_with<'a>(
         &self,
         request: LockRequest<'a>,
-        is_relevant: impl Fn(&Holder) -> bool,
+        is_relevant: impl Fn(&LockGrant) -> bool,
     ) -> Vec<Conflict<'a>> {
-        let LockRequest { work, ranges, priority, stream } = request;
+        let LockRequest { footprint, ranges, priority, stream } = request;
         let is_shared = |other: Option<StreamId>| stream.is_some() && other == stream;
-        let is_blocker = |owner: Owner| owner.blocks(priority) && is_relevant(&self.holders[&owner]);
-        let range_holders: SmallVec<[Owner; 4]> = self
-            .range_holders
+        let is_blocker = |owner: Owner| owner.blocks(priority) && is_relevant(&self.grants[&owner]);
+        let range_grants: SmallVec<[Owner; 4]> = self
+            .range_grants
             .iter()
             .filter(|&&(owner, other)| !is_shared(other) && is_blocker(owner))
             .map(|&(owner, _)| owner)
             .collect();
-        let find_range_holder = |is_written: bool, is_affected: &dyn Fn(&KeyRange) -> bool| {
-            range_holders.iter().copied().find(|owner| {
-                let holder = &self.holders[owner];
-                holder.get_written_ranges().iter().any(is_affected)
-                    || (is_written && holder.work.scans.iter().any(|scan| is_affected(&scan.range)))
+        let find_range_grant = |is_written: bool, is_affected: &dyn Fn(&KeyRange) -> bool| {
+            range_grants.iter().copied().find(|owner| {
+                let grant = &self.grants[owner];
+                grant.get_written_ranges().iter().any(is_affected)
+                    || (is_written && grant.footprint.scans.iter().any(|scan| is_affected(&scan.range)))
             })
         };
-        let row_conflicts = work.rows.iter().filter_map(|(key, row)| {
+        let row_conflicts = footprint.rows.iter().filter_map(|(key, row)| {
             let conflicts = self.rows.get(key).into_iter().flatten().filter_map(|lock| {
                 (!is_shared(lock.stream) || key[0] < KeySpace::Object as u8).then_some(())?;
                 let columns = row.find_conflict(lock.get_row())?;
@@ -286,17 +292,17 @@ impl Locks {
             // The youngest blocker is chosen, so that waiters form a chain and a release wakes few of them.
             let (owner, columns) = conflicts
                 .max_by_key(|(owner, _)| *owner)
-                .or_else(|| Some((find_range_holder(row.is_written(), &|range| range.contains(key))?, Vec::new())))?;
+                .or_else(|| Some((find_range_grant(row.is_written(), &|range| range.contains(key))?, Vec::new())))?;
             Some(Conflict { owner, row: Some((key, columns)) })
         });
         let requested =
-            work.scans.iter().map(|scan| (&scan.range, false)).chain(ranges.iter().map(|range| (range, true)));
+            footprint.scans.iter().map(|scan| (&scan.range, false)).chain(ranges.iter().map(|range| (range, true)));
         let range_conflicts = requested.filter_map(|(range, is_written)| {
             let mut locks = self.iter_range(range).filter(|lock| !is_shared(lock.stream));
             let lock = locks.find(|lock| (is_written || lock.get_row().is_written()) && is_blocker(lock.owner));
             let owner = lock
                 .map(|lock| lock.owner)
-                .or_else(|| find_range_holder(is_written, &|other| overlaps(range, other)))?;
+                .or_else(|| find_range_grant(is_written, &|other| overlaps(range, other)))?;
             Some(Conflict { owner, row: None })
         });
         row_conflicts.chain(range_conflicts).collect()

@@ -4,7 +4,7 @@
 //! # Invariants
 //! - Only a fetch reply without a snapshot reveals uncommitted rows. Every other answer waits in `gated` or
 //!   `snapshot_reads`.
-//! - Work is checked against the locks and applied in one step.
+//! - A footprint is checked against the locks and applied in one step.
 
 mod apply;
 mod branches;
@@ -32,16 +32,17 @@ use std::{
 pub(crate) use contention::touches_columns;
 pub(crate) use dead_letters::StoredDeadLetter;
 pub(crate) use fetch::MAX_SCAN_BYTES;
+pub(crate) use history::HistoryAccount;
 pub(crate) use locks::LockRequest;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 pub(crate) use validate::{Freshness, Obstacle};
 use vatline_commit::{
-    AttemptId, Gate, Outgoing, Process, Site,
-    stream::{Envelope, Participant, SequencerMessage},
+    AttemptId, Gate, Outgoing, Process, ResourceManager,
+    stream::{Envelope, MirrorMessage, Participant, SequencerMessage},
 };
 use vatline_model::{
-    BatchNumber, Epoch, Key, KeyRange, KeySpace, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
+    Epoch, Key, KeyRange, KeySpace, LogEntryNumber, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
     client::ResponseBody,
 };
 
@@ -50,7 +51,7 @@ use crate::{
     Host, Requester,
     codec::{decode_row, get_attempt_tag},
     outcomes::Outcomes,
-    shared::Shared,
+    services::Services,
     timers::{LeaderTimer, Timer},
     wire::{Body, Priority, Reply, Request, SequencerRequest},
 };
@@ -58,19 +59,20 @@ use crate::{
 /// The timelines that this node serves.
 pub(crate) type Leaders = FxHashMap<TimelineId, Box<Leader>>;
 
-/// An answer that leaves when a batch is committed.
+/// An answer that leaves when an entry is committed.
 #[derive(Debug)]
 pub(crate) enum Gated {
     Respond(Requester, ResponseBody),
     Reply(NodeId, Reply),
     Body(NodeId, Body),
+    Mirror(NodeId, MirrorMessage),
     Send { timeline: TimelineId, request: Request, is_deferrable: bool },
 }
 
-/// The latest call of `request_commit` for one batch.
+/// The latest call of `request_commit` for one entry.
 #[derive(Clone, Copy, Debug)]
 struct CommitRequest {
-    batch: BatchNumber,
+    entry: LogEntryNumber,
     clock: Timestamp,
 }
 
@@ -79,8 +81,8 @@ pub(crate) struct Leader {
     pub epoch: Epoch,
     /// No entry of an earlier epoch has a higher timestamp.
     election_clock: Timestamp,
-    site: Site,
-    legacy_site: Option<Box<vatline_commit::legacy::Site>>,
+    manager: ResourceManager,
+    legacy_manager: Option<Box<vatline_commit::legacy::ResourceManager>>,
     branches: Participant,
     locks: Locks,
     /// For the prepared attempts that are being recovered, when the next ballot starts.
@@ -89,13 +91,13 @@ pub(crate) struct Leader {
     reservation_steps: BTreeMap<Priority, fetch::ReservationStep>,
     history: History,
     pub contention: Contention,
-    gated: VecDeque<(BatchNumber, Gated)>,
+    gated: VecDeque<(LogEntryNumber, Gated)>,
     snapshot_reads: snapshot_reads::SnapshotReads,
-    /// For each batch that is not committed, in order.
+    /// For each entry that is not committed, in order.
     commit_requests: SmallVec<[CommitRequest; 2]>,
-    /// The clock of the committed log. No uncommitted work was logged below it.
+    /// The clock of the committed log. No uncommitted footprint was logged below it.
     committed_clock: Timestamp,
-    committed_batch: Option<BatchNumber>,
+    committed_entry: Option<LogEntryNumber>,
     pacing: pacing::Pacing,
     /// By destination, those with undelivered messages.
     channels: BTreeMap<TimelineId, Channel>,
@@ -108,8 +110,14 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn start(shared: &mut Shared, host: &mut Host, timeline: TimelineId, epoch: Epoch, clock: Timestamp) -> Self {
-        shared.clock.observe(host.now, clock);
+    pub fn start(
+        services: &mut Services,
+        host: &mut Host,
+        timeline: TimelineId,
+        epoch: Epoch,
+        clock: Timestamp,
+    ) -> Self {
+        services.clock.observe(host.now, clock);
         let range = KeyRange { start: Key::new(KeySpace::Prepared), end: Key::new(KeySpace::Timer) };
         let rows = host.timelines.scan_rows(timeline, &Scan::forward(range, u32::MAX));
         let select = |space| rows.iter().filter(move |(key, _)| key.is_in(space)).map(|(_, row): &(Key, Row)| row);
@@ -127,8 +135,8 @@ impl Leader {
             timeline,
             epoch,
             election_clock: clock,
-            site: Site::new(timeline, epoch, clock, votes, records.iter().cloned()),
-            legacy_site: None,
+            manager: ResourceManager::new(timeline, epoch, clock, votes, records.iter().cloned()),
+            legacy_manager: None,
             branches: Participant::new(timeline, clock, branches.iter().map(|record| record.vote.clone())),
             locks: Locks::default(),
             recovery_deadlines: BTreeMap::new(),
@@ -139,7 +147,7 @@ impl Leader {
             snapshot_reads: Default::default(),
             commit_requests: SmallVec::new(),
             committed_clock: clock,
-            committed_batch: None,
+            committed_entry: None,
             pacing: Default::default(),
             channels: BTreeMap::new(),
             inboxes: BTreeMap::new(),
@@ -148,41 +156,41 @@ impl Leader {
         };
         for record in prepared {
             let attempt = record.vote.descriptor.id;
-            leader.locks.insert_prepared(attempt, record.vote.timestamp, record.work, host.now.monotonic);
-            leader.schedule(shared, host, Duration::ZERO, LeaderTimer::Recover(attempt));
+            leader.locks.insert_prepared(attempt, record.vote.timestamp, record.footprint, host.now.monotonic);
+            leader.schedule(services, host, Duration::ZERO, LeaderTimer::Recover(attempt));
         }
         for record in branches {
             let attempt = record.vote.attempt;
             leader.lock_branch(host, record, attempt);
-            leader.schedule(shared, host, Duration::ZERO, LeaderTimer::InquireBranch { attempt, is_repeated: true });
+            leader.schedule(services, host, Duration::ZERO, LeaderTimer::InquireBranch { attempt, is_repeated: true });
         }
         for record in records {
             // The last leader may not have sent the decision.
-            leader.schedule(shared, host, Duration::ZERO, LeaderTimer::Inquire(record.attempt));
+            leader.schedule(services, host, Duration::ZERO, LeaderTimer::Inquire(record.attempt));
         }
         let legacy_prepared: Vec<_> = select_tagged(KeySpace::Prepared, None).filter_map(decode_row).collect();
         let legacy_records: Vec<_> = select_tagged(KeySpace::Acceptor, None).filter_map(decode_row).collect();
         if !legacy_prepared.is_empty() || !legacy_records.is_empty() {
-            leader.start_legacy_site(shared, host, legacy_prepared, legacy_records);
+            leader.start_legacy_manager(services, host, legacy_prepared, legacy_records);
         }
         for size in select(KeySpace::Channel).filter_map(decode_row) {
-            leader.restore_channel(shared, host, size);
+            leader.restore_channel(services, host, size);
         }
         if select(KeySpace::Purge).next().is_some() {
-            leader.schedule_purge(shared, host);
+            leader.schedule_purge(services, host);
         }
-        leader.schedule_first_timer(shared, host);
+        leader.schedule_first_timer(services, host);
         leader
     }
 
     /// Tells the waiting clients that their requests may or may not commit.
-    pub fn stop(self, shared: &mut Shared, successor: Option<NodeId>) {
-        self.notify_executors(shared);
-        self.close_channels(shared);
-        shared.history_bytes -= self.history.get_byte_count();
+    pub fn stop(self, services: &mut Services, successor: Option<NodeId>) {
+        self.notify_executors(services);
+        self.close_channels(services);
+        services.history.byte_count -= self.history.get_byte_count();
         for (_, gated) in self.gated {
             if let Gated::Respond(requester, _) = gated {
-                shared.respond(requester, ResponseBody::Interrupted { leader: successor });
+                services.respond(requester, ResponseBody::Interrupted { leader: successor });
             }
         }
     }
@@ -193,14 +201,14 @@ impl Leader {
         !self.locks.is_empty() || self.snapshot_reads.has_pending_reply() || self.gated.iter().any(is_awaited)
     }
 
-    pub fn handle_commit(&mut self, shared: &mut Shared, host: &mut Host, batch: BatchNumber) {
-        self.committed_batch = Some(batch);
-        let committed_count = self.commit_requests.partition_point(|request| request.batch <= batch);
+    pub fn handle_commit(&mut self, services: &mut Services, host: &mut Host, entry: LogEntryNumber) {
+        self.committed_entry = Some(entry);
+        let committed_count = self.commit_requests.partition_point(|request| request.entry <= entry);
         self.commit_requests.drain(..committed_count).for_each(|request| self.committed_clock = request.clock);
-        self.release_snapshot_replies(shared);
-        self.release_held_batch(shared, host);
-        while let Some((_, gated)) = self.gated.pop_front_if(|(required, _)| *required <= batch) {
-            gated.release(shared, host);
+        self.release_snapshot_replies(services);
+        self.release_held_entry(services, host);
+        while let Some((_, gated)) = self.gated.pop_front_if(|(required, _)| *required <= entry) {
+            gated.release(services, host);
         }
         if self.gated.is_empty() {
             // Thousands of timelines are idle at any time, and a queue's capacity would stay with each.
@@ -208,63 +216,63 @@ impl Leader {
         }
     }
 
-    pub fn handle_timer(&mut self, shared: &mut Shared, host: &mut Host, timer: LeaderTimer) {
+    pub fn handle_timer(&mut self, services: &mut Services, host: &mut Host, timer: LeaderTimer) {
         match timer {
-            LeaderTimer::Recover(attempt) => self.recover_attempt(shared, host, attempt),
-            LeaderTimer::RecoverLegacy { repeat_count } => self.recover_legacy_attempts(shared, host, repeat_count),
-            LeaderTimer::Inquire(attempt) => self.inquire_attempt(shared, host, attempt),
-            LeaderTimer::ExpireReservation(priority) => self.expire_reservation(shared, host, priority),
-            LeaderTimer::Reship(destination) => self.reship_messages(shared, host, destination),
-            LeaderTimer::FireTimers(due_ms) => self.fire_timers(shared, host, due_ms),
+            LeaderTimer::Recover(attempt) => self.recover_attempt(services, host, attempt),
+            LeaderTimer::RecoverLegacy { repeat_count } => self.recover_legacy_attempts(services, host, repeat_count),
+            LeaderTimer::Inquire(attempt) => self.inquire_attempt(services, host, attempt),
+            LeaderTimer::ExpireReservation(priority) => self.expire_reservation(services, host, priority),
+            LeaderTimer::Reship(destination) => self.reship_messages(services, host, destination),
+            LeaderTimer::FireTimers(due_ms) => self.fire_timers(services, host, due_ms),
             LeaderTimer::InquireBranch { attempt, is_repeated } => {
-                self.inquire_branch(shared, host, attempt, is_repeated)
+                self.inquire_branch(services, host, attempt, is_repeated)
             }
-            LeaderTimer::ReleaseBatch => self.release_held_batch(shared, host),
-            LeaderTimer::Purge => self.purge_rows(shared, host),
-            LeaderTimer::TrimHistory => self.trim_history(shared, host),
+            LeaderTimer::ReleaseBatch => self.release_held_entry(services, host),
+            LeaderTimer::Purge => self.purge_rows(services, host),
+            LeaderTimer::TrimHistory => self.trim_history(services, host),
         }
     }
 
-    pub fn request_commit(&mut self, shared: &mut Shared, host: &mut Host, urgency: Urgency) -> BatchNumber {
-        let clock = shared.clock.tick(host.now);
-        let batch = host.timelines.request_commit(self.timeline, clock, urgency);
-        match self.commit_requests.last_mut().filter(|request| request.batch == batch) {
+    pub fn request_commit(&mut self, services: &mut Services, host: &mut Host, urgency: Urgency) -> LogEntryNumber {
+        let clock = services.clock.tick(host.now);
+        let entry = host.timelines.request_commit(self.timeline, clock, urgency);
+        match self.commit_requests.last_mut().filter(|request| request.entry == entry) {
             Some(request) => request.clock = clock,
-            None => self.commit_requests.push(CommitRequest { batch, clock }),
+            None => self.commit_requests.push(CommitRequest { entry, clock }),
         }
         if urgency == Urgency::Immediate {
-            (self.pacing.immediate_batch, self.pacing.immediate_at) = (Some(batch), host.now.monotonic);
-            self.request_fence(shared, host);
+            (self.pacing.immediate_entry, self.pacing.immediate_at) = (Some(entry), host.now.monotonic);
+            self.request_fence(services, host);
         }
-        batch
+        entry
     }
 
     /// Releases `gated` when everything written so far, and an entry proposed after this call, is committed.
-    pub fn after_commit(&mut self, shared: &mut Shared, host: &mut Host, urgency: Urgency, gated: Gated) {
-        let batch = self.request_commit(shared, host, urgency);
-        self.gated.push_back((batch, gated));
+    pub fn after_commit(&mut self, services: &mut Services, host: &mut Host, urgency: Urgency, gated: Gated) {
+        let entry = self.request_commit(services, host, urgency);
+        self.gated.push_back((entry, gated));
     }
 
-    pub fn send_envelope(&mut self, shared: &mut Shared, host: &mut Host, envelope: Envelope, gate: Gate) {
+    pub fn send_envelope(&mut self, services: &mut Services, host: &mut Host, envelope: Envelope, gate: Gate) {
         match gate {
-            Gate::Commit => self.after_paced_commit(shared, host, envelope.into()),
-            _ => self.pass_gate(shared, host, gate, envelope.into()),
+            Gate::Commit => self.after_paced_commit(services, host, envelope.into()),
+            _ => self.send_through_gate(services, host, gate, envelope.into()),
         }
     }
 
-    fn after_paced_commit(&mut self, shared: &mut Shared, host: &mut Host, gated: Gated) {
-        let batch = self.request_paced_commit(shared, host);
-        self.gated.push_back((batch, gated));
+    fn after_paced_commit(&mut self, services: &mut Services, host: &mut Host, gated: Gated) {
+        let entry = self.request_paced_commit(services, host);
+        self.gated.push_back((entry, gated));
     }
 
     pub fn respond_after_commit(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         requester: Requester,
         body: ResponseBody,
     ) {
-        self.after_paced_commit(shared, host, Gated::Respond(requester, body));
+        self.after_paced_commit(services, host, Gated::Respond(requester, body));
     }
 
     /// Returns true if the writes up to `clock` are committed.
@@ -272,36 +280,36 @@ impl Leader {
         clock < self.committed_clock
     }
 
-    /// Returns the batch with the writes up to `clock`, and sees that it commits soon. `None` if it has committed.
-    fn expedite_writes(&mut self, host: &mut Host, clock: Timestamp) -> Option<BatchNumber> {
+    /// Returns the entry with the writes up to `clock`, and sees that it commits soon. `None` if it has committed.
+    fn expedite_writes(&mut self, host: &mut Host, clock: Timestamp) -> Option<LogEntryNumber> {
         if self.has_committed_writes(clock) {
             return None;
         }
         let request = self.commit_requests.iter().find(|request| request.clock > clock);
-        let batch = request.expect("a request for its commit follows each write").batch;
-        if !self.pacing.is_scheduled(batch) {
-            host.timelines.expedite_commit(self.timeline, batch);
+        let entry = request.expect("a request for its commit follows each write").entry;
+        if !self.pacing.is_scheduled(entry) {
+            host.timelines.expedite_commit(self.timeline, entry);
         }
-        Some(batch)
+        Some(entry)
     }
 
     pub fn open_outcomes<'a>(&self, host: &'a mut Host) -> Outcomes<'a> {
         Outcomes { timelines: host.timelines, timeline: self.timeline }
     }
 
-    fn schedule(&self, shared: &mut Shared, host: &Host, delay: Duration, timer: LeaderTimer) {
-        shared.schedule(host.now, delay, Timer::Leader { timeline: self.timeline, epoch: self.epoch, timer });
+    fn schedule(&self, services: &mut Services, host: &Host, delay: Duration, timer: LeaderTimer) {
+        services.schedule(host.now, delay, Timer::Leader { timeline: self.timeline, epoch: self.epoch, timer });
     }
 }
 
 impl Gated {
-    pub fn from_outgoing(shared: &Shared, outgoing: Outgoing, is_deferrable: bool) -> Self {
+    pub fn from_outgoing(services: &Services, outgoing: Outgoing, is_deferrable: bool) -> Self {
         match outgoing {
             Outgoing::Timeline(timeline, message) => {
                 Self::Send { timeline, request: Request::Commit(message), is_deferrable }
             }
             Outgoing::Holder(Process { node, incarnation }, message) => {
-                Self::Body(node, Body::Holder { origin: shared.node, incarnation, message })
+                Self::Body(node, Body::Holder { origin: services.node, incarnation, message })
             }
             Outgoing::Executor(attempt, conclusion) => {
                 Self::Reply(attempt.executor, Reply::Concluded { attempt, conclusion })
@@ -309,13 +317,16 @@ impl Gated {
         }
     }
 
-    pub fn release(self, shared: &mut Shared, host: &mut Host) {
+    pub fn release(self, services: &mut Services, host: &mut Host) {
         match self {
-            Self::Respond(requester, body) => shared.respond(requester, body),
-            Self::Reply(node, reply) => shared.reply(node, reply),
-            Self::Body(node, body) => shared.send(node, body, false),
+            Self::Respond(requester, body) => services.respond(requester, body),
+            Self::Reply(node, reply) => services.router.reply(node, reply),
+            Self::Body(node, body) => services.router.send(node, body, false),
+            Self::Mirror(node, message) => {
+                services.router.send(node, Body::Mirror { origin: services.node, message }, false)
+            }
             Self::Send { timeline, request, is_deferrable } => {
-                _ = shared.send_request(host, timeline, request, is_deferrable)
+                _ = services.router.send_request(host, timeline, request, is_deferrable)
             }
         }
     }
@@ -328,7 +339,7 @@ impl From<Envelope> for Gated {
             Envelope::Learner(attempt, message) => {
                 return Self::Reply(attempt.executor, Reply::Learner { attempt, message });
             }
-            Envelope::Mirror(node, message) => return Self::Body(node, Body::Mirror(message)),
+            Envelope::Mirror(node, message) => return Self::Mirror(node, message),
             Envelope::Participant(timeline, message) => (timeline, Request::Branch(message)),
             Envelope::Sequencer(timeline, message) => {
                 (timeline, Request::Sequencer(SequencerRequest::Protocol(message)))

@@ -12,10 +12,10 @@ use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, TimelineId, Tim
 use super::{Gated, Leader};
 use crate::{
     Host,
-    cells::{Sending, Work},
+    cells::{Footprint, Sending},
     codec::{decode_row, encode_row},
     router::Health,
-    shared::Shared,
+    services::Services,
     timers::LeaderTimer,
     wire::{Position, Request},
 };
@@ -56,11 +56,11 @@ fn get_outbox_key(destination: TimelineId, position: Position) -> Key {
 }
 
 impl Leader {
-    pub(super) fn restore_channel(&mut self, shared: &mut Shared, host: &mut Host, size: ChannelSize) {
+    pub(super) fn restore_channel(&mut self, services: &mut Services, host: &mut Host, size: ChannelSize) {
         self.channels.insert(size.destination, Channel { message_count: size.message_count, ..Channel::default() });
-        shared.backpressure.resize_backlog(host.now.monotonic, size.destination, size.message_count);
+        services.backpressure.resize_backlog(host.now.monotonic, size.destination, size.message_count);
         // Pending batches hold back messages too, and the sequencer restores their locks after the leader has started.
-        self.schedule(shared, host, Duration::ZERO, LeaderTimer::Reship(size.destination));
+        self.schedule(services, host, Duration::ZERO, LeaderTimer::Reship(size.destination));
     }
 
     pub fn get_undelivered_count(&self) -> u64 {
@@ -68,25 +68,25 @@ impl Leader {
     }
 
     /// Returns true if calls must not send to `destination` now.
-    pub(super) fn is_outbox_full(&self, shared: &Shared, host: &Host, destination: TimelineId) -> bool {
-        let is_at_limit = |channel: &Channel| channel.message_count >= shared.settings.max_outbox_messages;
+    pub(super) fn is_outbox_full(&self, services: &Services, host: &Host, destination: TimelineId) -> bool {
+        let is_at_limit = |channel: &Channel| channel.message_count >= services.settings.max_outbox_messages;
         self.channels.get(&destination).is_some_and(is_at_limit)
-            || shared.backpressure.check_sender(host.now.monotonic, destination).is_err()
+            || services.backpressure.check_sender(host.now.monotonic, destination).is_err()
     }
 
-    pub(super) fn close_channels(&self, shared: &mut Shared) {
+    pub(super) fn close_channels(&self, services: &mut Services) {
         for (&destination, channel) in &self.channels {
-            shared.backpressure.resize_backlog(Duration::ZERO, destination, -channel.message_count);
+            services.backpressure.resize_backlog(Duration::ZERO, destination, -channel.message_count);
         }
     }
 
-    pub(super) fn store_sends(&mut self, shared: &mut Shared, host: &mut Host, sends: &[Sending], first: Position) {
+    pub(super) fn store_sends(&mut self, services: &mut Services, host: &mut Host, sends: &[Sending], first: Position) {
         for (index, Sending { message, due_ms, .. }) in sends.iter().enumerate() {
             let position = Position { index: first.index + index as u32, ..first };
             if let Some(due_ms) = *due_ms {
                 let key = append_position(Key::new(KeySpace::Timer).with_suffix(&due_ms.to_be_bytes()), position);
                 host.timelines.insert_row(self.timeline, key, encode_row(&(due_ms, message)));
-                self.schedule_timer(shared, host, due_ms);
+                self.schedule_timer(services, host, due_ms);
             } else {
                 let destination = message.target.timeline;
                 host.timelines.insert_row(
@@ -94,7 +94,7 @@ impl Leader {
                     get_outbox_key(destination, position),
                     encode_row(&(position, message)),
                 );
-                self.resize_channel(shared, host, destination, 1);
+                self.resize_channel(services, host, destination, 1);
             }
         }
     }
@@ -102,24 +102,24 @@ impl Leader {
     /// Sends `messages` outside a transaction.
     pub(super) fn enqueue_messages(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         messages: impl Iterator<Item = Message>,
     ) {
         let sends = messages.map(|message| Sending { message, due_ms: None, is_from_call: false }).collect();
-        self.commit_directly(shared, host, &Work { sends, ..Work::default() });
+        self.commit_directly(services, host, &Footprint { sends, ..Footprint::default() });
     }
 
-    /// Ships on the channels that `work` sent on, or no longer holds back.
-    pub(super) fn ship_released_messages(&mut self, shared: &mut Shared, host: &mut Host, work: &Work) {
-        for destination in work.iter_destinations().collect::<BTreeSet<_>>() {
-            self.ship_messages(shared, host, destination);
+    /// Ships on the channels that `footprint` sent on, or no longer holds back.
+    pub(super) fn ship_released_messages(&mut self, services: &mut Services, host: &mut Host, footprint: &Footprint) {
+        for destination in footprint.iter_destinations().collect::<BTreeSet<_>>() {
+            self.ship_messages(services, host, destination);
         }
     }
 
     pub fn handle_delivered(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         destination: TimelineId,
         position: Position,
@@ -131,39 +131,44 @@ impl Leader {
         }
         channel.acknowledged = channel.shipped[delivered_count - 1];
         channel.reship_count = 0;
-        let age = Duration::from_nanos(shared.clock.tick(host.now).0.saturating_sub(channel.shipped[0].timestamp.0));
-        shared.backpressure.record_delivery(host.now.monotonic, destination, delivered_count, age);
+        let age = Duration::from_nanos(services.clock.tick(host.now).0.saturating_sub(channel.shipped[0].timestamp.0));
+        services.backpressure.record_delivery(host.now.monotonic, destination, delivered_count, age);
         for position in channel.shipped.drain(..delivered_count) {
             host.timelines.write_row(self.timeline, get_outbox_key(destination, position), Row::default());
         }
         if !channel.shipped.is_empty() {
             // The receiver has the rest of the shipment and is making progress.
             channel.shipped_at = host.now.monotonic;
-            let timeout = get_reship_timeout(shared, channel);
-            self.schedule(shared, host, timeout, LeaderTimer::Reship(destination));
+            let timeout = get_reship_timeout(services, channel);
+            self.schedule(services, host, timeout, LeaderTimer::Reship(destination));
         }
-        self.resize_channel(shared, host, destination, -(delivered_count as i64));
-        self.request_commit(shared, host, Urgency::Deferred);
-        self.ship_messages(shared, host, destination);
+        self.resize_channel(services, host, destination, -(delivered_count as i64));
+        self.request_commit(services, host, Urgency::Deferred);
+        self.ship_messages(services, host, destination);
     }
 
-    pub(super) fn reship_messages(&mut self, shared: &mut Shared, host: &mut Host, destination: TimelineId) {
+    pub(super) fn reship_messages(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId) {
         let Some(channel) = self.channels.get_mut(&destination).filter(|channel| !channel.shipped.is_empty()) else {
-            return self.ship_messages(shared, host, destination);
+            return self.ship_messages(services, host, destination);
         };
-        if host.now.monotonic < channel.shipped_at + get_reship_timeout(shared, channel) {
+        if host.now.monotonic < channel.shipped_at + get_reship_timeout(services, channel) {
             return;
         }
-        if shared.probe_timeline(host, destination) != Health::Healthy {
-            return self.schedule(shared, host, shared.settings.probe_delay * 3, LeaderTimer::Reship(destination));
+        if services.router.probe_timeline(host, destination) != Health::Healthy {
+            return self.schedule(
+                services,
+                host,
+                services.timeouts().delivery_interval,
+                LeaderTimer::Reship(destination),
+            );
         }
         channel.shipped.clear();
         channel.reship_count += 1;
-        self.ship_messages(shared, host, destination);
+        self.ship_messages(services, host, destination);
     }
 
-    fn resize_channel(&mut self, shared: &mut Shared, host: &mut Host, destination: TimelineId, delta: i64) {
-        shared.backpressure.resize_backlog(host.now.monotonic, destination, delta);
+    fn resize_channel(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId, delta: i64) {
+        services.backpressure.resize_backlog(host.now.monotonic, destination, delta);
         let channel = self.channels.entry(destination).or_default();
         let is_new = channel.message_count == 0;
         channel.message_count += delta;
@@ -179,13 +184,13 @@ impl Leader {
         }
     }
 
-    fn ship_messages(&mut self, shared: &mut Shared, host: &mut Host, destination: TimelineId) {
+    fn ship_messages(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId) {
         let Some(channel) = self.channels.get_mut(&destination).filter(|channel| channel.shipped.is_empty()) else {
             return;
         };
-        let undecided = self.locks.iter_prepared().map(|(_, holder)| holder);
-        let senders = undecided.filter(|holder| holder.work.iter_destinations().any(|other| other == destination));
-        let barrier = senders.map(|holder| holder.timestamp).min().unwrap_or(Timestamp(u64::MAX));
+        let undecided = self.locks.iter_prepared().map(|(_, grant)| grant);
+        let senders = undecided.filter(|grant| grant.footprint.iter_destinations().any(|other| other == destination));
+        let barrier = senders.map(|grant| grant.timestamp).min().unwrap_or(Timestamp(u64::MAX));
         let range = KeyRange {
             start: get_outbox_key(destination, channel.acknowledged).get_successor(),
             end: get_outbox_key(destination, Position { timestamp: barrier, index: 0 }),
@@ -193,7 +198,7 @@ impl Leader {
         if range.is_empty() {
             return;
         }
-        let limit = shared.settings.max_delivery_messages.min(channel.message_count.try_into().unwrap_or(u32::MAX));
+        let limit = services.settings.max_delivery_messages.min(channel.message_count.try_into().unwrap_or(u32::MAX));
         let page = host.timelines.scan_page(self.timeline, &Scan::forward(range, limit), MAX_DELIVERY_BYTES);
         let messages: Vec<(Position, Message)> = page.rows.iter().filter_map(|(_, row)| decode_row(row)).collect();
         if messages.is_empty() {
@@ -201,40 +206,45 @@ impl Leader {
         }
         channel.shipped = messages.iter().map(|(position, _)| *position).collect();
         channel.shipped_at = host.now.monotonic;
-        let timeout = get_reship_timeout(shared, channel);
-        self.schedule(shared, host, timeout, LeaderTimer::Reship(destination));
+        let timeout = get_reship_timeout(services, channel);
+        self.schedule(services, host, timeout, LeaderTimer::Reship(destination));
         let request = Request::Deliver { source: self.timeline, messages };
         self.after_commit(
-            shared,
+            services,
             host,
             Urgency::Immediate,
             Gated::Send { timeline: destination, request, is_deferrable: false },
         );
     }
 
-    pub(super) fn schedule_first_timer(&mut self, shared: &mut Shared, host: &mut Host) {
+    pub(super) fn schedule_first_timer(&mut self, services: &mut Services, host: &mut Host) {
         let rows = host.timelines.scan_rows(self.timeline, &Scan::forward(KeyRange::from_space(KeySpace::Timer), 1));
         if let Some((due_ms, _)) = rows.first().and_then(|(_, row)| decode_row::<(u64, Message)>(row)) {
-            self.schedule_timer(shared, host, due_ms);
+            self.schedule_timer(services, host, due_ms);
         }
     }
 
-    fn schedule_timer(&mut self, shared: &mut Shared, host: &Host, due_ms: u64) {
+    fn schedule_timer(&mut self, services: &mut Services, host: &Host, due_ms: u64) {
         if self.next_timer_ms.is_none_or(|next_ms| due_ms < next_ms) {
             self.next_timer_ms = Some(due_ms);
             // Deadlines are rounded up in proportion to their distance, so this approaches the due time in steps.
             let delay = (Duration::from_millis(due_ms).saturating_sub(host.timelines.get_wall_time(host.now)) * 3 / 4)
                 .min(MAX_TIMER_SLEEP);
-            self.schedule(shared, host, delay, LeaderTimer::FireTimers(due_ms));
+            self.schedule(services, host, delay, LeaderTimer::FireTimers(due_ms));
         }
     }
 
-    pub(super) fn fire_timers(&mut self, shared: &mut Shared, host: &mut Host, scheduled_ms: u64) {
+    pub(super) fn fire_timers(&mut self, services: &mut Services, host: &mut Host, scheduled_ms: u64) {
         if self.next_timer_ms != Some(scheduled_ms) {
             return;
         }
         if host.timelines.is_backlogged(self.timeline) {
-            return self.schedule(shared, host, shared.settings.probe_delay, LeaderTimer::FireTimers(scheduled_ms));
+            return self.schedule(
+                services,
+                host,
+                services.timeouts().probe_delay,
+                LeaderTimer::FireTimers(scheduled_ms),
+            );
         }
         self.next_timer_ms = None;
         let end = Key::new(KeySpace::Timer)
@@ -245,12 +255,12 @@ impl Leader {
         if !rows.is_empty() {
             rows.iter().for_each(|(key, _)| host.timelines.write_row(self.timeline, key.clone(), Row::default()));
             let messages = rows.iter().filter_map(|(_, row)| decode_row::<(u64, Message)>(row));
-            self.enqueue_messages(shared, host, messages.map(|(_, message)| message));
+            self.enqueue_messages(services, host, messages.map(|(_, message)| message));
         }
-        self.schedule_first_timer(shared, host);
+        self.schedule_first_timer(services, host);
     }
 }
 
-fn get_reship_timeout(shared: &Shared, channel: &Channel) -> Duration {
-    shared.settings.probe_delay * 3 * (1 + channel.reship_count.min(8))
+fn get_reship_timeout(services: &Services, channel: &Channel) -> Duration {
+    services.timeouts().delivery_interval * (1 + channel.reship_count.min(8))
 }

@@ -7,10 +7,10 @@
 
 use std::time::Duration;
 
-use vatline_model::{BatchNumber, Urgency};
+use vatline_model::{LogEntryNumber, Urgency};
 
 use super::Leader;
-use crate::{Host, shared::Shared, timers::LeaderTimer};
+use crate::{Host, services::Services, timers::LeaderTimer};
 
 const PACING_SCORE: u8 = 4;
 const MAX_SCORE: u8 = 8;
@@ -19,73 +19,73 @@ const PACKET_INTERVALS_PER_ENTRY: u32 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Pacing {
-    /// The last batch that was to be proposed at once.
-    pub immediate_batch: Option<BatchNumber>,
+    /// The last entry that was to be proposed at once.
+    pub immediate_entry: Option<LogEntryNumber>,
     /// When it was requested.
     pub immediate_at: Duration,
     /// Rises with each entry that is requested while another is in flight, and falls with each that is not.
     overlap_score: u8,
-    /// The batch that is proposed when `immediate_batch` has committed.
-    held_batch: Option<BatchNumber>,
+    /// The entry that is proposed when `immediate_entry` has committed.
+    held_entry: Option<LogEntryNumber>,
 }
 
 impl Pacing {
-    pub fn is_holding_batch(&self) -> bool {
-        self.held_batch > self.immediate_batch
+    pub fn is_holding_entry(&self) -> bool {
+        self.held_entry > self.immediate_entry
     }
 
-    /// Returns true if `batch` or a later one has been proposed for immediate commit, or soon will be.
-    pub fn is_scheduled(&self, batch: BatchNumber) -> bool {
-        Some(batch) <= self.immediate_batch.max(self.held_batch)
+    /// Returns true if `entry` or a later one has been proposed for immediate commit, or soon will be.
+    pub fn is_scheduled(&self, entry: LogEntryNumber) -> bool {
+        Some(entry) <= self.immediate_entry.max(self.held_entry)
     }
 }
 
 impl Leader {
     /// Like a request with [`Urgency::Immediate`], which on a busy timeline waits for the entry in flight.
-    pub fn request_paced_commit(&mut self, shared: &mut Shared, host: &mut Host) -> BatchNumber {
-        if let Some(delay) = self.get_remaining_interval(shared, host) {
-            let batch = self.request_commit(shared, host, Urgency::Deferred);
-            if self.pacing.immediate_batch != Some(batch) && self.pacing.held_batch.replace(batch) != Some(batch) {
-                self.schedule(shared, host, delay, LeaderTimer::ReleaseBatch);
+    pub fn request_paced_commit(&mut self, services: &mut Services, host: &mut Host) -> LogEntryNumber {
+        if let Some(delay) = self.get_remaining_interval(services, host) {
+            let entry = self.request_commit(services, host, Urgency::Deferred);
+            if self.pacing.immediate_entry != Some(entry) && self.pacing.held_entry.replace(entry) != Some(entry) {
+                self.schedule(services, host, delay, LeaderTimer::ReleaseBatch);
             }
-            return batch;
+            return entry;
         }
-        if self.pacing.immediate_batch <= self.committed_batch {
+        if self.pacing.immediate_entry <= self.committed_entry {
             self.pacing.overlap_score = self.pacing.overlap_score.saturating_sub(1);
-            return self.request_commit(shared, host, Urgency::Immediate);
+            return self.request_commit(services, host, Urgency::Immediate);
         }
-        let batch = self.request_commit(shared, host, Urgency::Deferred);
+        let entry = self.request_commit(services, host, Urgency::Deferred);
         let pacing = &mut self.pacing;
-        if pacing.immediate_batch != Some(batch) && pacing.held_batch != Some(batch) {
+        if pacing.immediate_entry != Some(entry) && pacing.held_entry != Some(entry) {
             pacing.overlap_score = MAX_SCORE.min(pacing.overlap_score + 1);
             if pacing.overlap_score < PACING_SCORE {
-                return self.request_commit(shared, host, Urgency::Immediate);
+                return self.request_commit(services, host, Urgency::Immediate);
             }
-            pacing.held_batch = Some(batch);
+            pacing.held_entry = Some(entry);
         }
-        batch
+        entry
     }
 
-    fn get_remaining_interval(&self, shared: &Shared, host: &Host) -> Option<Duration> {
-        let interval = shared.relays.get_packet_interval()? * PACKET_INTERVALS_PER_ENTRY;
+    fn get_remaining_interval(&self, services: &Services, host: &Host) -> Option<Duration> {
+        let interval = services.router.relays.get_packet_interval()? * PACKET_INTERVALS_PER_ENTRY;
         (self.pacing.immediate_at + interval).checked_sub(host.now.monotonic)
     }
 
-    pub(super) fn release_held_batch(&mut self, shared: &mut Shared, host: &mut Host) {
-        if self.pacing.is_holding_batch()
-            && let Some(delay) = self.get_remaining_interval(shared, host)
+    pub(super) fn release_held_entry(&mut self, services: &mut Services, host: &mut Host) {
+        if self.pacing.is_holding_entry()
+            && let Some(delay) = self.get_remaining_interval(services, host)
         {
-            return self.schedule(shared, host, delay, LeaderTimer::ReleaseBatch);
+            return self.schedule(services, host, delay, LeaderTimer::ReleaseBatch);
         }
-        if self.pacing.immediate_batch <= self.committed_batch
+        if self.pacing.immediate_entry <= self.committed_entry
             && self
                 .pacing
-                .held_batch
+                .held_entry
                 .take()
-                .is_some_and(|batch| Some(batch) > self.pacing.immediate_batch.max(self.committed_batch))
+                .is_some_and(|entry| Some(entry) > self.pacing.immediate_entry.max(self.committed_entry))
         {
-            self.request_commit(shared, host, Urgency::Immediate);
+            self.request_commit(services, host, Urgency::Immediate);
         }
-        self.request_fence(shared, host);
+        self.request_fence(services, host);
     }
 }

@@ -1,4 +1,4 @@
-//! Connects the Paxos Commit [`vatline_commit::Site`] of a timeline to its rows, locks and timers.
+//! Connects the Paxos Commit [`vatline_commit::ResourceManager`] of a timeline to its rows, locks and timers.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -12,10 +12,10 @@ use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, adm
 use super::{Freshness, Gated, Leader, locks::Owner};
 use crate::{
     Host,
-    cells::Work,
+    cells::Footprint,
     codec::{encode_row, get_attempt_key},
     router::Health,
-    shared::Shared,
+    services::Services,
     timers::LeaderTimer,
     wire::{Body, Prepare, Reply, Request, Routed},
 };
@@ -35,151 +35,158 @@ pub(super) fn get_record_key(attempt: AttemptId) -> Key {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct PreparedRecord {
     pub vote: PreparedVote,
-    pub work: Arc<Work>,
+    pub footprint: Arc<Footprint>,
 }
 
 impl Leader {
-    pub fn handle_prepare(&mut self, shared: &mut Shared, host: &mut Host, prepare: Prepare) {
-        let Prepare { descriptor, participant_index, priority, work } = prepare;
+    pub fn handle_prepare(&mut self, services: &mut Services, host: &mut Host, prepare: Prepare) {
+        let Prepare { descriptor, participant_index, priority, footprint } = prepare;
         let attempt = descriptor.id;
         // Nothing waits for `Finished`, so this node would not notice that its route to the root leads to a failed node.
-        shared.router.suggest_leader(descriptor.get_root(), attempt.executor);
+        services.router.suggest_leader(descriptor.get_root(), attempt.executor);
         let mut effects = Vec::new();
-        host.timelines.close_full_batch(self.timeline);
-        self.raise_horizon(shared, host);
-        if self.site.admit_prepare(attempt, &mut effects) == Admission::New {
-            let checked = self.check_attempt(shared, host, &work, priority, Freshness::Unknown);
-            let timeout = shared.add_jitter(shared.settings.recovery_timeout);
+        host.timelines.close_full_entry(self.timeline);
+        self.raise_horizon(services, host);
+        if self.manager.admit_prepare(attempt, &mut effects) == Admission::New {
+            let checked = self.check_attempt(services, host, &footprint, priority, Freshness::Unknown);
+            let timeout = services.add_jitter(services.timeouts().recovery);
             match checked {
                 Ok(()) => {
-                    let vote = PreparedVote { descriptor, participant_index, timestamp: shared.clock.tick(host.now) };
-                    let record = PreparedRecord { vote, work };
+                    let vote = PreparedVote { descriptor, participant_index, timestamp: services.clock.tick(host.now) };
+                    let record = PreparedRecord { vote, footprint };
                     host.timelines.insert_row(self.timeline, get_prepared_key(attempt), encode_row(&record));
-                    self.locks.insert_prepared(attempt, record.vote.timestamp, record.work, host.now.monotonic);
-                    self.site.vote_prepared(record.vote, &mut effects);
-                    self.schedule(shared, host, timeout, LeaderTimer::Recover(attempt));
+                    self.locks.insert_prepared(attempt, record.vote.timestamp, record.footprint, host.now.monotonic);
+                    self.manager.vote_prepared(record.vote, &mut effects);
+                    self.schedule(services, host, timeout, LeaderTimer::Recover(attempt));
                 }
                 Err(refusal) => {
-                    shared.reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal });
-                    self.site.vote_aborted(attempt, &mut effects);
+                    services
+                        .router
+                        .reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal });
+                    self.manager.vote_aborted(attempt, &mut effects);
                 }
             }
         }
-        self.execute_effects(shared, host, effects);
+        self.execute_effects(services, host, effects);
     }
 
-    pub fn handle_commit_message(&mut self, shared: &mut Shared, host: &mut Host, message: CommitMessage) {
+    pub fn handle_commit_message(&mut self, services: &mut Services, host: &mut Host, message: CommitMessage) {
         let mut effects = Vec::new();
-        host.timelines.close_full_batch(self.timeline);
-        self.raise_horizon(shared, host);
+        host.timelines.close_full_entry(self.timeline);
+        self.raise_horizon(services, host);
         let requested = match message {
             CommitMessage::Recover { attempt } | CommitMessage::RequestDecision { attempt, .. } => Some(attempt),
             _ => None,
         };
-        self.site.handle_message(message, &mut effects);
-        self.execute_effects(shared, host, effects);
+        self.manager.handle_message(message, &mut effects);
+        self.execute_effects(services, host, effects);
         if let Some(attempt) = requested.filter(|attempt| !self.recovery_deadlines.contains_key(attempt)) {
-            self.schedule_next_ballot(shared, host, attempt);
+            self.schedule_next_ballot(services, host, attempt);
         }
     }
 
-    pub(super) fn recover_attempt(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId) {
+    pub(super) fn recover_attempt(&mut self, services: &mut Services, host: &mut Host, attempt: AttemptId) {
         let is_superseded =
             self.recovery_deadlines.get(&attempt).is_some_and(|&deadline| host.now.monotonic < deadline);
         if is_superseded || !self.has_voted(attempt) {
             return;
         }
-        shared.counters.recoveries_total += 1;
+        services.counters.recoveries_total += 1;
         let mut effects = Vec::new();
-        self.site.continue_recovery(attempt, &mut effects);
-        self.execute_effects(shared, host, effects);
-        self.schedule_next_ballot(shared, host, attempt);
+        self.manager.continue_recovery(attempt, &mut effects);
+        self.execute_effects(services, host, effects);
+        self.schedule_next_ballot(services, host, attempt);
     }
 
     /// Prepares for the failure of a ballot that has just started.
-    fn schedule_next_ballot(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId) {
-        let Some(vote) = self.site.get_vote(attempt) else { return };
+    fn schedule_next_ballot(&mut self, services: &mut Services, host: &mut Host, attempt: AttemptId) {
+        let Some(vote) = self.manager.get_vote(attempt) else { return };
         let Descriptor { participants, acceptors, .. } = vote.descriptor.clone();
         // The root polls the participants. Any other needs their health only to name the cause of a lasting doubt.
         let needs_participants = if acceptors[0] == self.timeline {
-            self.site.is_polling(attempt)
+            self.manager.is_polling(attempt)
         } else {
-            self.lacks_evidence(shared, host.now, attempt)
+            self.lacks_evidence(services, host.now, attempt)
         };
         for timeline in needs_participants.then(|| participants.to_vec()).into_iter().flatten().chain(acceptors) {
-            shared.probe_timeline(host, timeline);
+            services.router.probe_timeline(host, timeline);
         }
-        let interval = self.compute_recovery_interval(shared, host, attempt);
+        let interval = self.compute_recovery_interval(services, host, attempt);
         self.recovery_deadlines.insert(attempt, host.now.monotonic + interval);
-        self.schedule(shared, host, interval, LeaderTimer::Recover(attempt));
+        self.schedule(services, host, interval, LeaderTimer::Recover(attempt));
     }
 
     /// The interval grows with the age, so that ballots stop interrupting each other however slow the network is.
     pub(super) fn compute_recovery_interval(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &Host,
         attempt: AttemptId,
     ) -> Duration {
-        let holder = self.locks.get_holder(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
-        let age = (host.now.monotonic - holder.time).min(Duration::from_secs(4));
-        shared.add_jitter((shared.settings.recovery_timeout / 3).max(age / 4))
+        let grant = self.locks.get_grant(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
+        let age = (host.now.monotonic - grant.time).min(Duration::from_secs(4));
+        services.add_jitter((services.timeouts().ballot_interval).max(age / 4))
     }
 
-    pub(super) fn inquire_attempt(&mut self, shared: &mut Shared, host: &mut Host, attempt: AttemptId) {
-        if !self.site.has_record(attempt) {
+    pub(super) fn inquire_attempt(&mut self, services: &mut Services, host: &mut Host, attempt: AttemptId) {
+        if !self.manager.has_record(attempt) {
             return;
         }
         let mut effects = Vec::new();
-        self.site.inquire(attempt, &mut effects);
+        self.manager.inquire(attempt, &mut effects);
         for effect in &effects {
             if let Effect::Send(Outgoing::Timeline(timeline, _), _) = effect {
-                shared.probe_timeline(host, *timeline);
+                services.router.probe_timeline(host, *timeline);
             }
         }
-        self.execute_effects(shared, host, effects);
-        self.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(attempt));
+        self.execute_effects(services, host, effects);
+        self.schedule(services, host, services.timeouts().inquiry, LeaderTimer::Inquire(attempt));
     }
 
     /// Returns true if the recovery of `attempt` has found no holder for a long time, so that it needs every participant.
-    fn lacks_evidence(&mut self, shared: &Shared, now: Now, attempt: AttemptId) -> bool {
-        let holder = self.locks.get_holder(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
-        self.site.is_polling(attempt) && now.monotonic > holder.time + shared.settings.unavailability_timeout
+    fn lacks_evidence(&mut self, services: &Services, now: Now, attempt: AttemptId) -> bool {
+        let grant = self.locks.get_grant(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
+        self.manager.is_polling(attempt) && now.monotonic > grant.time + services.timeouts().unavailability
     }
 
     /// Returns the unavailable timelines without which the attempt that `owner` is cannot be decided.
-    pub(super) fn find_lost_acceptors(&mut self, shared: &Shared, now: Now, owner: Owner) -> Option<Vec<TimelineId>> {
-        let holder = self.locks.get_holder(owner)?;
-        if let Some(lock) = &holder.stream {
+    pub(super) fn find_lost_acceptors(
+        &mut self,
+        services: &Services,
+        now: Now,
+        owner: Owner,
+    ) -> Option<Vec<TimelineId>> {
+        let grant = self.locks.get_grant(owner)?;
+        if let Some(lock) = &grant.stream {
             // Nothing watches mirrors, so their failure shows only in the age of the lock.
             let mut lost = vec![lock.stream.sequencer, TimelineId::DIRECTORY];
-            lost.retain(|&timeline| shared.router.get_health(timeline) == Health::Unavailable);
-            let is_overdue = now.monotonic > holder.time + shared.settings.unavailability_timeout * 2;
+            lost.retain(|&timeline| services.router.get_health(timeline) == Health::Unavailable);
+            let is_overdue = now.monotonic > grant.time + services.timeouts().unavailability * 2;
             return (is_overdue && !lost.is_empty()).then_some(lost);
         }
         let Owner::Prepared(attempt) = owner else { return None };
         let (mut participants, mut acceptors) = self.list_timelines(attempt)?;
-        let is_lost = |timeline: &TimelineId| shared.router.get_health(*timeline) == Health::Unavailable;
+        let is_lost = |timeline: &TimelineId| services.router.get_health(*timeline) == Health::Unavailable;
         participants.retain(is_lost);
         acceptors.retain(is_lost);
         if acceptors.len() >= vatline_commit::QUORUM_SIZE {
             return Some(acceptors);
         }
-        (!participants.is_empty() && self.lacks_evidence(shared, now, attempt)).then_some(participants)
+        (!participants.is_empty() && self.lacks_evidence(services, now, attempt)).then_some(participants)
     }
 
     /// Returns the participants and the acceptors of `attempt`, if it is prepared here outside a stream.
     fn list_timelines(&self, attempt: AttemptId) -> Option<(Vec<TimelineId>, Vec<TimelineId>)> {
-        if let Some(PreparedVote { descriptor, .. }) = self.site.get_vote(attempt) {
+        if let Some(PreparedVote { descriptor, .. }) = self.manager.get_vote(attempt) {
             return Some((descriptor.participants.to_vec(), descriptor.acceptors.to_vec()));
         }
-        let instance = self.legacy_site.as_ref()?.get_instance(attempt)?;
+        let instance = self.legacy_manager.as_ref()?.get_instance(attempt)?;
         Some((instance.participants.to_vec(), instance.acceptors.to_vec()))
     }
 
     pub fn list_prepared(&self, now: Now) -> impl Iterator<Item = PreparedAttempt> {
-        self.locks.iter_prepared().filter_map(move |(attempt, holder)| {
-            let (participants, acceptors) = match &holder.stream {
+        self.locks.iter_prepared().filter_map(move |(attempt, grant)| {
+            let (participants, acceptors) = match &grant.stream {
                 Some(lock) => (
                     BTreeSet::from([self.timeline, lock.stream.sequencer]).into_iter().collect(),
                     vec![TimelineId::DIRECTORY],
@@ -189,7 +196,7 @@ impl Leader {
             Some(PreparedAttempt {
                 timeline: self.timeline,
                 start: attempt.start,
-                age_ms: now.monotonic.saturating_sub(holder.time).as_millis() as u64,
+                age_ms: now.monotonic.saturating_sub(grant.time).as_millis() as u64,
                 participants,
                 acceptors,
             })
@@ -197,7 +204,7 @@ impl Leader {
     }
 
     /// Spares executors their timeout for the votes that end with this leadership.
-    pub(super) fn notify_executors(&self, shared: &mut Shared) {
+    pub(super) fn notify_executors(&self, services: &mut Services) {
         let mut unsent = BTreeSet::new();
         for (_, gated) in &self.gated {
             match gated {
@@ -205,88 +212,90 @@ impl Leader {
                     unsent.insert(*attempt);
                 }
                 &Gated::Reply(executor, Reply::Concluded { attempt, .. }) => {
-                    shared.reply(executor, Reply::Concluded { attempt, conclusion: Conclusion::Unknown });
+                    services.router.reply(executor, Reply::Concluded { attempt, conclusion: Conclusion::Unknown });
                 }
                 &Gated::Reply(executor, Reply::BranchPrepared { attempt, timeline, .. }) => {
                     let refusal = crate::wire::Refusal::Conflict(Vec::new());
-                    shared.reply(executor, Reply::StreamRefusal { attempt, timeline, refusal });
+                    services.router.reply(executor, Reply::StreamRefusal { attempt, timeline, refusal });
                 }
                 _ => {}
             }
         }
         // To the next leader this is a duplicate of the prepare, which the network could also have made.
-        for (attempt, holder) in self.locks.iter_prepared().filter(|(attempt, _)| unsent.contains(attempt)) {
-            let Some(PreparedVote { descriptor, participant_index, .. }) = self.site.get_vote(attempt).cloned() else {
+        for (attempt, grant) in self.locks.iter_prepared().filter(|(attempt, _)| unsent.contains(attempt)) {
+            let Some(PreparedVote { descriptor, participant_index, .. }) = self.manager.get_vote(attempt).cloned()
+            else {
                 continue;
             };
-            let prepare = Prepare { descriptor, participant_index, priority: attempt, work: holder.work.clone() };
+            let prepare =
+                Prepare { descriptor, participant_index, priority: attempt, footprint: grant.footprint.clone() };
             let routed = Routed {
                 timeline: self.timeline,
                 origin: attempt.executor,
                 forward_count: 0,
                 request: Request::Prepare(prepare),
             };
-            shared.send(attempt.executor, Body::Bounce(routed), false);
+            services.router.send(attempt.executor, Body::Bounce(routed), false);
         }
     }
 
     /// Returns true if `attempt` is prepared here.
     pub fn has_voted(&self, attempt: AttemptId) -> bool {
-        self.site.get_vote(attempt).is_some()
+        self.manager.get_vote(attempt).is_some()
     }
 
     pub fn get_acceptor_record_count(&self) -> usize {
-        self.site.get_record_count() + self.legacy_site.as_ref().map_or(0, |site| site.get_record_count())
+        self.manager.get_record_count() + self.legacy_manager.as_ref().map_or(0, |manager| manager.get_record_count())
     }
 
-    fn raise_horizon(&mut self, shared: &mut Shared, host: &Host) {
-        let lag = shared.settings.horizon_lag.as_nanos() as u64;
-        let horizon = shared.clock.tick(host.now).0.saturating_sub(lag);
+    fn raise_horizon(&mut self, services: &mut Services, host: &Host) {
+        let lag = services.settings.horizon_lag.as_nanos() as u64;
+        let horizon = services.clock.tick(host.now).0.saturating_sub(lag);
         // Raising it in steps spares most messages the cache misses of looking at the oldest closed attempts.
-        if horizon > self.site.get_horizon().0 + lag / 2 {
-            self.site.raise_horizon(Timestamp(horizon));
+        if horizon > self.manager.get_horizon().0 + lag / 2 {
+            self.manager.raise_horizon(Timestamp(horizon));
         }
     }
 
-    fn execute_effects(&mut self, shared: &mut Shared, host: &mut Host, effects: Vec<Effect>) {
+    fn execute_effects(&mut self, services: &mut Services, host: &mut Host, effects: Vec<Effect>) {
         for effect in effects {
             match effect {
                 Effect::Send(outgoing, gate) => {
-                    let gated = Gated::from_outgoing(shared, outgoing, gate == Gate::DeferredCommit);
-                    self.pass_gate(shared, host, gate, gated);
+                    let gated = Gated::from_outgoing(services, outgoing, gate == Gate::DeferredCommit);
+                    self.send_through_gate(services, host, gate, gated);
                 }
                 Effect::StoreRecord { record, is_new } => {
                     let (attempt, key) = (record.attempt, get_record_key(record.attempt));
                     if let RecordState::Accepting(acceptor) = &record.state
                         && let Some((_, Decision::Abort)) = acceptor.accepted
                     {
-                        shared.reversals.record_abort(attempt.start, shared.clock.tick(host.now));
+                        services.reversals.record_abort(attempt.start, services.clock.tick(host.now));
                     }
                     if is_new {
                         host.timelines.insert_row(self.timeline, key, encode_row(&record));
-                        self.schedule(shared, host, shared.settings.inquiry_timeout, LeaderTimer::Inquire(attempt));
+                        self.schedule(services, host, services.timeouts().inquiry, LeaderTimer::Inquire(attempt));
                     } else {
                         host.timelines.write_row(self.timeline, key, encode_row(&record));
                     }
                 }
                 Effect::DeleteRecord { attempt } => {
                     host.timelines.write_row(self.timeline, get_record_key(attempt), Row::default());
-                    self.request_commit(shared, host, Urgency::Deferred);
+                    self.request_commit(services, host, Urgency::Deferred);
                 }
                 Effect::ApplyDecision { attempt, decision } => {
                     self.recovery_deadlines.remove(&attempt);
                     host.timelines.write_row(self.timeline, get_prepared_key(attempt), Row::default());
-                    self.release_prepared(shared, host, attempt, decision.get_timestamp(), |_| None);
+                    self.release_prepared(services, host, attempt, decision.get_timestamp(), |_| None);
                 }
             }
         }
     }
 
-    pub(super) fn pass_gate(&mut self, shared: &mut Shared, host: &mut Host, gate: Gate, gated: Gated) {
+    pub(super) fn send_through_gate(&mut self, services: &mut Services, host: &mut Host, gate: Gate, gated: Gated) {
         match gate {
-            Gate::Open => gated.release(shared, host),
-            Gate::Commit => self.after_commit(shared, host, Urgency::Immediate, gated),
-            Gate::DeferredCommit => self.after_commit(shared, host, Urgency::Deferred, gated),
+            Gate::Open => gated.release(services, host),
+            Gate::Commit => self.after_commit(services, host, Urgency::Immediate, gated),
+            Gate::DeferredCommit => self.after_commit(services, host, Urgency::Deferred, gated),
         }
     }
 }

@@ -8,7 +8,7 @@ use super::{
     locks::Owner,
     participant::{get_prepared_key, get_record_key},
 };
-use crate::{cells::Work, prefetch::RowList, wire::Request};
+use crate::{cells::Footprint, prefetch::RowList, wire::Request};
 
 /// A larger request is not dominated by its first misses.
 const MAX_ROWS_PER_REQUEST: usize = 8;
@@ -20,22 +20,24 @@ impl Leader {
     }
 
     pub fn prefetch_attempts(&self) {
-        self.site.prefetch_attempts();
+        self.manager.prefetch_attempts();
     }
 
     /// Adds the rows that `request` is likely to read or write.
     pub fn list_used_rows(&self, request: &Request, rows: &mut RowList) {
         let locate = |key: Key| RowAddress { timeline: self.timeline, key };
-        let mut add_prepared = |attempt, work: &Work| {
+        let mut add_prepared = |attempt, footprint: &Footprint| {
             rows.push(locate(get_prepared_key(attempt)));
-            rows.extend(work.rows.iter().take(MAX_ROWS_PER_REQUEST).map(|(key, _)| locate(key.clone())));
-            rows.extend(work.outcomes.first().map(|write| locate(write.id.get_outcome_key())));
+            rows.extend(footprint.rows.iter().take(MAX_ROWS_PER_REQUEST).map(|(key, _)| locate(key.clone())));
+            rows.extend(footprint.outcomes.first().map(|write| locate(write.id.get_outcome_key())));
         };
         match *request {
             Request::Fetch(ref fetch) => rows.extend(fetch.keys.iter().take(MAX_ROWS_PER_REQUEST).cloned().map(locate)),
-            Request::Prepare(ref prepare) => add_prepared(prepare.descriptor.id, &prepare.work),
+            Request::Prepare(ref prepare) => add_prepared(prepare.descriptor.id, &prepare.footprint),
             Request::Commit(CommitMessage::Decide { attempt, .. }) => {
-                self.locks.get_work(Owner::Prepared(attempt)).inspect(|work| add_prepared(attempt, work));
+                self.locks
+                    .get_footprint(Owner::Prepared(attempt))
+                    .inspect(|footprint| add_prepared(attempt, footprint));
             }
             Request::Commit(CommitMessage::Finished { attempt, .. }) => rows.push(locate(get_record_key(attempt))),
             _ => {}

@@ -9,21 +9,21 @@ use super::{
     Leader,
     history::{Change, Difference},
 };
-use crate::{Host, codec::decode_row, outcomes::StoredResult, shared::Shared, timers::LeaderTimer};
+use crate::{Host, codec::decode_row, outcomes::StoredResult, services::Services, timers::LeaderTimer};
 
 const STEP_ROWS: u32 = 512;
 const STEP_BYTES: usize = 1 << 20;
 const STEP_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Leader {
-    pub(super) fn schedule_purge(&mut self, shared: &mut Shared, host: &Host) {
+    pub(super) fn schedule_purge(&mut self, services: &mut Services, host: &Host) {
         if self.purge_cursor.is_none() {
             self.purge_cursor = Some(Default::default());
-            self.schedule(shared, host, STEP_INTERVAL, LeaderTimer::Purge);
+            self.schedule(services, host, STEP_INTERVAL, LeaderTimer::Purge);
         }
     }
 
-    pub(super) fn purge_rows(&mut self, shared: &mut Shared, host: &mut Host) {
+    pub(super) fn purge_rows(&mut self, services: &mut Services, host: &mut Host) {
         let (continued_key, cursor) = self.purge_cursor.take().unwrap_or_default();
         let scan = Scan::forward(KeyRange::from_space(KeySpace::Purge), STEP_ROWS);
         let (mut remaining_count, mut remaining_bytes) = (STEP_ROWS, STEP_BYTES);
@@ -32,7 +32,7 @@ impl Leader {
             if purge_key == continued_key {
                 range.start = cursor.clone();
             }
-            let timestamp = shared.clock.tick(host.now);
+            let timestamp = services.clock.tick(host.now);
             let page = host.timelines.scan_page(self.timeline, &Scan::forward(range, remaining_count), remaining_bytes);
             let next_cursor = page.get_continuation().map(Key::get_successor);
             remaining_count = remaining_count.saturating_sub(page.rows.len() as u32 + 1);
@@ -41,7 +41,7 @@ impl Leader {
                 host.timelines.write_row(self.timeline, key.clone(), Row::default());
                 let difference = Difference::new(before, &Row::default(), Box::default());
                 self.record_change(
-                    shared,
+                    services,
                     host,
                     Change { key, difference, logged_at: timestamp, committed_at: timestamp, sequencer: None },
                 );
@@ -49,10 +49,10 @@ impl Leader {
             if next_cursor.is_none() {
                 host.timelines.write_row(self.timeline, purge_key.clone(), Row::default());
             }
-            self.request_commit(shared, host, Urgency::Deferred);
+            self.request_commit(services, host, Urgency::Deferred);
             if next_cursor.is_some() || remaining_count == 0 {
                 self.purge_cursor = Some(next_cursor.map(|cursor| (purge_key, cursor)).unwrap_or_default());
-                return self.schedule(shared, host, STEP_INTERVAL, LeaderTimer::Purge);
+                return self.schedule(services, host, STEP_INTERVAL, LeaderTimer::Purge);
             }
         }
     }
@@ -61,7 +61,7 @@ impl Leader {
     /// and the start of the next page.
     pub fn expire_results(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         start: Key,
         cutoff_ms: u64,
@@ -78,7 +78,7 @@ impl Leader {
             }
         }
         if has_expired {
-            self.request_commit(shared, host, Urgency::Deferred);
+            self.request_commit(services, host, Urgency::Deferred);
         }
         (has_expired, next_start)
     }

@@ -3,22 +3,23 @@
 use vatline_model::{Key, KeyRange, Scan};
 
 use super::Leader;
-use crate::{Host, cells::Work, stream::MAX_STREAMED_BYTES};
+use crate::{Host, cells::Footprint, stream::MAX_STREAMED_BYTES};
 
 /// A branch locks ranges after at most this many of its keys.
 const MAX_WIDENED_KEY_COUNT: usize = 8;
 
 impl Leader {
-    /// Returns a range around each entry that `work` uses, with `row_count` further rows on either side, and the end of
+    /// Returns a range around each entry that `footprint` uses, with `row_count` further rows on either side, and the end of
     /// its collection, where serial numbers and list indexes go.
-    pub(super) fn find_ranges(&self, host: &mut Host, work: &Work, row_count: u32) -> Vec<KeyRange> {
+    pub(super) fn find_ranges(&self, host: &mut Host, footprint: &Footprint, row_count: u32) -> Vec<KeyRange> {
         let mut find_key = |start: &Key, end: &Key, limit, is_reverse| {
             let scan = Scan { range: KeyRange { start: start.clone(), end: end.clone() }, limit, is_reverse };
             let page =
                 (!scan.range.is_empty()).then(|| host.timelines.scan_page(self.timeline, &scan, MAX_STREAMED_BYTES))?;
             page.get_continuation().cloned()
         };
-        let keys = work.scans.iter().map(|scan| &scan.range.start).chain(work.rows.iter().map(|(key, _)| key));
+        let keys =
+            footprint.scans.iter().map(|scan| &scan.range.start).chain(footprint.rows.iter().map(|(key, _)| key));
         let entries = keys.filter_map(|key| Some((key, key.get_collection_range()?)));
         let mut ranges: Vec<KeyRange> = Vec::new();
         for (key, KeyRange { start, end }) in entries.take(MAX_WIDENED_KEY_COUNT) {

@@ -14,16 +14,16 @@ use std::{
 };
 
 use vatline_commit::{AttemptId, stream::StreamId};
-use vatline_model::{BatchNumber, Key, NodeId, TimelineId, Timestamp};
+use vatline_model::{Key, LogEntryNumber, NodeId, TimelineId, Timestamp};
 
 use super::{
     Leader,
     fetch::Undo,
-    locks::{Holder, Owner, Waiter},
+    locks::{LockGrant, Owner, Waiter},
 };
 use crate::{
     Host,
-    shared::Shared,
+    services::Services,
     snapshot::{SnapshotRequest, Validity},
     wire::{Fetch, FetchMode, Reply, Request},
 };
@@ -41,7 +41,7 @@ fn compute_fence(clock: Timestamp) -> Timestamp {
 #[derive(Debug)]
 struct PendingReply {
     fence: Timestamp,
-    batch: Option<BatchNumber>,
+    entry: Option<LogEntryNumber>,
     origin: NodeId,
     reply: Reply,
 }
@@ -60,9 +60,9 @@ pub(super) struct SnapshotReads {
 }
 
 impl SnapshotReads {
-    /// Takes in that the decision of `holder` is applied at `clock`.
-    pub fn record_decision(&mut self, holder: &Holder, committed_at: Option<Timestamp>, clock: Timestamp) {
-        match (committed_at, &holder.stream) {
+    /// Takes in that the decision of `grant` is applied at `clock`.
+    pub fn record_decision(&mut self, grant: &LockGrant, committed_at: Option<Timestamp>, clock: Timestamp) {
+        match (committed_at, &grant.stream) {
             (None, _) => self.abort_clock = Some(clock),
             (Some(timestamp), Some(lock)) => self.last_stream_commit = Some((lock.stream.id, timestamp)),
             (Some(_), None) => {}
@@ -76,32 +76,37 @@ impl SnapshotReads {
 
 impl Leader {
     /// Fills in what `request` lacks at its arrival, and starts the confirmation, which runs while the read waits.
-    pub(super) fn admit_snapshot_read(&mut self, shared: &mut Shared, host: &mut Host, request: &mut SnapshotRequest) {
+    pub(super) fn admit_snapshot_read(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        request: &mut SnapshotRequest,
+    ) {
         if request.is_long {
-            shared.long_query_deadline = host.now.monotonic + LONG_QUERY_EXTENSION;
+            services.history.long_query_deadline = host.now.monotonic + LONG_QUERY_EXTENSION;
         }
-        let clock = shared.clock.tick(host.now);
-        request.first_contact.take_if(|(node, _)| *node != shared.node);
-        let (_, first_contact) = *request.first_contact.get_or_insert((shared.node, clock));
+        let clock = services.clock.tick(host.now);
+        request.first_contact.take_if(|(node, _)| *node != services.node);
+        let (_, first_contact) = *request.first_contact.get_or_insert((services.node, clock));
         request.horizon.take_if(|(epoch, _)| *epoch != self.epoch);
         request.horizon.get_or_insert((self.epoch, first_contact.min(self.committed_clock).max(self.election_clock)));
-        self.require_fence(shared, host, compute_fence(first_contact).max(request.timestamp));
+        self.require_fence(services, host, compute_fence(first_contact).max(request.timestamp));
     }
 
-    /// Answers `fetch`, or returns the holder for which it must wait.
+    /// Answers `fetch`, or returns the grant for which it must wait.
     pub(super) fn serve_snapshot_read(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         origin: NodeId,
         fetch: &mut Arc<Fetch>,
     ) -> Result<(), Owner> {
         let FetchMode::Snapshot(request) = &mut Arc::make_mut(fetch).mode else { return Ok(()) };
         if request.timestamp < self.history.get_floor() {
-            request.timestamp = shared.clock.tick(host.now);
+            request.timestamp = services.clock.tick(host.now);
         }
         let FetchMode::Snapshot(request) = &fetch.mode else { return Ok(()) };
-        let mut validity = self.find_validity(shared.clock.tick(host.now), fetch, request)?;
+        let mut validity = self.find_validity(services.clock.tick(host.now), fetch, request)?;
         let fence = compute_fence(validity.first_contact.1).max(validity.start);
         validity.end = validity.end.min(fence.max(self.snapshot_reads.confirmed_fence));
 
@@ -112,13 +117,13 @@ impl Leader {
         let reply = self.create_reply(fetch, self.read_rows(host, fetch, &undo, Some(Box::new(validity))));
         let change_clock =
             self.history.find_uncommitted_change(self.committed_clock, |key: &Key| fetch.contains_key(key));
-        let batch =
+        let entry =
             change_clock.max(self.snapshot_reads.abort_clock).and_then(|clock| self.expedite_writes(host, clock));
-        self.require_fence(shared, host, fence);
-        if fence <= self.snapshot_reads.confirmed_fence && batch.is_none() {
-            shared.reply(origin, reply);
+        self.require_fence(services, host, fence);
+        if fence <= self.snapshot_reads.confirmed_fence && entry.is_none() {
+            services.router.reply(origin, reply);
         } else {
-            self.snapshot_reads.replies.push(PendingReply { fence, batch, origin, reply });
+            self.snapshot_reads.replies.push(PendingReply { fence, entry, origin, reply });
         }
         Ok(())
     }
@@ -133,77 +138,79 @@ impl Leader {
             .fold(request.timestamp, |start, change| start.max(change.committed_at));
 
         let mut validity = Validity { first_contact, horizon, start, end: clock, sequencers: BTreeSet::new() };
-        let mut exclude_work = |logged_at: Timestamp, earliest_commit: Timestamp, sequencer: Option<TimelineId>| {
-            validity.end = validity.end.min(Timestamp(earliest_commit.0 - 1));
-            validity.sequencers.extend(sequencer.filter(|_| logged_at <= horizon.1));
-        };
-        for (id, holder) in self.locks.iter_prepared_writers(&fetch.keys, &fetch.scans) {
-            let (earliest_commit, sequencer) = (self.get_earliest_commit(holder), select_asked(holder.get_sequencer()));
-            if holder.timestamp <= horizon.1 && sequencer.is_none() {
+        let mut exclude_footprint =
+            |logged_at: Timestamp, earliest_commit: Timestamp, sequencer: Option<TimelineId>| {
+                validity.end = validity.end.min(Timestamp(earliest_commit.0 - 1));
+                validity.sequencers.extend(sequencer.filter(|_| logged_at <= horizon.1));
+            };
+        for (id, grant) in self.locks.iter_prepared_writers(&fetch.keys, &fetch.scans) {
+            let (earliest_commit, sequencer) = (self.get_earliest_commit(grant), select_asked(grant.get_sequencer()));
+            if grant.timestamp <= horizon.1 && sequencer.is_none() {
                 return Err(Owner::Prepared(id));
             }
             if earliest_commit <= start {
-                if holder.is_branch() {
+                if grant.is_branch() {
                     let lowest = self.snapshot_reads.awaited_branches.entry(id).or_insert(start);
                     *lowest = start.min(*lowest);
                 }
                 return Err(Owner::Prepared(id));
             }
-            exclude_work(holder.timestamp, earliest_commit, sequencer);
+            exclude_footprint(grant.timestamp, earliest_commit, sequencer);
         }
-        iter_changes(start).for_each(|change| exclude_work(change.logged_at, change.committed_at, change.sequencer));
+        iter_changes(start)
+            .for_each(|change| exclude_footprint(change.logged_at, change.committed_at, change.sequencer));
         Ok(validity)
     }
 
-    /// Returns a lower bound of the commit timestamp of `holder`. The commits of a stream apply in its order.
-    fn get_earliest_commit(&self, holder: &Holder) -> Timestamp {
-        let stream = holder.stream.as_ref().map(|lock| lock.stream.id);
+    /// Returns a lower bound of the commit timestamp of `grant`. The commits of a stream apply in its order.
+    fn get_earliest_commit(&self, grant: &LockGrant) -> Timestamp {
+        let stream = grant.stream.as_ref().map(|lock| lock.stream.id);
         let applied = self.snapshot_reads.last_stream_commit.filter(|(id, _)| Some(*id) == stream);
-        applied.map_or(holder.timestamp, |(_, timestamp)| timestamp.max(holder.timestamp))
+        applied.map_or(grant.timestamp, |(_, timestamp)| timestamp.max(grant.timestamp))
     }
 
     /// Repeats the reads that wait for a branch whose stream has passed their timestamp.
-    pub(super) fn wake_overtaken_reads(&mut self, shared: &mut Shared, host: &mut Host) {
+    pub(super) fn wake_overtaken_reads(&mut self, services: &mut Services, host: &mut Host) {
         let is_snapshot_read = |waiter: &mut Waiter| matches!(&waiter.request, Request::Fetch(fetch) if matches!(fetch.mode, FetchMode::Snapshot(_)));
         let (mut branches, mut waiters) = (std::mem::take(&mut self.snapshot_reads.awaited_branches), Vec::new());
         branches.retain(|&id, timestamp| {
-            let is_overtaken = |holder: &Holder| self.get_earliest_commit(holder) > *timestamp;
-            if self.locks.get_prepared(id).is_some_and(|holder| !is_overtaken(holder)) {
+            let is_overtaken = |grant: &LockGrant| self.get_earliest_commit(grant) > *timestamp;
+            if self.locks.get_prepared(id).is_some_and(|grant| !is_overtaken(grant)) {
                 return true;
             }
-            if let Some(holder) = self.locks.get_holder(Owner::Prepared(id)) {
-                waiters.extend(holder.waiters.extract_if(.., is_snapshot_read));
+            if let Some(grant) = self.locks.get_grant(Owner::Prepared(id)) {
+                waiters.extend(grant.waiters.extract_if(.., is_snapshot_read));
             }
             false
         });
         self.snapshot_reads.awaited_branches = branches;
-        self.wake_waiters(shared, host, waiters);
+        self.wake_waiters(services, host, waiters);
     }
 
-    fn require_fence(&mut self, shared: &mut Shared, host: &mut Host, fence: Timestamp) {
+    fn require_fence(&mut self, services: &mut Services, host: &mut Host, fence: Timestamp) {
         self.snapshot_reads.required_fence = fence.max(self.snapshot_reads.required_fence);
-        self.request_fence(shared, host);
+        self.request_fence(services, host);
     }
 
-    /// Asks for the required fence, unless it can share the packets of a batch that is about to be proposed.
-    pub(super) fn request_fence(&mut self, shared: &mut Shared, host: &mut Host) {
+    /// Asks for the required fence, unless it can share the packets of an entry that is about to be proposed.
+    pub(super) fn request_fence(&mut self, services: &mut Services, host: &mut Host) {
         let reads = &mut self.snapshot_reads;
-        if reads.required_fence > reads.requested_fence && !self.pacing.is_holding_batch() {
-            reads.requested_fence = compute_fence(shared.clock.tick(host.now));
+        if reads.required_fence > reads.requested_fence && !self.pacing.is_holding_entry() {
+            reads.requested_fence = compute_fence(services.clock.tick(host.now));
             host.timelines.request_confirmation(self.timeline, reads.requested_fence);
         }
     }
 
-    pub fn handle_confirmation(&mut self, shared: &mut Shared, fence: Timestamp) {
+    pub fn handle_confirmation(&mut self, services: &mut Services, fence: Timestamp) {
         self.snapshot_reads.confirmed_fence = fence;
-        self.release_snapshot_replies(shared);
+        self.release_snapshot_replies(services);
     }
 
-    pub(super) fn release_snapshot_replies(&mut self, shared: &mut Shared) {
+    pub(super) fn release_snapshot_replies(&mut self, services: &mut Services) {
         let SnapshotReads { replies, confirmed_fence, .. } = &mut self.snapshot_reads;
         let is_ready =
-            |pending: &mut PendingReply| pending.fence <= *confirmed_fence && pending.batch <= self.committed_batch;
-        replies.extract_if(.., is_ready).for_each(|pending| shared.reply(pending.origin, pending.reply));
+            |pending: &mut PendingReply| pending.fence <= *confirmed_fence && pending.entry <= self.committed_entry;
+        replies.extract_if(.., is_ready).for_each(|pending| services.router.reply(pending.origin, pending.reply));
         if replies.is_empty() {
             replies.shrink_to_fit();
         }

@@ -1,4 +1,4 @@
-//! Decides whether work can take effect now: its locks are free, its reads still hold, and its bounds are safe.
+//! Decides whether a footprint can take effect now: its locks are free, its reads still hold, and its bounds are safe.
 
 use vatline_commit::{AttemptId, stream::StreamId};
 use vatline_model::{Key, Row, Scan, Timelines, decode_counter};
@@ -6,17 +6,17 @@ use vatline_model::{Key, Row, Scan, Timelines, decode_counter};
 use super::{Leader, LockRequest, locks::Owner};
 use crate::{
     Host,
-    cells::{Addition, Digest, RowWork, Work, Write},
+    cells::{Addition, Digest, Footprint, RowFootprint, Write},
     router::Health,
-    shared::Shared,
+    services::Services,
     wire::{Priority, Refusal, Request, SequencerRequest},
 };
 
-/// Why streamed work cannot go ahead.
+/// Why a streamed footprint cannot go ahead.
 #[derive(Debug)]
 pub(crate) enum Obstacle {
-    /// It may wait for this prepared holder.
-    Holder(AttemptId),
+    /// It may wait for this prepared grant.
+    Lock(AttemptId),
     Refusal(Refusal),
 }
 
@@ -26,7 +26,7 @@ impl From<Refusal> for Obstacle {
     }
 }
 
-/// Whether the reads of some work can be out of date.
+/// Whether the reads of a footprint can be out of date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Freshness {
     /// It was executed on this leader's rows, and nothing has run since.
@@ -35,14 +35,15 @@ pub(crate) enum Freshness {
 }
 
 impl Leader {
-    fn check_outputs(&self, shared: &Shared, host: &Host, work: &Work) -> Result<(), Refusal> {
-        let refusable = work.sends.iter().filter(|sending| sending.is_from_call);
+    fn check_outputs(&self, services: &Services, host: &Host, footprint: &Footprint) -> Result<(), Refusal> {
+        let refusable = footprint.sends.iter().filter(|sending| sending.is_from_call);
         let mut destinations = refusable.map(|sending| sending.message.target.timeline);
-        if let Some(destination) = destinations.find(|&destination| self.is_outbox_full(shared, host, destination)) {
+        if let Some(destination) = destinations.find(|&destination| self.is_outbox_full(services, host, destination)) {
             return Err(Refusal::OutboxFull { destination });
         }
         // The class counts have the highest key.
-        if let Some((_, counts)) = work.rows.last().filter(|(key, _)| key.is_in(vatline_model::KeySpace::ClassCount))
+        if let Some((_, counts)) =
+            footprint.rows.last().filter(|(key, _)| key.is_in(vatline_model::KeySpace::ClassCount))
             && counts
                 .iter_additions()
                 .any(|(class, addition)| addition.delta > 0 && host.placement.is_class_retired(class))
@@ -52,19 +53,22 @@ impl Leader {
         Ok(())
     }
 
-    /// Like [`Self::check_work`], for an attempt outside a stream. It may lock a hot row only under a reservation.
+    /// Like [`Self::check_footprint`], for an attempt outside a stream. It may lock a hot row only under a reservation.
     pub fn check_attempt(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
-        work: &Work,
+        footprint: &Footprint,
         priority: Priority,
         freshness: Freshness,
     ) -> Result<(), Refusal> {
-        self.check_work(shared, host, work, priority, freshness)?;
-        let is_reserved =
-            |key| self.locks.get_work(Owner::Reserved(priority)).is_some_and(|work| work.get_row(key).is_some());
-        match work
+        self.check_footprint(services, host, footprint, priority, freshness)?;
+        let is_reserved = |key| {
+            self.locks
+                .get_footprint(Owner::Reserved(priority))
+                .is_some_and(|footprint| footprint.get_row(key).is_some())
+        };
+        match footprint
             .rows
             .iter()
             .find(|(key, row)| self.contention.find_stream(host.now, key, row).is_some() && !is_reserved(key))
@@ -75,34 +79,34 @@ impl Leader {
     }
 
     /// Checks a branch, or the sequencer's own part of a transaction. Their reads need no validation. `read_row` returns
-    /// the row to which the work will apply.
-    pub fn check_streamed_work(
+    /// the row to which the footprint will apply.
+    pub fn check_streamed_footprint(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         request: LockRequest,
         mut read_row: impl FnMut(&Self, &mut dyn Timelines, &Key) -> Row,
     ) -> Result<(), Obstacle> {
-        self.check_outputs(shared, host, request.work)?;
+        self.check_outputs(services, host, request.footprint)?;
         let mut blocker = None;
         for conflict in self.locks.list_conflicts(request) {
-            conflict.row.into_iter().for_each(|(key, columns)| _ = self.record_conflict(shared, host, key, columns));
+            conflict.row.into_iter().for_each(|(key, columns)| _ = self.record_conflict(services, host, key, columns));
             blocker = blocker.max(Some(conflict.owner));
         }
         if let Some(owner) = blocker {
-            let holder = self.locks.get_holder(owner).expect("a blocker holds locks");
-            let is_older = holder.stream.as_ref().and_then(|lock| lock.priority) < Some(request.priority);
-            let is_overdue = host.now.monotonic > holder.time + shared.settings.recovery_timeout;
+            let grant = self.locks.get_grant(owner).expect("a blocker holds locks");
+            let is_older = grant.stream.as_ref().and_then(|lock| lock.priority) < Some(request.priority);
+            let is_overdue = host.now.monotonic > grant.time + services.timeouts().recovery;
             return Err(match owner {
-                Owner::Prepared(holder) if is_older && !is_overdue => Obstacle::Holder(holder),
+                Owner::Prepared(grant) if is_older && !is_overdue => Obstacle::Lock(grant),
                 _ => Refusal::Conflict(Vec::new()).into(),
             });
         }
-        if request.work.outcomes.iter().any(|write| self.open_outcomes(host).find_outcome(&write.id).is_some()) {
+        if request.footprint.outcomes.iter().any(|write| self.open_outcomes(host).find_outcome(&write.id).is_some()) {
             return Err(Refusal::Conflict(Vec::new()).into());
         }
         for (key, row) in
-            request.work.rows.iter().filter(|(_, row)| row.cells.iter().any(|cell| cell.write.is_bounded()))
+            request.footprint.rows.iter().filter(|(_, row)| row.cells.iter().any(|cell| cell.write.is_bounded()))
         {
             let current = read_row(self, host.timelines, key);
             let has_escrow = |(column, addition)| self.has_escrow(key, column, addition, &current, request.stream);
@@ -116,55 +120,55 @@ impl Leader {
     /// Returns true if the row is now hot, and has a stream.
     pub(super) fn record_conflict(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         key: &Key,
         columns: Vec<Key>,
     ) -> bool {
-        let is_hot = self.contention.record_conflict(&shared.settings, host.now, key, columns);
+        let is_hot = self.contention.record_conflict(&services.settings, host.now, key, columns);
         if let Some(sequencer) = self.contention.get_foreign_sequencer(key)
-            && shared.probe_timeline(host, sequencer) != Health::Healthy
+            && services.router.probe_timeline(host, sequencer) != Health::Healthy
         {
             self.contention.forget_sequencer(sequencer);
         }
         if is_hot && self.contention.lacks_stream(host.now, key) {
-            shared.send_request(host, self.timeline, Request::Sequencer(SequencerRequest::Open), false);
+            services.router.send_request(host, self.timeline, Request::Sequencer(SequencerRequest::Open), false);
             return false;
         }
         is_hot
     }
 
-    pub fn check_work(
+    pub fn check_footprint(
         &mut self,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
-        work: &Work,
+        footprint: &Footprint,
         priority: Priority,
         freshness: Freshness,
     ) -> Result<(), Refusal> {
-        self.check_outputs(shared, host, work)?;
+        self.check_outputs(services, host, footprint)?;
         if freshness == Freshness::Current && self.locks.is_empty() {
             return Ok(());
         }
         let mut is_range_refused = false;
         let mut refused_rows: Vec<(Key, Vec<Key>)> = Vec::new();
-        for conflict in self.locks.list_conflicts(LockRequest::new(work, priority)) {
+        for conflict in self.locks.list_conflicts(LockRequest::new(footprint, priority)) {
             match conflict.row {
                 Some((key, columns)) => refused_rows.push((key.clone(), columns)),
                 None => is_range_refused = true,
             }
         }
-        for (key, row) in &work.rows {
+        for (key, row) in &footprint.rows {
             let columns = self.find_invalid_columns(host, key, row, freshness);
             refused_rows.extend(columns.map(|columns| (key.clone(), columns)));
         }
         if freshness == Freshness::Unknown {
-            for write in &work.outcomes {
+            for write in &footprint.outcomes {
                 if self.open_outcomes(host).find_outcome(&write.id).is_some() {
                     refused_rows.push((write.id.get_result_key(), Vec::new()));
                 }
             }
-            is_range_refused |= work.scans.iter().any(|read| {
+            is_range_refused |= footprint.scans.iter().any(|read| {
                 let scan = Scan::forward(read.range.clone(), read.row_count + 1);
                 Digest::from_rows(&host.timelines.scan_page(self.timeline, &scan, super::MAX_SCAN_BYTES).rows)
                     != read.version
@@ -176,7 +180,7 @@ impl Leader {
         refused_rows.sort_by(|left, right| left.0.cmp(&right.0));
         refused_rows.dedup_by(|next, previous| next.0 == previous.0);
         let record = |(key, columns): (Key, Vec<Key>)| {
-            let is_hot = self.record_conflict(shared, host, &key, columns);
+            let is_hot = self.record_conflict(services, host, &key, columns);
             (key, is_hot)
         };
         Err(Refusal::Conflict(refused_rows.into_iter().map(record).collect()))
@@ -192,7 +196,7 @@ impl Leader {
         &self,
         host: &mut Host,
         key: &Key,
-        row: &RowWork,
+        row: &RowFootprint,
         freshness: Freshness,
     ) -> Option<Vec<Key>> {
         let mut bounded = row.iter_additions().filter(|(_, addition)| addition.bounds.is_some()).peekable();

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use proptest::{prelude::*, test_runner::RngSeed};
-use vatline_model::{BatchNumber, LeaderStatus, NodeId, ScanPage, Timestamp, TurnRecord, Urgency};
+use vatline_model::{LeaderStatus, LogEntryNumber, NodeId, ScanPage, Timestamp, TurnRecord, Urgency};
 
 use super::*;
 
@@ -31,8 +31,8 @@ impl Timelines for MemoryTimeline {
 
     fn record_turn(&mut self, _: TimelineId, _: TurnRecord) {}
 
-    fn request_commit(&mut self, _: TimelineId, _: Timestamp, _: Urgency) -> BatchNumber {
-        BatchNumber(0)
+    fn request_commit(&mut self, _: TimelineId, _: Timestamp, _: Urgency) -> LogEntryNumber {
+        LogEntryNumber(0)
     }
 
     fn request_confirmation(&mut self, _: TimelineId, _: Timestamp) {

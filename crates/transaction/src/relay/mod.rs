@@ -25,7 +25,7 @@ use self::{
     leases::Leases,
     traffic::Traffic,
 };
-use crate::{Host, router::Router, wire::Body};
+use crate::{Host, router::PeerHealth, wire::Body};
 
 /// After this time a node sends directly again, which lets the hub spread its peers over its current relays.
 const PATH_LIFETIME: Duration = Duration::from_secs(10);
@@ -144,15 +144,15 @@ impl Relays {
         now: Duration,
         sender: NodeId,
         packet: Packet,
-        router: &mut Router,
-        mut deliver: impl FnMut(&mut Router, NodeId, Body),
+        health: &mut PeerHealth,
+        mut deliver: impl FnMut(&mut PeerHealth, NodeId, Body),
     ) -> u64 {
         self.now = now;
         let mut relayed_count = 0;
         match packet {
             Packet::Direct(body) => {
                 self.record_arrival(sender, sender, &body);
-                deliver(router, sender, body);
+                deliver(health, sender, body);
             }
             Packet::Relayed(messages) => {
                 for message in messages {
@@ -167,7 +167,7 @@ impl Relays {
                     }
                     if let Some(body) = message.body {
                         self.record_arrival(message.source, sender, &body);
-                        deliver(router, message.source, body);
+                        deliver(health, message.source, body);
                     }
                 }
             }
@@ -177,9 +177,9 @@ impl Relays {
             }
             Packet::Detoured(message) => {
                 let source = message.source;
-                if let Some(body) = router.detours.handle_message(now, sender, message, &mut self.packets) {
+                if let Some(body) = health.detours.handle_message(now, sender, message, &mut self.packets) {
                     self.record_arrival(source, sender, &body);
-                    deliver(router, source, body);
+                    deliver(health, source, body);
                 }
             }
             Packet::Lease { message_rate, forwarding_interval, sent_at } => {
@@ -197,7 +197,7 @@ impl Relays {
             Packet::NotLeased { hub } => self.paths.retain(|&node, path| (node, path.relay) != (hub, sender)),
             Packet::Check => self.packets.push((sender, Packet::Checked)),
             Packet::Checked => {
-                router.detours.handle_direct_answer(now, sender);
+                health.detours.handle_direct_answer(now, sender);
                 self.paths.values_mut().filter(|path| path.relay == sender).for_each(|path| path.check_deadline = None);
             }
         }
@@ -223,13 +223,13 @@ impl Relays {
     }
 
     /// Expires paths, and starts, renews or ends this node's leases.
-    pub fn advance_time(&mut self, host: &Host, router: &mut Router) {
+    pub fn advance_time(&mut self, host: &Host, health: &mut PeerHealth) {
         let now = host.now.monotonic;
         self.now = now;
-        router.detours.send_checks(now, self.node, &mut self.packets);
+        health.detours.send_checks(now, self.node, &mut self.packets);
         for (_, path) in self.paths.extract_if(.., |_, path| now >= path.check_deadline.unwrap_or(path.expires_at)) {
             if path.check_deadline.is_some() {
-                router.set_silent(path.relay, true);
+                health.set_silent(path.relay, true);
             }
         }
         if !self.traffic.is_busy(now, self.min_hub_peer_count, self.hub.is_some()) {
@@ -240,8 +240,8 @@ impl Relays {
         let hub = self.hub.get_or_insert_default();
         if hub.is_renewal_due(now) {
             let mut peers = host.placement.list_nodes();
-            peers.iter().filter(|&&node| router.is_degraded(node)).for_each(|&node| hub.remove_relay(node));
-            peers.retain(|&node| node != self.node && router.is_usable(host, node) && !self.paths.contains_key(&node));
+            peers.iter().filter(|&&node| health.is_degraded(node)).for_each(|&node| hub.remove_relay(node));
+            peers.retain(|&node| node != self.node && health.is_usable(host, node) && !self.paths.contains_key(&node));
             hub.renew_leases(now, self.traffic.get_message_rate(now), &peers, &mut self.random, &mut self.packets);
             if is_announcing {
                 hub.announce_relays(self.node, &peers, &mut self.packets);
@@ -264,15 +264,15 @@ impl Relays {
     }
 
     /// Sends `packet` through a third node if `node` has a detour, or is suspected, because only the link may have failed.
-    pub fn detour_packet(&mut self, host: &Host, router: &Router, node: &mut NodeId, packet: &mut Packet) {
+    pub fn detour_packet(&mut self, host: &Host, health: &PeerHealth, node: &mut NodeId, packet: &mut Packet) {
         if !matches!(packet, Packet::Direct(_)) {
             return;
         }
-        let mut relay = router.detours.get_relay(*node);
+        let mut relay = health.detours.get_relay(*node);
         if relay.is_none() && host.timelines.is_suspected(*node) {
             let candidates = host.placement.get_replicas(TimelineId::DIRECTORY).iter().copied();
             relay = candidates
-                .filter(|&relay| relay != self.node && router.is_reachable(host, relay))
+                .filter(|&relay| relay != self.node && health.is_reachable(host, relay))
                 .choose(&mut self.random);
         }
         if let Some(relay) = relay

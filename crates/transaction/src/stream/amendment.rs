@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use vatline_model::CellValue;
 
 use crate::{
-    cells::{CellWork, RowWork, Work, Write},
+    cells::{CellFootprint, Footprint, RowFootprint, Write},
     codec::{decode_cell, encode_cell},
     wire::Position,
 };
@@ -27,7 +27,7 @@ struct ValuePatch {
 #[derive(Debug, Serialize, Deserialize)]
 enum Change {
     Values(Vec<ValuePatch>),
-    Replacement(Box<Work>),
+    Replacement(Box<Footprint>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ fn compute_patch(row_index: usize, cell_index: usize, old: &[u8], new: &[u8]) ->
 
 impl Amendment {
     /// Returns `None` unless `executed` locks exactly what `prepared` does, and differs only in the values that it puts.
-    pub fn from_values(prepared: &Work, executed: &Work) -> Option<Self> {
+    pub fn from_values(prepared: &Footprint, executed: &Footprint) -> Option<Self> {
         let has_same_outputs = prepared.rows.len() == executed.rows.len()
             && prepared.scans.iter().map(|scan| &scan.range).eq(executed.scans.iter().map(|scan| &scan.range))
             && prepared.sends == executed.sends
@@ -56,7 +56,7 @@ impl Amendment {
         has_same_outputs.then_some(())?;
         let mut patches = Vec::new();
         for (row_index, ((old_key, old), (new_key, new))) in prepared.rows.iter().zip(&executed.rows).enumerate() {
-            let get_shape = |row: &RowWork| (row.base, row.is_read_whole, row.cells.len());
+            let get_shape = |row: &RowFootprint| (row.base, row.is_read_whole, row.cells.len());
             (old_key == new_key && get_shape(old) == get_shape(new)).then_some(())?;
             for (cell_index, (old, new)) in old.cells.iter().zip(&new.cells).enumerate() {
                 (old.column == new.column && old.is_read == new.is_read).then_some(())?;
@@ -72,20 +72,20 @@ impl Amendment {
         Some(Self { change: Change::Values(patches), send_position: None })
     }
 
-    pub fn from_replacement(executed: &Work) -> Self {
-        let keep_changes = |row: &RowWork| {
+    pub fn from_replacement(executed: &Footprint) -> Self {
+        let keep_changes = |row: &RowFootprint| {
             let cells = row.cells.iter().filter(|cell| cell.is_changed()).cloned().collect();
-            RowWork { cells, base: row.base, ..RowWork::default() }
+            RowFootprint { cells, base: row.base, ..RowFootprint::default() }
         };
         let changed = executed.rows.iter().filter(|(_, row)| row.is_changed());
-        let work = Work {
+        let footprint = Footprint {
             rows: changed.map(|(key, row)| (key.clone(), keep_changes(row))).collect(),
             scans: Vec::new(),
             sends: executed.sends.clone(),
             outcomes: executed.outcomes.clone(),
             turns: executed.turns.clone(),
         };
-        Self { change: Change::Replacement(Box::new(work)), send_position: None }
+        Self { change: Change::Replacement(Box::new(footprint)), send_position: None }
     }
 
     /// Returns `None` if it changes nothing.
@@ -94,15 +94,15 @@ impl Amendment {
         (!is_empty || self.send_position.is_some()).then(|| Bytes::copy_from_slice(&encode_cell(self)))
     }
 
-    /// Turns the prepared `work` into the executed one, and returns [`Self::send_position`].
-    pub fn apply(encoded: &[u8], work: &mut Arc<Work>) -> Option<Position> {
+    /// Turns the prepared `footprint` into the executed one, and returns [`Self::send_position`].
+    pub fn apply(encoded: &[u8], footprint: &mut Arc<Footprint>) -> Option<Position> {
         let Self { change, send_position } = decode_cell(encoded);
         match change {
-            Change::Replacement(replacement) => *work = replacement.into(),
+            Change::Replacement(replacement) => *footprint = replacement.into(),
             Change::Values(patches) => {
                 for ValuePatch { row_index, cell_index, prefix_length, suffix_length, middle } in patches {
-                    let cell = &mut Arc::make_mut(work).rows[row_index].1.cells[cell_index];
-                    let CellWork { write: Write::Put(Some(value)), .. } = cell else {
+                    let cell = &mut Arc::make_mut(footprint).rows[row_index].1.cells[cell_index];
+                    let CellFootprint { write: Write::Put(Some(value)), .. } = cell else {
                         panic!("an amendment patches cell={cell:?}, which has no value");
                     };
                     *value =
@@ -121,12 +121,12 @@ mod tests {
 
     use super::*;
 
-    fn create_work(values: &[Vec<u8>]) -> Work {
-        let mut row = RowWork::default();
+    fn create_footprint(values: &[Vec<u8>]) -> Footprint {
+        let mut row = RowFootprint::default();
         for (column, value) in (0_u8..).zip(values) {
             row.get_or_insert_cell(&[column]).write = Write::Put(Some(CellValue::copy_from_slice(value)));
         }
-        Work { rows: vec![(Key::from(&b"row"[..]), row)], ..Work::default() }
+        Footprint { rows: vec![(Key::from(&b"row"[..]), row)], ..Footprint::default() }
     }
 
     proptest! {
@@ -136,20 +136,20 @@ mod tests {
         fn amendment_turns_the_prepared_work_into_the_executed_one(
             values in prop::array::uniform2(prop::collection::vec(prop::collection::vec(0_u8..2, 0..5), 1..3)),
         ) {
-            let [prepared, executed] = values.each_ref().map(|values| create_work(values));
+            let [prepared, executed] = values.each_ref().map(|values| create_footprint(values));
             let patched = Amendment::from_values(&prepared, &executed);
             prop_assert_eq!(patched.is_some(), values[0].len() == values[1].len());
             let encoded = patched.unwrap_or_else(|| Amendment::from_replacement(&executed)).encode();
             prop_assert_eq!(encoded.is_none(), values[0] == values[1]);
-            let mut work = Arc::new(prepared);
-            encoded.inspect(|encoded| _ = Amendment::apply(encoded, &mut work));
-            prop_assert_eq!(work.rows[0].1.apply(&Row::default()), executed.rows[0].1.apply(&Row::default()));
+            let mut footprint = Arc::new(prepared);
+            encoded.inspect(|encoded| _ = Amendment::apply(encoded, &mut footprint));
+            prop_assert_eq!(footprint.rows[0].1.apply(&Row::default()), executed.rows[0].1.apply(&Row::default()));
         }
     }
 
     #[test]
     fn patch_holds_only_the_changed_bytes() {
-        let [prepared, executed] = [3, 4].map(|serial| create_work(&[vec![7; 100], vec![9, 9, serial, 9]]));
+        let [prepared, executed] = [3, 4].map(|serial| create_footprint(&[vec![7; 100], vec![9, 9, serial, 9]]));
         let encoded = Amendment::from_values(&prepared, &executed).unwrap().encode().unwrap();
         assert_eq!(encoded[..], [1, 0, 1, 0, 1, 2, 1, 1, 4, 0]);
     }

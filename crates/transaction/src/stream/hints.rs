@@ -6,7 +6,7 @@ use vatline_commit::stream::Stream;
 use vatline_model::{Key, Now, Row, RowAddress, TimelineId};
 
 use super::{Widening, is_preferred};
-use crate::{cells::RowWork, leader::touches_columns, wire::HotRow};
+use crate::{cells::RowFootprint, leader::touches_columns, wire::HotRow};
 
 /// On a large cluster a node sees few transactions of a hot row, and should still remember it for the next.
 const HINT_LIFETIME: Duration = Duration::from_secs(60);
@@ -35,7 +35,7 @@ impl HotHints {
     }
 
     /// Returns the stream of the row at `address`, if `row` uses hot columns of it.
-    pub fn find_stream(&self, now: Now, address: &RowAddress, row: &RowWork) -> Option<&Arc<Stream>> {
+    pub fn find_stream(&self, now: Now, address: &RowAddress, row: &RowFootprint) -> Option<&Arc<Stream>> {
         let hint = self.get_hint(now, address).filter(|hint| touches_columns(row, &hint.columns))?;
         self.streams.get(&hint.sequencer)
     }

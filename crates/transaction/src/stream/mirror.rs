@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use vatline_commit::stream::{Mirror, MirrorMessage, Process, StreamId};
 use vatline_model::{NodeId, TimelineId};
 
-use crate::{Host, shared::Shared, timers::Timer, wire::Body};
+use crate::{Host, services::Services, timers::Timer, wire::Body};
 
 pub(crate) struct StreamMirror {
     process: Process,
@@ -19,37 +19,41 @@ impl StreamMirror {
         Self { process, mirror: Mirror::new(process), checked_counts: None }
     }
 
-    pub fn handle_invitation(&self, shared: &mut Shared, sequencer: TimelineId, leader: NodeId) {
-        shared.send(leader, Body::MirrorOffer { sequencer, process: self.process }, false);
+    pub fn handle_invitation(&self, services: &mut Services, sequencer: TimelineId, leader: NodeId) {
+        services.router.send(leader, Body::MirrorOffer { sequencer, process: self.process }, false);
     }
 
-    pub fn handle_message(&mut self, shared: &mut Shared, host: &mut Host, message: MirrorMessage) {
-        shared.counters.mirrored_batches_total += u64::from(matches!(message, MirrorMessage::Append { .. }));
+    pub fn handle_message(&mut self, services: &mut Services, host: &mut Host, origin: NodeId, message: MirrorMessage) {
+        if matches!(message, MirrorMessage::Fence(_)) && origin != services.node {
+            // Nothing here waits for the witness, so nothing else would correct the route of the answer.
+            services.router.suggest_leader(TimelineId::DIRECTORY, origin);
+        }
+        services.counters.mirrored_batches_total += u64::from(matches!(message, MirrorMessage::Append { .. }));
         let mut envelopes = Vec::new();
         self.mirror.handle_message(message, &mut envelopes);
-        envelopes.into_iter().for_each(|envelope| shared.send_envelope(host, envelope));
+        envelopes.into_iter().for_each(|envelope| services.send_envelope(host, envelope));
         if self.checked_counts.is_none() {
-            self.schedule_check(shared, host);
+            self.schedule_check(services, host);
         }
     }
 
     /// Starts the closure of each stream without a batch since the last timer. Its sequencer may no longer know it.
-    pub fn handle_timer(&mut self, shared: &mut Shared, host: &mut Host) {
+    pub fn handle_timer(&mut self, services: &mut Services, host: &mut Host) {
         let checked_counts = self.checked_counts.replace(BTreeMap::new()).unwrap_or_default();
         let idle = self.mirror.iter_streams().filter(|(stream, count)| checked_counts.get(&stream.id) == Some(count));
         for stream in idle.map(|(stream, _)| stream.clone()).collect::<Vec<_>>() {
-            shared.probe_timeline(host, TimelineId::DIRECTORY);
-            self.handle_message(shared, host, MirrorMessage::Fence(stream));
+            services.router.probe_timeline(host, TimelineId::DIRECTORY);
+            self.handle_message(services, host, services.node, MirrorMessage::Fence(stream));
         }
-        self.mirror.raise_horizon(shared.compute_horizon(host.now));
+        self.mirror.raise_horizon(services.compute_horizon(host.now));
         self.checked_counts = None;
         if self.mirror.iter_streams().next().is_some() {
-            self.schedule_check(shared, host);
+            self.schedule_check(services, host);
         }
     }
 
-    fn schedule_check(&mut self, shared: &mut Shared, host: &Host) {
+    fn schedule_check(&mut self, services: &mut Services, host: &Host) {
         self.checked_counts = Some(self.mirror.iter_streams().map(|(stream, count)| (stream.id, count)).collect());
-        shared.schedule(host.now, shared.settings.inquiry_timeout, Timer::Mirror);
+        services.schedule(host.now, services.timeouts().inquiry, Timer::Mirror);
     }
 }

@@ -6,11 +6,11 @@
 //!    refused for being stale.
 //! 3. The sequencer executes the transaction again (`sequencing`): on its own rows as the pending batches leave them, and
 //!    on the voted rows plus the stream's later writes to them (`overlay`). If the result stays within the locks
-//!    (`footprint`), it joins the next batch with an `amendment` for each branch.
+//!    (`coverage`), it joins the next batch with an `amendment` for each branch.
 //! 4. The mirrors tell the root, which answers its client and passes the decision to the branches.
 
 mod amendment;
-mod footprint;
+mod coverage;
 mod hints;
 mod mirror;
 mod overlay;
@@ -21,7 +21,7 @@ mod witness;
 use std::sync::Arc;
 
 pub(crate) use amendment::Amendment;
-pub(crate) use footprint::Widening;
+pub(crate) use coverage::Widening;
 pub(crate) use hints::HotHints;
 pub(crate) use mirror::StreamMirror;
 pub(crate) use sequencing::Sequencers;
@@ -35,7 +35,7 @@ pub(crate) use window::StreamWindow;
 pub(crate) use witness::StreamWitness;
 
 use crate::{
-    cells::Work,
+    cells::Footprint,
     claim::Claim,
     wire::{HotRow, Priority},
 };
@@ -56,7 +56,7 @@ pub(crate) struct BranchRequest {
     pub attempt: AttemptId,
     pub stream: Arc<Stream>,
     pub priority: Priority,
-    pub work: Arc<Work>,
+    pub footprint: Arc<Footprint>,
     /// See [`Widening::range_row_count`].
     pub range_row_count: Option<u32>,
     /// The transaction has hot rows in several timelines, which should therefore share a stream.
@@ -85,7 +85,7 @@ pub(crate) struct BranchSnapshot {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PreparedBranch {
     pub timeline: TimelineId,
-    pub work: Arc<Work>,
+    pub footprint: Arc<Footprint>,
     pub snapshot: BranchSnapshot,
 }
 

@@ -11,7 +11,7 @@ use vatline_model::{
     CellValue, Key, KeyRange, KeySpace, Row, RowAddress, TimelineId, Timestamp, decode_counter, encode_counter,
 };
 
-use crate::cells::{RowBase, Work, Write};
+use crate::cells::{Footprint, RowBase, Write};
 
 /// The writes of one cell, in a form whose reading does not get slower with their number.
 #[derive(Debug, Default)]
@@ -57,8 +57,8 @@ impl Overlay {
         watermark.timestamp > self.floor
     }
 
-    pub fn record_writes(&mut self, timeline: TimelineId, work: Work, slot: Slot) {
-        for (key, row) in work.rows {
+    pub fn record_writes(&mut self, timeline: TimelineId, footprint: Footprint, slot: Slot) {
+        for (key, row) in footprint.rows {
             // Branches do not share the other rows.
             if key[0] < KeySpace::Object as u8 || !row.is_changed() {
                 continue;
@@ -133,7 +133,7 @@ mod tests {
     use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 
     use super::*;
-    use crate::cells::{Addition, RowWork};
+    use crate::cells::{Addition, RowFootprint};
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
@@ -148,15 +148,15 @@ mod tests {
             let (mut overlay, mut snapshots) = (Overlay::default(), vec![Row::default()]);
             for (kind, column, amount) in writes {
                 let base = if kind == 0 { RowBase::Cleared } else { RowBase::Existing };
-                let mut row = RowWork { base, ..RowWork::default() };
+                let mut row = RowFootprint { base, ..RowFootprint::default() };
                 row.get_or_insert_cell(&[column]).write = match kind {
                     0..=2 => Write::Put(Some(encode_counter(amount)[..].into())),
                     3 => Write::Put(None),
                     _ => Write::Add(Addition::new(amount, None)),
                 };
                 snapshots.push(row.apply(snapshots.last().unwrap()));
-                let work = Work { rows: vec![(address.key.clone(), row)], ..Work::default() };
-                overlay.record_writes(address.timeline, work, get_slot(snapshots.len() - 1));
+                let footprint = Footprint { rows: vec![(address.key.clone(), row)], ..Footprint::default() };
+                overlay.record_writes(address.timeline, footprint, get_slot(snapshots.len() - 1));
             }
             overlay.trim(Timestamp(floor), 10);
             for (index, snapshot) in snapshots.iter().enumerate() {

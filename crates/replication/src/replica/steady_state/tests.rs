@@ -11,8 +11,8 @@ use vatline_storage::{LogSequence, MemoryStore};
 
 use super::*;
 use crate::{
-    Config, Incarnation, Member, Membership, Message,
-    entry::Batch,
+    Config, GroupMember, Incarnation, Membership, Message,
+    entry::WriteBatch,
     entry_log::{AppliedState, EntryRun},
     fence_ceiling::FenceCeiling,
     message::NodeMessage,
@@ -46,8 +46,12 @@ fn get_replica_id(node: NodeId) -> ReplicaId {
 
 impl TestReplica {
     fn new(node: NodeId, nodes: &[NodeId], is_reference: bool) -> Self {
-        let create_member =
-            |&node| Member { id: get_replica_id(node), incarnation: Incarnation(1), is_voter: true, generation: 0 };
+        let create_member = |&node| GroupMember {
+            id: get_replica_id(node),
+            incarnation: Incarnation(1),
+            is_voter: true,
+            generation: 0,
+        };
         let members = nodes.iter().map(create_member).collect();
         let membership = Membership { version: 0, term: 0, members, target: nodes.into(), generation: 0 };
         let (outbox, peers) = (Outbox::new(LogSequence::default(), 0, 0), Peers::new(node, 4, Default::default()));
@@ -68,7 +72,7 @@ impl TestReplica {
                     leader.awaited_index = leader.next_index;
                 }
                 let mut data = Vec::new();
-                Batch::default().encode_and_clear(&mut data);
+                WriteBatch::default().encode_and_clear(&mut data);
                 if *is_reference {
                     leader.next_index += 1;
                     replica.activate_leader(context);
@@ -118,7 +122,7 @@ impl TestReplica {
         let replica = &self.replica;
         let progress = replica.other_members().filter_map(|member| replica.get_progress(member.id));
         let progress: Vec<_> = progress
-            .map(|Progress { state, matched, next_idx, committed_index, .. }| {
+            .map(|FollowerProgress { state, matched, next_idx, committed_index, .. }| {
                 (state, matched, next_idx, committed_index)
             })
             .collect();

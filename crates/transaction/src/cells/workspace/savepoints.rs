@@ -1,37 +1,38 @@
-//! Returns a workspace to an earlier state. A savepoint copies the work on a row when the row is first used after it.
+//! Returns a workspace to an earlier state. A savepoint copies the footprint of a row when the row is first used after it.
 
 use std::{collections::BTreeMap, mem};
 
 use vatline_model::{RowAddress, SavepointEnd, TimelineId};
 
 use super::Workspace;
-use crate::cells::{Addition, Needs, RowWork, Work, Write};
+use crate::cells::{Addition, Footprint, Needs, RowFootprint, Write};
 
 #[derive(Debug, Default)]
 pub(super) struct Savepoint {
-    rows: BTreeMap<RowAddress, RowWork>,
-    /// `None` for a timeline that had no [`Work`].
-    works: BTreeMap<TimelineId, Option<WorkLengths>>,
+    rows: BTreeMap<RowAddress, RowFootprint>,
+    /// `None` for a timeline that had no [`Footprint`].
+    footprints: BTreeMap<TimelineId, Option<FootprintLengths>>,
     needs: Needs,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct WorkLengths {
+struct FootprintLengths {
     scan_count: usize,
     send_count: usize,
 }
 
 impl Savepoint {
     #[cold]
-    pub fn record_work(&mut self, timeline: TimelineId, work: Option<&Work>) {
-        let lengths = work.map(|work| WorkLengths { scan_count: work.scans.len(), send_count: work.sends.len() });
-        self.works.entry(timeline).or_insert(lengths);
+    pub fn record_footprint(&mut self, timeline: TimelineId, footprint: Option<&Footprint>) {
+        let lengths = footprint
+            .map(|footprint| FootprintLengths { scan_count: footprint.scans.len(), send_count: footprint.sends.len() });
+        self.footprints.entry(timeline).or_insert(lengths);
     }
 
     #[cold]
-    fn record_row(&mut self, address: &RowAddress, work: &RowWork) {
+    fn record_row(&mut self, address: &RowAddress, footprint: &RowFootprint) {
         if !self.rows.contains_key(address) {
-            self.rows.insert(address.clone(), work.clone());
+            self.rows.insert(address.clone(), footprint.clone());
         }
     }
 }
@@ -41,16 +42,16 @@ impl Workspace {
         self.savepoints.push(Savepoint { needs: mem::take(&mut self.needs), ..Savepoint::default() });
     }
 
-    /// Must precede each change of the work on a row.
+    /// Must precede each change of the footprint of a row.
     #[inline]
     pub(super) fn record_row(&mut self, address: &RowAddress) {
         if let Some(savepoint) = self.savepoints.last_mut() {
-            savepoint.record_row(address, &self.rows.get_or_insert(address).work);
+            savepoint.record_row(address, &self.rows.get_or_insert(address).footprint);
         }
     }
 
     pub(super) fn end_savepoint(&mut self, end: SavepointEnd) {
-        let Savepoint { rows, works, needs } =
+        let Savepoint { rows, footprints, needs } =
             self.savepoints.pop().expect("the engine ends only the savepoints that it created");
         let later_needs = mem::replace(&mut self.needs, needs);
         for (address, is_needed) in later_needs.rows {
@@ -66,40 +67,40 @@ impl Workspace {
                 outer.record_row(&address, &earlier);
             }
             if end != SavepointEnd::Release {
-                let work = &mut self.rows.get_or_insert(&address).work;
-                let undone = mem::replace(work, earlier);
+                let footprint = &mut self.rows.get_or_insert(&address).footprint;
+                let undone = mem::replace(footprint, earlier);
                 if end == SavepointEnd::RollBack {
-                    copy_dependencies(&undone, work);
+                    copy_dependencies(&undone, footprint);
                 }
             }
         }
-        for (timeline, lengths) in works {
+        for (timeline, lengths) in footprints {
             if let Some(outer) = self.savepoints.last_mut() {
-                outer.works.entry(timeline).or_insert(lengths);
+                outer.footprints.entry(timeline).or_insert(lengths);
             }
             if end != SavepointEnd::Release {
-                let work = self.works.get_or_insert(&timeline);
-                work.sends.truncate(lengths.unwrap_or_default().send_count);
+                let footprint = self.footprints.get_or_insert(&timeline);
+                footprint.sends.truncate(lengths.unwrap_or_default().send_count);
                 if end == SavepointEnd::Forget {
-                    work.scans.truncate(lengths.unwrap_or_default().scan_count);
+                    footprint.scans.truncate(lengths.unwrap_or_default().scan_count);
                 }
-                if lengths.is_none() && work.scans.is_empty() {
-                    self.works.extract_entries(|&other| other == timeline);
+                if lengths.is_none() && footprint.scans.is_empty() {
+                    self.footprints.extract_entries(|&other| other == timeline);
                 }
             }
         }
     }
 }
 
-/// Adds to `work` what an execution learned through `undone`: its reads, and that its additions stayed within bounds.
-fn copy_dependencies(undone: &RowWork, work: &mut RowWork) {
-    work.is_read_whole |= undone.is_read_whole;
+/// Adds to `footprint` what an execution learned through `undone`: its reads, and that its additions stayed within bounds.
+fn copy_dependencies(undone: &RowFootprint, footprint: &mut RowFootprint) {
+    footprint.is_read_whole |= undone.is_read_whole;
     for undone_cell in &undone.cells {
         if undone_cell.is_read {
-            work.get_or_insert_cell(&undone_cell.column).is_read = true;
+            footprint.get_or_insert_cell(&undone_cell.column).is_read = true;
         }
         if let Write::Add(addition @ Addition { bounds: Some(_), .. }) = undone_cell.write {
-            let cell = work.get_or_insert_cell(&undone_cell.column);
+            let cell = footprint.get_or_insert_cell(&undone_cell.column);
             let delta = if let Write::Add(earlier) = cell.write { earlier.delta } else { 0 };
             cell.write = Write::Add(Addition { delta, ..addition });
         }
@@ -166,21 +167,21 @@ mod tests {
             [counts, other_counts] in proptest::array::uniform2(vec(0..10i64, ROW_COUNT)),
         ) {
             let (all, outer) = ([&before[..], &within, &after], [&before[..], &[], &after]);
-            let describe_works = |lists, end| format!("{:?}", execute(lists, end, &counts).0.into_works());
-            prop_assert_eq!(describe_works(all, Some(SavepointEnd::Release)), describe_works(all, None));
-            prop_assert_eq!(describe_works(all, Some(SavepointEnd::Forget)), describe_works(outer, None));
+            let describe_footprints = |lists, end| format!("{:?}", execute(lists, end, &counts).0.into_footprints());
+            prop_assert_eq!(describe_footprints(all, Some(SavepointEnd::Release)), describe_footprints(all, None));
+            prop_assert_eq!(describe_footprints(all, Some(SavepointEnd::Forget)), describe_footprints(outer, None));
 
             let (mut undone, observations) = execute(all, Some(SavepointEnd::RollBack), &counts);
             let (mut skipped, mut is_valid) = (execute(outer, None, &counts).0, true);
             for (index, (&count, &other_count)) in counts.iter().zip(&other_counts).enumerate() {
-                let (work, row) = (&undone.get_state(&get_address(index)).work, create_row(count));
-                prop_assert_eq!(work.apply(&row), skipped.get_state(&get_address(index)).work.apply(&row));
-                is_valid &= work.compute_version(&row) == work.compute_version(&create_row(other_count));
-                if let Some(Write::Add(addition)) = work.get_cell(b"").map(|cell| &cell.write) {
+                let (footprint, row) = (&undone.get_state(&get_address(index)).footprint, create_row(count));
+                prop_assert_eq!(footprint.apply(&row), skipped.get_state(&get_address(index)).footprint.apply(&row));
+                is_valid &= footprint.compute_version(&row) == footprint.compute_version(&create_row(other_count));
+                if let Some(Write::Add(addition)) = footprint.get_cell(b"").map(|cell| &cell.write) {
                     is_valid &= addition.fits(other_count, other_count);
                 }
             }
-            // Wherever the work passes validation, the execution observes the same.
+            // Wherever the footprint passes validation, the execution observes the same.
             prop_assert!(!is_valid || execute(all, Some(SavepointEnd::RollBack), &other_counts).1 == observations);
         }
     }

@@ -11,7 +11,15 @@ use vatline_model::{
 
 pub(super) use self::change::{Change, Difference};
 use super::Leader;
-use crate::{Host, shared::Shared, timers::LeaderTimer};
+use crate::{Host, services::Services, timers::LeaderTimer};
+
+/// What the histories of a node's timelines have in common.
+#[derive(Debug, Default)]
+pub(crate) struct HistoryAccount {
+    pub byte_count: usize,
+    /// Until when row history is kept for long queries.
+    pub long_query_deadline: std::time::Duration,
+}
 
 /// How long history is kept on a node that a long query has recently reached.
 pub(super) const LONG_RETENTION: Duration = Duration::from_secs(120);
@@ -26,8 +34,8 @@ fn get_entry_bytes(change: &Change) -> usize {
 }
 
 /// Returns the size of the node's histories above which they discard changes early, so that queries may have to restart.
-fn get_max_history_bytes(shared: &Shared) -> usize {
-    let memory = &shared.settings.memory;
+fn get_max_history_bytes(services: &Services) -> usize {
+    let memory = &services.settings.memory;
     memory.get_limit_bytes() / if memory.get_pressure() == MemoryPressure::Exhausted { 32 } else { 8 }
 }
 
@@ -105,41 +113,41 @@ impl History {
 }
 
 impl Leader {
-    pub(super) fn record_change(&mut self, shared: &mut Shared, host: &Host, change: Change) {
+    pub(super) fn record_change(&mut self, services: &mut Services, host: &Host, change: Change) {
         if self.history.entries.is_empty() {
-            self.schedule(shared, host, shared.settings.history_retention, LeaderTimer::TrimHistory);
+            self.schedule(services, host, services.settings.history_retention, LeaderTimer::TrimHistory);
         }
         let added_bytes = get_entry_bytes(&change);
         // The larger a history is, the earlier it yields, so that one timeline does not restart the queries of others.
-        let max_bytes = get_max_history_bytes(shared);
+        let max_bytes = get_max_history_bytes(services);
         for _ in 0..self.history.entries.len().min(MAX_TRIMMED_COUNT) {
-            if shared.history_bytes + self.history.byte_count <= 2 * max_bytes {
+            if services.history.byte_count + self.history.byte_count <= 2 * max_bytes {
                 break;
             }
-            shared.history_bytes -= self.history.discard_oldest(1);
+            services.history.byte_count -= self.history.discard_oldest(1);
         }
         self.history.byte_count += added_bytes;
-        shared.history_bytes += added_bytes;
-        let entry = Entry { change, clock: shared.clock.get_latest(), applied_at: host.now.monotonic };
+        services.history.byte_count += added_bytes;
+        let entry = Entry { change, clock: services.clock.get_latest(), applied_at: host.now.monotonic };
         self.history.entries.push_back(entry);
     }
 
-    pub(super) fn trim_history(&mut self, shared: &mut Shared, host: &Host) {
+    pub(super) fn trim_history(&mut self, services: &mut Services, host: &Host) {
         let now = host.now.monotonic;
-        let is_extended = now < shared.long_query_deadline
-            && shared.history_bytes < get_max_history_bytes(shared).min(MAX_EXTENDED_BYTES);
-        let retention = if is_extended { LONG_RETENTION } else { shared.settings.history_retention };
+        let is_extended = now < services.history.long_query_deadline
+            && services.history.byte_count < get_max_history_bytes(services).min(MAX_EXTENDED_BYTES);
+        let retention = if is_extended { LONG_RETENTION } else { services.settings.history_retention };
         let history = &mut self.history;
         let is_expired = |entry: &&Entry| entry.applied_at + retention <= now;
         let expired_count = history.entries.iter().take(MAX_TRIMMED_COUNT).take_while(is_expired).count();
-        shared.history_bytes -= history.discard_oldest(expired_count);
+        services.history.byte_count -= history.discard_oldest(expired_count);
         if history.entries.len() <= history.entries.capacity() / 8 {
             history.entries.shrink_to(history.entries.len() * 2);
         }
         if !history.entries.is_empty() {
             let is_unfinished = expired_count == MAX_TRIMMED_COUNT;
-            let delay = if is_unfinished { TRIM_PAUSE } else { shared.settings.history_retention / 2 };
-            self.schedule(shared, host, delay, LeaderTimer::TrimHistory);
+            let delay = if is_unfinished { TRIM_PAUSE } else { services.settings.history_retention / 2 };
+            self.schedule(services, host, delay, LeaderTimer::TrimHistory);
         }
     }
 }

@@ -9,10 +9,10 @@ use vatline_model::{Execution, KeySpace, TimelineId, Timestamp};
 use super::source::{PredictedRows, SubmissionSource};
 use crate::{
     Host,
-    cells::Work,
+    cells::Footprint,
     claim::execute_turn,
     leader::{Leader, LockRequest, Obstacle},
-    shared::Shared,
+    services::Services,
     stream::{Amendment, MAX_STREAMED_BYTES, Submission, overlay::Overlay},
     wire::{Position, Refusal, Reply},
 };
@@ -37,25 +37,25 @@ pub(super) struct FormingBatch {
     pub executed: Vec<Executed>,
     pub byte_count: usize,
     predicted: PredictedRows,
-    /// The work in the sequencer's timeline, apart from its rows.
-    work: Work,
+    /// The footprint in the sequencer's timeline, apart from its rows.
+    footprint: Footprint,
 }
 
 impl FormingBatch {
     pub fn new(stream: StreamId, timestamp: Timestamp) -> Self {
-        let (predicted, work) = (PredictedRows::new(stream), Work::default());
-        Self { timestamp, executed: Vec::new(), byte_count: 0, predicted, work }
+        let (predicted, footprint) = (PredictedRows::new(stream), Footprint::default());
+        Self { timestamp, executed: Vec::new(), byte_count: 0, predicted, footprint }
     }
 
-    pub fn into_parts(self) -> (Vec<Executed>, Work) {
-        (self.executed, Work { rows: self.predicted.works.into_iter().collect(), ..self.work })
+    pub fn into_parts(self) -> (Vec<Executed>, Footprint) {
+        (self.executed, Footprint { rows: self.predicted.footprints.into_iter().collect(), ..self.footprint })
     }
 
     /// Adds `submission` to the batch. After an error the batch is unchanged.
     pub fn execute(
         &mut self,
         leader: &mut Leader,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         remote: &mut RemoteWrites,
         submission: &Submission,
@@ -64,7 +64,7 @@ impl FormingBatch {
         if !branches.iter().all(|branch| remote.overlay.is_complete(branch.snapshot.watermark)) {
             return Err(Refusal::Unready.into());
         }
-        shared.counters.executions_total += 1;
+        services.counters.executions_total += 1;
         let (timelines, predicted, overlay) = (&mut *host.timelines, &mut self.predicted, &remote.overlay);
         let source = &mut SubmissionSource { submission, leader, timelines, predicted, overlay };
         let (execution, mut workspace) = execute_turn(host.engine, invocation, Some(claim), source);
@@ -81,25 +81,25 @@ impl FormingBatch {
         };
         claim.record_verdict(&mut workspace, invocation, &verdict);
         let written_bytes = workspace.get_written_byte_count();
-        let mut works: BTreeMap<TimelineId, Work> = workspace.into_unversioned_works().collect();
-        let own_work = works.remove(&leader.timeline).unwrap_or_default();
+        let mut footprints: BTreeMap<TimelineId, Footprint> = workspace.into_unversioned_footprints().collect();
+        let own_footprint = footprints.remove(&leader.timeline).unwrap_or_default();
 
         let mut amended = Vec::with_capacity(branches.len());
         for branch in branches {
-            let mut work = works.remove(&branch.timeline).unwrap_or_default();
-            branch.resolve_additions(&mut work, &inputs);
-            let replace = || branch.covers(&work).then(|| Amendment::from_replacement(&work));
-            let Some(mut amendment) = Amendment::from_values(&branch.work, &work).or_else(replace) else {
+            let mut footprint = footprints.remove(&branch.timeline).unwrap_or_default();
+            branch.resolve_additions(&mut footprint, &inputs);
+            let replace = || branch.covers(&footprint).then(|| Amendment::from_replacement(&footprint));
+            let Some(mut amendment) = Amendment::from_values(&branch.footprint, &footprint).or_else(replace) else {
                 return Err(Refusal::Uncovered(inputs).into());
             };
             let voted = Position { timestamp: branch.snapshot.voted_at, index: 0 };
-            if !work.sends.is_empty() {
+            if !footprint.sends.is_empty() {
                 amendment.send_position =
                     remote.send_positions.get(&branch.timeline).copied().filter(|&next| next > voted);
             }
-            amended.push((branch.timeline, amendment.encode(), amendment.send_position.unwrap_or(voted), work));
+            amended.push((branch.timeline, amendment.encode(), amendment.send_position.unwrap_or(voted), footprint));
         }
-        if !works.is_empty() {
+        if !footprints.is_empty() {
             return Err(Refusal::Uncovered(inputs).into());
         }
         if amended.iter().flat_map(|(_, encoded, ..)| encoded).map(|bytes| bytes.len()).sum::<usize>()
@@ -107,15 +107,15 @@ impl FormingBatch {
         {
             return Err(Refusal::TooLarge.into());
         }
-        let is_contended = self.check_own_work(leader, shared, host, submission, &own_work)?;
+        let is_contended = self.check_own_footprint(leader, services, host, submission, &own_footprint)?;
 
         let slot = Slot { timestamp: self.timestamp, index: self.executed.len() as u32 };
-        let record_branch = |(timeline, encoded, mut position, work): (_, _, Position, Work)| {
-            if !work.sends.is_empty() {
-                position.index += work.sends.len() as u32;
+        let record_branch = |(timeline, encoded, mut position, footprint): (_, _, Position, Footprint)| {
+            if !footprint.sends.is_empty() {
+                position.index += footprint.sends.len() as u32;
                 remote.send_positions.insert(timeline, position);
             }
-            remote.overlay.record_writes(timeline, work, slot);
+            remote.overlay.record_writes(timeline, footprint, slot);
             (timeline, encoded)
         };
         self.executed.push(Executed {
@@ -124,50 +124,51 @@ impl FormingBatch {
             is_contended,
         });
         self.byte_count += written_bytes;
-        self.add_own_work(own_work);
+        self.add_own_footprint(own_footprint);
         if invocation.target.timeline == leader.timeline {
-            shared.reply(attempt.executor, Reply::Executed { attempt, verdict });
+            services.router.reply(attempt.executor, Reply::Executed { attempt, verdict });
         }
         Ok(())
     }
 
-    /// Returns true if `work` uses a hot row.
-    fn check_own_work(
+    /// Returns true if `footprint` uses a hot row.
+    fn check_own_footprint(
         &mut self,
         leader: &mut Leader,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         submission: &Submission,
-        work: &Work,
+        footprint: &Footprint,
     ) -> Result<bool, Obstacle> {
         let stream = &submission.stream;
         // Two attempts of one transaction must not share a batch.
-        let mut claims = work.rows.iter().take_while(|(key, _)| key[0] < KeySpace::Object as u8);
-        if claims.any(|(key, _)| self.predicted.works.contains_key(key))
-            || leader.contention.is_attracted_elsewhere(host.now, work, stream)
+        let mut claims = footprint.rows.iter().take_while(|(key, _)| key[0] < KeySpace::Object as u8);
+        if claims.any(|(key, _)| self.predicted.footprints.contains_key(key))
+            || leader.contention.is_attracted_elsewhere(host.now, footprint, stream)
         {
             return Err(Refusal::Conflict(Vec::new()).into());
         }
-        let request = LockRequest { work, ranges: &[], priority: submission.priority, stream: Some(stream.id) };
-        leader.check_streamed_work(shared, host, request, |leader, timelines, key| {
+        let request = LockRequest { footprint, ranges: &[], priority: submission.priority, stream: Some(stream.id) };
+        leader.check_streamed_footprint(services, host, request, |leader, timelines, key| {
             self.predicted.read_row(leader, timelines, key)
         })?;
         let mut is_contended = false;
-        for (key, row) in &work.rows {
-            let previous = self.predicted.works.get(key).or_else(|| leader.iter_pending_works(stream.id, key).last());
+        for (key, row) in &footprint.rows {
+            let previous =
+                self.predicted.footprints.get(key).or_else(|| leader.iter_pending_footprints(stream.id, key).last());
             if let Some(columns) = previous.and_then(|previous| row.find_conflict(previous)) {
-                leader.contention.record_conflict(&shared.settings, host.now, key, columns);
+                leader.contention.record_conflict(&services.settings, host.now, key, columns);
             }
             is_contended |= leader.contention.find_stream(host.now, key, row).is_some();
         }
         Ok(is_contended)
     }
 
-    fn add_own_work(&mut self, Work { rows, scans, sends, outcomes, turns }: Work) {
-        rows.into_iter().for_each(|(key, row)| self.predicted.add_work(key, row));
-        self.work.scans.extend(scans);
-        self.work.sends.extend(sends);
-        self.work.outcomes.extend(outcomes);
-        self.work.turns.extend(turns);
+    fn add_own_footprint(&mut self, Footprint { rows, scans, sends, outcomes, turns }: Footprint) {
+        rows.into_iter().for_each(|(key, row)| self.predicted.add_footprint(key, row));
+        self.footprint.scans.extend(scans);
+        self.footprint.sends.extend(sends);
+        self.footprint.outcomes.extend(outcomes);
+        self.footprint.turns.extend(turns);
     }
 }

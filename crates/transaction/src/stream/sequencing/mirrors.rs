@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use vatline_commit::stream::{Process, Stream};
 use vatline_model::{NodeId, TimelineId};
 
-use crate::{Host, router::Router, shared::Shared, wire::Body};
+use crate::{Host, router::Router, services::Services, wire::Body};
 
 const MIRROR_COUNT: usize = 3;
 const MAX_INVITATION_COUNT: usize = 5;
@@ -38,7 +38,7 @@ fn rank_mirrors(
         survives_sequencer: count_survivors(sequencer) >= Stream::get_fence_quorum_size(count),
         survives_witness: count_survivors(witness) >= Stream::get_append_quorum_size(count),
         remote_count: (count - count_shared(sequencer)).min(MIRROR_COUNT),
-        has_no_degraded_node: !nodes.clone().any(|node| router.is_degraded(node)),
+        has_no_degraded_node: !nodes.clone().any(|node| router.peers.is_degraded(node)),
     }
 }
 
@@ -48,19 +48,19 @@ fn needs_own_node(other_count: usize) -> bool {
 }
 
 /// Returns the nodes to invite, how many of them are needed, and the rank of the result.
-fn plan_mirrors(shared: &mut Shared, host: &Host, sequencer: TimelineId) -> (Vec<NodeId>, usize, Rank) {
+fn plan_mirrors(services: &mut Services, host: &Host, sequencer: TimelineId) -> (Vec<NodeId>, usize, Rank) {
     let mut nodes = host.placement.list_nodes();
-    nodes.retain(|&node| node == shared.node || shared.router.is_usable(host, node));
-    nodes.shuffle(&mut shared.random);
-    let is_replica = |node: &NodeId| *node == shared.node || host.placement.get_replicas(sequencer).contains(node);
+    nodes.retain(|&node| node == services.node || services.router.peers.is_usable(host, node));
+    nodes.shuffle(&mut services.random);
+    let is_replica = |node: &NodeId| *node == services.node || host.placement.get_replicas(sequencer).contains(node);
     let is_witness = |node: &NodeId| host.placement.get_replicas(TimelineId::DIRECTORY).contains(node);
-    nodes.sort_by_key(|node| (is_replica(node), *node != shared.node, is_witness(node)));
+    nodes.sort_by_key(|node| (is_replica(node), *node != services.node, is_witness(node)));
     let count = nodes.partition_point(|node| !is_replica(node)).min(MIRROR_COUNT);
-    let own_node = needs_own_node(count).then_some(shared.node);
-    let rank = rank_mirrors(&shared.router, host, sequencer, nodes[..count].iter().copied().chain(own_node));
+    let own_node = needs_own_node(count).then_some(services.node);
+    let rank = rank_mirrors(&services.router, host, sequencer, nodes[..count].iter().copied().chain(own_node));
     let wide_rank = nodes
         .get(..WIDE_MIRROR_COUNT)
-        .map(|nodes| rank_mirrors(&shared.router, host, sequencer, nodes.iter().copied()));
+        .map(|nodes| rank_mirrors(&services.router, host, sequencer, nodes.iter().copied()));
     let (count, rank) = wide_rank.filter(|&wide| wide > rank).map_or((count, rank), |wide| (WIDE_MIRROR_COUNT, wide));
     let independent_count = nodes.partition_point(|node| !is_replica(node) && !is_witness(node));
     nodes.truncate(independent_count.min(MAX_INVITATION_COUNT).max(count));
@@ -78,14 +78,19 @@ pub(super) struct MirrorSearch {
 
 impl MirrorSearch {
     /// Sends the invitations, unless they could find no better mirrors than those of the `current` stream.
-    pub fn start(shared: &mut Shared, host: &Host, sequencer: TimelineId, current: Option<&Stream>) -> Option<Self> {
+    pub fn start(
+        services: &mut Services,
+        host: &Host,
+        sequencer: TimelineId,
+        current: Option<&Stream>,
+    ) -> Option<Self> {
         let current_rank = current.map(|stream| {
-            rank_mirrors(&shared.router, host, sequencer, stream.mirrors.iter().map(|mirror| mirror.node))
+            rank_mirrors(&services.router, host, sequencer, stream.mirrors.iter().map(|mirror| mirror.node))
         });
-        let (candidates, required_count, rank) = plan_mirrors(shared, host, sequencer);
+        let (candidates, required_count, rank) = plan_mirrors(services, host, sequencer);
         (Some(rank) > current_rank).then_some(())?;
         for node in candidates {
-            shared.send(node, Body::MirrorInvitation { sequencer, leader: shared.node }, false);
+            services.router.send(node, Body::MirrorInvitation { sequencer, leader: services.node }, false);
         }
         Some(Self { current_rank, required_count, offers: Vec::new(), is_late: false })
     }
@@ -100,11 +105,11 @@ impl MirrorSearch {
     }
 
     /// Returns `None` if the current mirrors are as good.
-    pub fn into_mirrors(mut self, shared: &Shared, host: &Host, sequencer: TimelineId) -> Option<Vec<Process>> {
+    pub fn into_mirrors(mut self, services: &Services, host: &Host, sequencer: TimelineId) -> Option<Vec<Process>> {
         if needs_own_node(self.offers.len()) {
-            self.add_offer(shared.process);
+            self.add_offer(services.process);
         }
-        let rank = rank_mirrors(&shared.router, host, sequencer, self.offers.iter().map(|offer| offer.node));
+        let rank = rank_mirrors(&services.router, host, sequencer, self.offers.iter().map(|offer| offer.node));
         (Some(rank) > self.current_rank).then_some(self.offers)
     }
 }

@@ -14,7 +14,7 @@ use self::timeline::SequencingTimeline;
 use crate::{
     Host,
     leader::{Leader, Leaders},
-    shared::Shared,
+    services::Services,
     timers::Timer,
     wire::SequencerRequest,
 };
@@ -29,44 +29,50 @@ pub(crate) struct Sequencers {
 
 impl Sequencers {
     /// Takes over the batches that earlier leaders have stored.
-    pub fn handle_leadership_gain(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
+    pub fn handle_leadership_gain(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
         let scan = Scan::forward(KeyRange::from_space(KeySpace::Stream), u32::MAX);
         let rows = host.timelines.scan_rows(leader.timeline, &scan);
         if !rows.is_empty() {
-            self.get_or_insert(leader, shared, host).restore_batches(leader, shared, host, &rows);
+            self.get_or_insert(leader, services, host).restore_batches(leader, services, host, &rows);
         }
     }
 
-    pub fn handle_leadership_loss(&mut self, shared: &mut Shared, timeline: TimelineId) {
-        self.timelines.remove(&timeline).into_iter().for_each(|sequencing| sequencing.stop(shared));
+    pub fn handle_leadership_loss(&mut self, services: &mut Services, timeline: TimelineId) {
+        self.timelines.remove(&timeline).into_iter().for_each(|sequencing| sequencing.stop(services));
     }
 
     pub fn handle_request(
         &mut self,
         leader: &mut Leader,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         request: SequencerRequest,
     ) {
-        self.get_or_insert(leader, shared, host).handle_request(leader, shared, host, request);
+        self.get_or_insert(leader, services, host).handle_request(leader, services, host, request);
         self.schedule_if_ready(leader);
     }
 
-    pub fn handle_mirror_offer(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host, process: Process) {
+    pub fn handle_mirror_offer(
+        &mut self,
+        leader: &mut Leader,
+        services: &mut Services,
+        host: &mut Host,
+        process: Process,
+    ) {
         if let Some(sequencing) = self.timelines.get_mut(&leader.timeline) {
-            sequencing.handle_mirror_offer(leader, shared, host, process);
+            sequencing.handle_mirror_offer(leader, services, host, process);
             self.schedule_if_ready(leader);
         }
     }
 
-    pub fn handle_timer(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
+    pub fn handle_timer(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
         let sequencing =
             self.timelines.get_mut(&leader.timeline).expect("only its timer removes a timeline in its epoch");
-        sequencing.handle_timer(leader, shared, host);
+        sequencing.handle_timer(leader, services, host);
         if sequencing.is_idle() {
             self.timelines.remove(&leader.timeline);
         } else {
-            schedule_timer(leader, shared, host);
+            schedule_timer(leader, services, host);
             self.schedule_if_ready(leader);
         }
     }
@@ -83,24 +89,24 @@ impl Sequencers {
     }
 
     /// Executes one batch. Returns false if there is none.
-    pub fn run_batch(&mut self, leaders: &mut Leaders, shared: &mut Shared, host: &mut Host) -> bool {
+    pub fn run_batch(&mut self, leaders: &mut Leaders, services: &mut Services, host: &mut Host) -> bool {
         let Some(timeline) = self.ready.pop_front() else { return false };
         if let Some((sequencing, leader)) = self.timelines.get_mut(&timeline).zip(leaders.get_mut(&timeline)) {
-            sequencing.run_batch(leader, shared, host);
+            sequencing.run_batch(leader, services, host);
             self.schedule_if_ready(leader);
         }
         true
     }
 
-    fn get_or_insert(&mut self, leader: &Leader, shared: &mut Shared, host: &Host) -> &mut SequencingTimeline {
+    fn get_or_insert(&mut self, leader: &Leader, services: &mut Services, host: &Host) -> &mut SequencingTimeline {
         self.timelines.entry(leader.timeline).or_insert_with(|| {
-            schedule_timer(leader, shared, host);
+            schedule_timer(leader, services, host);
             Box::default()
         })
     }
 }
 
-fn schedule_timer(leader: &Leader, shared: &mut Shared, host: &Host) {
+fn schedule_timer(leader: &Leader, services: &mut Services, host: &Host) {
     let timer = Timer::Sequencer { timeline: leader.timeline, epoch: leader.epoch };
-    shared.schedule(host.now, shared.settings.probe_delay, timer);
+    services.schedule(host.now, services.timeouts().probe_delay, timer);
 }

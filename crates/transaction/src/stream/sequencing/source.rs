@@ -6,7 +6,7 @@ use vatline_commit::stream::StreamId;
 use vatline_model::{Key, Row, RowAddress, Scan, TimelineId, Timelines};
 
 use crate::{
-    cells::{RowSource, RowWork, overlay_scan},
+    cells::{RowFootprint, RowSource, overlay_scan},
     leader::{Leader, MAX_SCAN_BYTES},
     stream::{PreparedBranch, Submission, overlay::Overlay},
 };
@@ -17,12 +17,12 @@ pub(super) struct PredictedRows {
     /// The rows that the forming batch has read, after its writes.
     rows: BTreeMap<Key, Row>,
     /// The merged reads and writes of the forming batch.
-    pub works: BTreeMap<Key, RowWork>,
+    pub footprints: BTreeMap<Key, RowFootprint>,
 }
 
 impl PredictedRows {
     pub fn new(stream: StreamId) -> Self {
-        Self { stream, rows: BTreeMap::new(), works: BTreeMap::new() }
+        Self { stream, rows: BTreeMap::new(), footprints: BTreeMap::new() }
     }
 
     pub fn read_row(&mut self, leader: &Leader, timelines: &mut dyn Timelines, key: &Key) -> Row {
@@ -33,18 +33,18 @@ impl PredictedRows {
         })
     }
 
-    pub fn add_work(&mut self, key: Key, work: RowWork) {
-        self.rows.get_mut(&key).into_iter().for_each(|row| *row = work.apply(row));
-        self.works.entry(key).or_default().append(work);
+    pub fn add_footprint(&mut self, key: Key, footprint: RowFootprint) {
+        self.rows.get_mut(&key).into_iter().for_each(|row| *row = footprint.apply(row));
+        self.footprints.entry(key).or_default().append(footprint);
     }
 
     fn predict_row(&self, leader: &Leader, key: &Key, applied: Row) -> Row {
-        let works = leader.iter_pending_works(self.stream, key).chain(self.works.get(key));
-        works.fold(applied, |row, work| work.apply(&row))
+        let footprints = leader.iter_pending_footprints(self.stream, key).chain(self.footprints.get(key));
+        footprints.fold(applied, |row, footprint| footprint.apply(&row))
     }
 
     fn scan_rows(&self, leader: &Leader, timelines: &mut dyn Timelines, scan: &Scan) -> Option<Vec<(Key, Row)>> {
-        let forming = self.works.range(scan.range.start.clone()..scan.range.end.clone()).map(|(key, _)| key);
+        let forming = self.footprints.range(scan.range.start.clone()..scan.range.end.clone()).map(|(key, _)| key);
         let mut keys: Vec<Key> = leader.iter_locked_keys(&scan.range).chain(forming).cloned().collect();
         keys.sort_unstable();
         keys.dedup();

@@ -17,15 +17,15 @@ use super::{
 };
 use crate::{
     Host,
-    cells::Work,
+    cells::Footprint,
     codec::{decode_row, encode_row, get_attempt_key},
     leader::{Leader, Obstacle},
-    shared::Shared,
+    services::Services,
     stream::Submission,
     wire::{Body, Reply, Request, Routed, SequencerRequest},
 };
 
-/// Follows the id in the key of a pending batch's work, in [`KeySpace::Prepared`].
+/// Follows the id in the key of a pending batch's footprint, in [`KeySpace::Prepared`].
 const PENDING_BATCH_TAG: u8 = 2;
 /// A batch executes for at most this long, so that the node's other work is not delayed.
 const MAX_BATCH_TIME: Duration = Duration::from_micros(500);
@@ -44,12 +44,12 @@ fn get_batch_key(stream: StreamId, number: u64) -> Key {
 }
 
 /// Returns the id under which a pending batch holds its locks.
-fn get_holder_id(StoredBatch { stream, batch }: &StoredBatch) -> AttemptId {
+fn get_grant_id(StoredBatch { stream, batch }: &StoredBatch) -> AttemptId {
     AttemptId { start: batch.commits[0].slot.timestamp, ..stream.id }
 }
 
-fn get_pending_key(holder: AttemptId) -> Key {
-    get_attempt_key(KeySpace::Prepared, holder).with_suffix(&[PENDING_BATCH_TAG])
+fn get_pending_key(grant: AttemptId) -> Key {
+    get_attempt_key(KeySpace::Prepared, grant).with_suffix(&[PENDING_BATCH_TAG])
 }
 
 #[derive(Debug, Default)]
@@ -79,25 +79,32 @@ pub(super) struct SequencingTimeline {
 }
 
 impl SequencingTimeline {
-    pub fn restore_batches(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host, rows: &[(Key, Row)]) {
+    pub fn restore_batches(
+        &mut self,
+        leader: &mut Leader,
+        services: &mut Services,
+        host: &mut Host,
+        rows: &[(Key, Row)],
+    ) {
         let restore_batch = |stored: StoredBatch| {
-            let holder = get_holder_id(&stored);
-            let work: Option<Arc<Work>> =
-                decode_row(&host.timelines.read_row(leader.timeline, &get_pending_key(holder)));
-            let is_pending = work.map(|work| leader.lock_batch(host.now, holder, &stored.stream, work)).is_some();
+            let grant = get_grant_id(&stored);
+            let footprint: Option<Arc<Footprint>> =
+                decode_row(&host.timelines.read_row(leader.timeline, &get_pending_key(grant)));
+            let is_pending =
+                footprint.map(|footprint| leader.lock_batch(host.now, grant, &stored.stream, footprint)).is_some();
             self.first_opened_at = Some(stored.stream.first_opened_at);
             (stored, is_pending)
         };
         self.sequencer = Sequencer::new(rows.iter().filter_map(|(_, row)| decode_row(row)).map(restore_batch));
-        self.call_sequencer(leader, shared, host, |sequencer, effects| sequencer.repeat_requests(effects));
+        self.call_sequencer(leader, services, host, |sequencer, effects| sequencer.repeat_requests(effects));
     }
 
     /// Returns the queued submissions to their roots, which send them to the next leader.
-    pub fn stop(self, shared: &mut Shared) {
+    pub fn stop(self, services: &mut Services) {
         for submission in self.queue {
             let (timeline, origin) = (submission.stream.sequencer, submission.attempt.executor);
             let request = Request::Sequencer(SequencerRequest::Submit(submission));
-            shared.send(origin, Body::Bounce(Routed { timeline, origin, forward_count: 0, request }), false);
+            services.router.send(origin, Body::Bounce(Routed { timeline, origin, forward_count: 0, request }), false);
         }
     }
 
@@ -115,43 +122,49 @@ impl SequencingTimeline {
     pub fn handle_request(
         &mut self,
         leader: &mut Leader,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         request: SequencerRequest,
     ) {
         match request {
-            SequencerRequest::Open => self.require_stream(leader, shared, host),
+            SequencerRequest::Open => self.require_stream(leader, services, host),
             SequencerRequest::Submit(submission) => {
                 self.first_opened_at.get_or_insert(submission.stream.first_opened_at);
                 self.queue.push_back(submission);
-                self.require_stream(leader, shared, host);
+                self.require_stream(leader, services, host);
             }
             SequencerRequest::Protocol(message) => {
-                self.call_sequencer(leader, shared, host, |sequencer, effects| {
+                self.call_sequencer(leader, services, host, |sequencer, effects| {
                     sequencer.handle_message(message, effects)
                 });
             }
         }
     }
 
-    pub fn handle_mirror_offer(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host, process: Process) {
+    pub fn handle_mirror_offer(
+        &mut self,
+        leader: &mut Leader,
+        services: &mut Services,
+        host: &mut Host,
+        process: Process,
+    ) {
         self.search.iter_mut().for_each(|search| search.add_offer(process));
-        self.finish_search(leader, shared, host, MirrorSearch::is_complete);
+        self.finish_search(leader, services, host, MirrorSearch::is_complete);
     }
 
-    pub fn run_batch(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
+    pub fn run_batch(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
         let Some(stream) = self.sequencer.get_open_stream().cloned() else { return };
-        let mut batch = FormingBatch::new(stream.id, shared.clock.tick(host.now));
+        let mut batch = FormingBatch::new(stream.id, services.clock.tick(host.now));
         let (time_limit, mut effects) = (host.engine.get_busy_time() + MAX_BATCH_TIME, Vec::new());
 
-        while batch.executed.len() < shared.settings.max_batch_length
+        while batch.executed.len() < services.settings.max_batch_length
             && batch.byte_count < MAX_BATCH_BYTES
-            && (shared.settings.is_time_virtual || host.engine.get_busy_time() < time_limit)
+            && (services.settings.is_time_virtual || host.engine.get_busy_time() < time_limit)
             && let Some(submission) = self.queue.pop_front()
         {
             let attempt = submission.attempt;
             if submission.stream.id != stream.id {
-                shared.reply(attempt.executor, Reply::CurrentStream(stream.clone()));
+                services.router.reply(attempt.executor, Reply::CurrentStream(stream.clone()));
             }
             // The sequencer does not know the forming batch, and would tell the root of a duplicate that it is absent.
             if batch.executed.iter().any(|executed| executed.attempt == attempt)
@@ -164,15 +177,16 @@ impl SequencingTimeline {
                 self.sequencer
                     .handle_message(SequencerMessage::Applied { stream: stream.id, participant, slot }, &mut effects);
             }
-            match batch.execute(leader, shared, host, &mut self.open.remote, &submission) {
+            match batch.execute(leader, services, host, &mut self.open.remote, &submission) {
                 Ok(()) => {}
                 Err(Obstacle::Refusal(refusal)) => {
-                    shared
+                    services
+                        .router
                         .reply(attempt.executor, Reply::StreamRefusal { attempt, timeline: leader.timeline, refusal });
                 }
-                Err(Obstacle::Holder(holder)) => {
+                Err(Obstacle::Lock(grant)) => {
                     let request = Request::Sequencer(SequencerRequest::Submit(submission));
-                    leader.wait_for_holder(holder, attempt.executor, request);
+                    leader.wait_for_lock(grant, attempt.executor, request);
                     continue;
                 }
             }
@@ -180,24 +194,24 @@ impl SequencingTimeline {
         }
 
         if !batch.executed.is_empty() {
-            self.log_batch(leader, shared, host, batch, &mut effects);
+            self.log_batch(leader, services, host, batch, &mut effects);
         }
         if self.open.retained_bytes > MAX_RETAINED_BYTES {
             self.sequencer.end_stream(&mut effects);
         }
-        self.execute_effects(leader, shared, host, effects);
+        self.execute_effects(leader, services, host, effects);
     }
 
-    pub fn handle_timer(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
-        let (horizon, mut effects) = (shared.compute_horizon(host.now), Vec::new());
+    pub fn handle_timer(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
+        let (horizon, mut effects) = (services.compute_horizon(host.now), Vec::new());
         self.timer_count = self.timer_count.wrapping_add(1);
         self.sequencer.raise_horizon(horizon);
         self.open.remote.trim(horizon);
-        self.finish_search(leader, shared, host, |search| search.is_late);
+        self.finish_search(leader, services, host, |search| search.is_late);
         self.search.iter_mut().for_each(|search| search.is_late = true);
 
         // The mirrors fence a stream that is idle for `inquiry_timeout`. Only the witness could decide a later batch.
-        if host.now.monotonic > self.open.appended_at + shared.settings.inquiry_timeout / 2 {
+        if host.now.monotonic > self.open.appended_at + services.timeouts().inquiry / 2 {
             self.sequencer.end_stream(&mut effects);
         }
         let is_lagging = self.check_mirrors(leader);
@@ -205,25 +219,25 @@ impl SequencingTimeline {
             self.sequencer.repeat_requests(&mut effects);
         }
         if self.sequencer.has_undecided_stream() {
-            shared.probe_timeline(host, TimelineId::DIRECTORY);
+            services.router.probe_timeline(host, TimelineId::DIRECTORY);
         }
         if host.now.monotonic >= self.confirmation_time {
-            self.confirmation_time = host.now.monotonic + shared.settings.inquiry_timeout / 2;
-            let cutoff = horizon.0.saturating_sub(shared.settings.inquiry_timeout.as_nanos() as u64 / 2);
+            self.confirmation_time = host.now.monotonic + services.timeouts().inquiry / 2;
+            let cutoff = horizon.0.saturating_sub(services.timeouts().inquiry.as_nanos() as u64 / 2);
             self.sequencer.request_confirmations(Timestamp(cutoff), &mut effects);
             for effect in &effects {
                 if let SequencerEffect::Send(Envelope::Participant(timeline, _), _) = effect {
-                    shared.probe_timeline(host, *timeline);
+                    services.router.probe_timeline(host, *timeline);
                 }
             }
         }
-        self.execute_effects(leader, shared, host, effects);
+        self.execute_effects(leader, services, host, effects);
 
         let Some(stream) = self.sequencer.get_open_stream() else { return };
         if self.open.lagging_timer_count >= MAX_MIRROR_LAG {
-            self.start_search(leader, shared, host, None);
+            self.start_search(leader, services, host, None);
         } else if self.timer_count.is_multiple_of(SEARCH_INTERVAL) {
-            self.start_search(leader, shared, host, Some(&stream.clone()));
+            self.start_search(leader, services, host, Some(&stream.clone()));
         }
     }
 
@@ -247,50 +261,56 @@ impl SequencingTimeline {
     fn log_batch(
         &mut self,
         leader: &mut Leader,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         batch: FormingBatch,
         effects: &mut Vec<SequencerEffect>,
     ) {
         let (timeline, timestamp) = (leader.timeline, batch.timestamp);
-        let (executed, work) = batch.into_parts();
+        let (executed, footprint) = batch.into_parts();
         host.placement.record_load(timeline, WRITES_PER_EXECUTION * executed.len() as u64);
         if self.open.pending_count == 0 && executed.iter().all(|executed| executed.amendments.is_empty()) {
-            leader.commit_directly(shared, host, &work);
+            leader.commit_directly(services, host, &footprint);
             effects.extend(executed.into_iter().map(|Executed { attempt, is_contended, .. }| {
                 let commit = Commit { attempt, slot: Slot { timestamp, index: 0 }, branches: Vec::new(), is_contended };
                 SequencerEffect::Send(Envelope::Learner(attempt, LearnerMessage::Chosen(commit)), Gate::Commit)
             }));
             return;
         }
-        shared.counters.batches_total += 1;
-        shared.counters.batch_members_total += executed.len() as u64;
-        shared.counters.linked_members_total +=
+        services.counters.batches_total += 1;
+        services.counters.batch_members_total += executed.len() as u64;
+        services.counters.linked_members_total +=
             executed.iter().filter(|executed| !executed.amendments.is_empty()).count() as u64;
         // Freeing as much as the batch has added spares the timer a long pause.
-        self.open.remote.overlay.trim(shared.compute_horizon(host.now), 16 * executed.len());
+        self.open.remote.overlay.trim(services.compute_horizon(host.now), 16 * executed.len());
         let stored = self.sequencer.append_batch(timestamp, executed, effects);
-        let (holder, row) = (get_holder_id(&stored), encode_row(&stored));
+        let (grant, row) = (get_grant_id(&stored), encode_row(&stored));
         (self.open.appended_at, self.open.last_batch_timestamp) = (host.now.monotonic, timestamp);
         self.open.pending_count += 1;
         self.open.retained_bytes += row.get_byte_count();
-        host.timelines.close_full_batch(timeline);
+        host.timelines.close_full_entry(timeline);
         host.timelines.insert_row(timeline, get_batch_key(stored.stream.id, stored.batch.number), row);
-        host.timelines.insert_row(timeline, get_pending_key(holder), encode_row(&work));
-        leader.lock_batch(host.now, holder, &stored.stream, Arc::new(work));
-        leader.request_paced_commit(shared, host);
+        host.timelines.insert_row(timeline, get_pending_key(grant), encode_row(&footprint));
+        leader.lock_batch(host.now, grant, &stored.stream, Arc::new(footprint));
+        leader.request_paced_commit(services, host);
     }
 
-    fn require_stream(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host) {
+    fn require_stream(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
         if self.sequencer.get_open_stream().is_none() {
-            self.start_search(leader, shared, host, None);
+            self.start_search(leader, services, host, None);
         }
     }
 
-    fn start_search(&mut self, leader: &mut Leader, shared: &mut Shared, host: &mut Host, current: Option<&Stream>) {
+    fn start_search(
+        &mut self,
+        leader: &mut Leader,
+        services: &mut Services,
+        host: &mut Host,
+        current: Option<&Stream>,
+    ) {
         if self.search.is_none() {
-            self.search = MirrorSearch::start(shared, host, leader.timeline, current);
-            self.finish_search(leader, shared, host, MirrorSearch::is_complete);
+            self.search = MirrorSearch::start(services, host, leader.timeline, current);
+            self.finish_search(leader, services, host, MirrorSearch::is_complete);
         }
     }
 
@@ -298,39 +318,39 @@ impl SequencingTimeline {
     fn finish_search(
         &mut self,
         leader: &mut Leader,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         is_finished: impl Fn(&MirrorSearch) -> bool,
     ) {
         let search = self.search.take_if(|search| is_finished(search));
-        let Some(mirrors) = search.and_then(|search| search.into_mirrors(shared, host, leader.timeline)) else {
+        let Some(mirrors) = search.and_then(|search| search.into_mirrors(services, host, leader.timeline)) else {
             return;
         };
-        let id = shared.create_attempt_id(host.now);
+        let id = services.create_attempt_id(host.now);
         let first_opened_at = *self.first_opened_at.get_or_insert(id.start);
         let stream = Arc::new(Stream { id, sequencer: leader.timeline, mirrors, first_opened_at });
         tracing::debug!(?stream, "opened a stream");
-        shared.counters.opened_streams_total += 1;
+        services.counters.opened_streams_total += 1;
         self.open = OpenStream { appended_at: host.now.monotonic, ..OpenStream::default() };
-        self.call_sequencer(leader, shared, host, |sequencer, effects| sequencer.open_stream(stream, effects));
+        self.call_sequencer(leader, services, host, |sequencer, effects| sequencer.open_stream(stream, effects));
     }
 
     fn call_sequencer(
         &mut self,
         leader: &mut Leader,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         call: impl FnOnce(&mut Sequencer, &mut Vec<SequencerEffect>),
     ) {
         let mut effects = Vec::new();
         call(&mut self.sequencer, &mut effects);
-        self.execute_effects(leader, shared, host, effects);
+        self.execute_effects(leader, services, host, effects);
     }
 
     fn execute_effects(
         &mut self,
         leader: &mut Leader,
-        shared: &mut Shared,
+        services: &mut Services,
         host: &mut Host,
         effects: Vec<SequencerEffect>,
     ) {
@@ -340,19 +360,19 @@ impl SequencingTimeline {
         for effect in effects {
             let is_applied = matches!(effect, SequencerEffect::ApplyBatch(_));
             match effect {
-                SequencerEffect::Send(envelope, gate) => leader.send_envelope(shared, host, envelope, gate),
+                SequencerEffect::Send(envelope, gate) => leader.send_envelope(services, host, envelope, gate),
                 SequencerEffect::ApplyBatch(stored) | SequencerEffect::DiscardBatch(stored) => {
-                    let holder = get_holder_id(&stored);
+                    let grant = get_grant_id(&stored);
                     self.open.pending_count -= usize::from(is_open(stored.stream.id));
                     if is_applied {
-                        shared.counters.accepted_batches_total += 1;
-                        host.timelines.close_full_batch(timeline);
+                        services.counters.accepted_batches_total += 1;
+                        host.timelines.close_full_entry(timeline);
                     } else {
-                        shared.counters.refused_batches_total += 1;
-                        shared.reversals.record_abort(holder.start, shared.clock.tick(host.now));
+                        services.counters.refused_batches_total += 1;
+                        services.reversals.record_abort(grant.start, services.clock.tick(host.now));
                     }
-                    host.timelines.write_row(timeline, get_pending_key(holder), Row::default());
-                    leader.release_prepared(shared, host, holder, is_applied.then_some(holder.start), |_| None);
+                    host.timelines.write_row(timeline, get_pending_key(grant), Row::default());
+                    leader.release_prepared(services, host, grant, is_applied.then_some(grant.start), |_| None);
                 }
                 SequencerEffect::DeleteBatch { stream, number } => {
                     let key = get_batch_key(stream, number);
@@ -360,12 +380,12 @@ impl SequencingTimeline {
                         self.open.retained_bytes -= host.timelines.read_row(timeline, &key).get_byte_count();
                     }
                     host.timelines.write_row(timeline, key, Row::default());
-                    leader.request_commit(shared, host, Urgency::Deferred);
+                    leader.request_commit(services, host, Urgency::Deferred);
                 }
             }
         }
         if !self.queue.is_empty() {
-            self.require_stream(leader, shared, host);
+            self.require_stream(leader, services, host);
         }
     }
 }

@@ -13,7 +13,7 @@ use vatline_model::{
 
 use crate::outcomes::OutcomeWrite;
 
-pub(crate) type Works = BTreeMap<TimelineId, Arc<Work>>;
+pub(crate) type Footprints = BTreeMap<TimelineId, Arc<Footprint>>;
 
 /// An object's header and three fields.
 const INITIAL_CELL_CAPACITY: usize = 4;
@@ -98,13 +98,13 @@ impl Write {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct CellWork {
+pub(crate) struct CellFootprint {
     pub column: Key,
     pub is_read: bool,
     pub write: Write,
 }
 
-impl CellWork {
+impl CellFootprint {
     fn is_written(&self) -> bool {
         !matches!(self.write, Write::None)
     }
@@ -145,26 +145,26 @@ pub(crate) enum RowBase {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct RowWork {
+pub(crate) struct RowFootprint {
     /// Sorted by column.
-    pub cells: Vec<CellWork>,
+    pub cells: Vec<CellFootprint>,
     pub base: RowBase,
     pub is_read_whole: bool,
     /// The digest of what was read. `None` if there is nothing to validate.
     pub version: Option<Digest>,
 }
 
-impl RowWork {
-    pub fn get_cell(&self, column: &[u8]) -> Option<&CellWork> {
+impl RowFootprint {
+    pub fn get_cell(&self, column: &[u8]) -> Option<&CellFootprint> {
         self.search_cell(column).ok().map(|index| &self.cells[index])
     }
 
-    pub fn get_or_insert_cell(&mut self, column: &[u8]) -> &mut CellWork {
+    pub fn get_or_insert_cell(&mut self, column: &[u8]) -> &mut CellFootprint {
         let index = self.search_cell(column).unwrap_or_else(|index| {
             if self.cells.capacity() == 0 {
                 self.cells = Vec::with_capacity(INITIAL_CELL_CAPACITY);
             }
-            self.cells.insert(index, CellWork { column: column.into(), is_read: false, write: Write::None });
+            self.cells.insert(index, CellFootprint { column: column.into(), is_read: false, write: Write::None });
             index
         });
         &mut self.cells[index]
@@ -191,11 +191,11 @@ impl RowWork {
 
     /// Returns true if the row is locked against readers, even if its content does not change.
     pub fn is_written(&self) -> bool {
-        self.base != RowBase::Existing || self.cells.iter().any(CellWork::is_written)
+        self.base != RowBase::Existing || self.cells.iter().any(CellFootprint::is_written)
     }
 
     pub fn is_changed(&self) -> bool {
-        self.base == RowBase::Cleared || self.cells.iter().any(CellWork::is_changed)
+        self.base == RowBase::Cleared || self.cells.iter().any(CellFootprint::is_changed)
     }
 
     pub fn iter_additions(&self) -> impl Iterator<Item = (&Key, &Addition)> {
@@ -229,7 +229,7 @@ impl RowWork {
     pub fn apply(&self, row: &Row) -> Row {
         let empty_row = Row::default();
         let row = if self.base == RowBase::Existing { row } else { &empty_row };
-        if !self.cells.iter().any(CellWork::is_changed) {
+        if !self.cells.iter().any(CellFootprint::is_changed) {
             return row.clone();
         }
         let mut sums = SmallVec::<[[u8; 8]; 4]>::new();
@@ -303,21 +303,21 @@ impl RowWork {
         if later.base != RowBase::Existing {
             self.clear_cells();
         }
-        for CellWork { column, is_read, write } in later.cells {
+        for CellFootprint { column, is_read, write } in later.cells {
             self.get_or_insert_cell(&column).is_read |= is_read;
             self.write_cell(&column, write);
         }
     }
 
     /// Returns the same locks without the values. If `is_exact`, counters are also locked against other additions.
-    pub fn to_footprint(&self, is_exact: bool) -> Self {
-        let strip = |cell: &CellWork| {
+    pub fn to_lock_set(&self, is_exact: bool) -> Self {
+        let strip = |cell: &CellFootprint| {
             let write = match cell.write {
                 Write::None => Write::None,
                 Write::Add(_) if !is_exact => Write::Add(Addition::default()),
                 _ => Write::Lock,
             };
-            CellWork { column: cell.column.clone(), is_read: cell.is_read, write }
+            CellFootprint { column: cell.column.clone(), is_read: cell.is_read, write }
         };
         Self { cells: self.cells.iter().map(strip).collect(), version: None, ..*self }
     }
@@ -342,9 +342,9 @@ pub(crate) struct Sending {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Work {
+pub(crate) struct Footprint {
     /// Sorted by key.
-    pub rows: Vec<(Key, RowWork)>,
+    pub rows: Vec<(Key, RowFootprint)>,
     pub scans: Vec<ScanRead>,
     pub sends: Vec<Sending>,
     /// Each requires that the id has no outcome. Its lock is a row in `rows`.
@@ -353,8 +353,8 @@ pub(crate) struct Work {
     pub turns: SmallVec<[TurnRecord; 1]>,
 }
 
-impl Work {
-    pub fn get_row(&self, key: &Key) -> Option<&RowWork> {
+impl Footprint {
+    pub fn get_row(&self, key: &Key) -> Option<&RowFootprint> {
         self.rows.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|index| &self.rows[index].1)
     }
 
@@ -363,8 +363,8 @@ impl Work {
         self.sends.iter().filter(|sending| sending.due_ms.is_none()).map(|sending| sending.message.target.timeline)
     }
 
-    pub fn to_footprint(&self, is_exact: impl Fn(&Key) -> bool) -> Self {
-        let rows = self.rows.iter().map(|(key, row)| (key.clone(), row.to_footprint(is_exact(key)))).collect();
+    pub fn to_lock_set(&self, is_exact: impl Fn(&Key) -> bool) -> Self {
+        let rows = self.rows.iter().map(|(key, row)| (key.clone(), row.to_lock_set(is_exact(key)))).collect();
         Self { rows, scans: self.scans.clone(), ..Self::default() }
     }
 }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use vatline_model::{Key, KeyRange, KeySpace, Row, RowAddress};
 
 use super::PreparedBranch;
-use crate::cells::{Addition, CellWork, RowBase, RowWork, Work, Works, Write};
+use crate::cells::{Addition, CellFootprint, Footprint, Footprints, RowBase, RowFootprint, Write};
 
 const MAX_RANGE_ROW_COUNT: u32 = 512;
 
 impl PreparedBranch {
     /// Iterates over the ranges of which the snapshot has every row.
     pub fn iter_ranges(&self) -> impl Iterator<Item = &KeyRange> {
-        self.work.scans.iter().map(|scan| &scan.range).chain(&self.snapshot.ranges)
+        self.footprint.scans.iter().map(|scan| &scan.range).chain(&self.snapshot.ranges)
     }
 
     fn covers_range(&self, read: &KeyRange) -> bool {
@@ -23,12 +23,12 @@ impl PreparedBranch {
     ///
     /// Such a counter may be shared with a branch that relies on escrow, and whose snapshot lacks additions from outside
     /// the stream. A put replaces that snapshot, so the branch's execution checks its bounds against the true value.
-    pub(super) fn resolve_additions(&self, executed: &mut Work, inputs: &[(RowAddress, Row)]) {
+    pub(super) fn resolve_additions(&self, executed: &mut Footprint, inputs: &[(RowAddress, Row)]) {
         for (key, row) in &mut executed.rows {
             for cell in &mut row.cells {
                 if let Write::Add(addition @ Addition { bounds: Some(_), .. }) = cell.write
                     && self
-                        .work
+                        .footprint
                         .get_row(key)
                         .and_then(|row| row.get_cell(&cell.column))
                         .is_some_and(|locked| locked.is_exclusive() && locked.is_read)
@@ -42,9 +42,9 @@ impl PreparedBranch {
     }
 
     /// Returns true if the branch's locks and snapshot are enough for `executed`.
-    pub(super) fn covers(&self, executed: &Work) -> bool {
-        let covers_row = |(key, row): &(Key, RowWork)| {
-            self.work.get_row(key).is_some_and(|locked| locked.covers(key, row))
+    pub(super) fn covers(&self, executed: &Footprint) -> bool {
+        let covers_row = |(key, row): &(Key, RowFootprint)| {
+            self.footprint.get_row(key).is_some_and(|locked| locked.covers(key, row))
                 || self.snapshot.ranges.iter().any(|range| range.contains(key))
                 || (!row.is_written() && self.iter_ranges().any(|range| range.contains(key)))
                 // The lock on its channel protects a dead letter.
@@ -52,17 +52,19 @@ impl PreparedBranch {
         };
         executed.rows.iter().all(covers_row)
             && executed.scans.iter().all(|scan| self.covers_range(&scan.range))
-            && executed.iter_destinations().all(|timeline| self.work.iter_destinations().any(|other| other == timeline))
+            && executed
+                .iter_destinations()
+                .all(|timeline| self.footprint.iter_destinations().any(|other| other == timeline))
     }
 }
 
-impl RowWork {
+impl RowFootprint {
     fn covers(&self, key: &Key, executed: &Self) -> bool {
         let is_exclusive_row = self.base != RowBase::Existing;
-        let covers_cell = |cell: &CellWork| {
+        let covers_cell = |cell: &CellFootprint| {
             let locked = self.get_cell(&cell.column);
             let is_known = self.is_read_whole || locked.is_some_and(|locked| locked.is_read);
-            let is_exclusive = is_exclusive_row || locked.is_some_and(CellWork::is_exclusive);
+            let is_exclusive = is_exclusive_row || locked.is_some_and(CellFootprint::is_exclusive);
             let is_writable = match (&cell.write, locked.map(|locked| &locked.write)) {
                 (Write::None, _) => true,
                 (Write::Add(addition), Some(Write::Add(escrow))) => covers_addition(key, escrow, addition),
@@ -109,27 +111,29 @@ pub(crate) struct Widening {
 }
 
 impl Widening {
-    /// Adds the locks of `previous`, which were not enough, to `works`, and learns from the difference.
-    pub fn merge_locks(&mut self, works: &mut Works, previous: &[PreparedBranch]) {
+    /// Adds the locks of `previous`, which were not enough, to `footprints`, and learns from the difference.
+    pub fn merge_locks(&mut self, footprints: &mut Footprints, previous: &[PreparedBranch]) {
         let mut has_new_entry = false;
-        for branch @ PreparedBranch { timeline, work: previous, .. } in previous {
-            let work = Arc::make_mut(works.entry(*timeline).or_default());
-            let mut entries = work.rows.iter().map(|(key, _)| key).filter(|key| key.is_in(KeySpace::Entry));
+        for branch @ PreparedBranch { timeline, footprint: previous, .. } in previous {
+            let footprint = Arc::make_mut(footprints.entry(*timeline).or_default());
+            let mut entries = footprint.rows.iter().map(|(key, _)| key).filter(|key| key.is_in(KeySpace::Entry));
             // A branch without entries was a wrong prediction of another kind, such as a failure.
             has_new_entry |= (!previous.scans.is_empty()
                 || previous.rows.iter().any(|(key, _)| key.is_in(KeySpace::Entry)))
                 && (entries.any(|key| {
                     previous.get_row(key).is_none() && !branch.snapshot.ranges.iter().any(|range| range.contains(key))
-                }) || work.scans.iter().any(|scan| !branch.covers_range(&scan.range)));
+                }) || footprint.scans.iter().any(|scan| !branch.covers_range(&scan.range)));
             for (key, old) in previous.rows.iter().filter(|(key, _)| key[0] >= KeySpace::Object as u8) {
-                let index = work.rows.binary_search_by(|(other, _)| other.cmp(key)).unwrap_or_else(|index| {
-                    work.rows.insert(index, (key.clone(), RowWork { base: old.base, ..RowWork::default() }));
+                let index = footprint.rows.binary_search_by(|(other, _)| other.cmp(key)).unwrap_or_else(|index| {
+                    footprint
+                        .rows
+                        .insert(index, (key.clone(), RowFootprint { base: old.base, ..RowFootprint::default() }));
                     index
                 });
-                self.merge_row(&mut work.rows[index].1, old);
+                self.merge_row(&mut footprint.rows[index].1, old);
             }
-            if work.sends.is_empty() {
-                work.sends.clone_from(&previous.sends);
+            if footprint.sends.is_empty() {
+                footprint.sends.clone_from(&previous.sends);
             }
         }
         if has_new_entry {
@@ -138,10 +142,10 @@ impl Widening {
         }
     }
 
-    fn merge_row(&mut self, row: &mut RowWork, old: &RowWork) {
+    fn merge_row(&mut self, row: &mut RowFootprint, old: &RowFootprint) {
         row.is_read_whole |= old.is_read_whole;
         row.version = None;
-        for CellWork { column, is_read, write } in &old.cells {
+        for CellFootprint { column, is_read, write } in &old.cells {
             let cell = row.get_or_insert_cell(column);
             cell.is_read |= is_read;
             if cell.write == Write::None {

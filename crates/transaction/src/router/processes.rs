@@ -7,7 +7,8 @@ use rustc_hash::FxHashMap;
 use vatline_commit::Process;
 use vatline_model::NodeId;
 
-use crate::{Host, shared::Shared};
+use super::Router;
+use crate::Host;
 
 /// A node asks others for their processes until it knows this many. Every message tells it of one more.
 pub(crate) const MIN_KNOWN_PROCESS_COUNT: usize = 16;
@@ -55,10 +56,11 @@ impl Processes {
     }
 }
 
-impl Shared {
-    pub fn discover_processes(&mut self, host: &Host) {
+impl Router {
+    pub(super) fn discover_processes(&mut self, host: &Host) {
         let known_count = self.processes.nodes.len();
-        let missing_count = MIN_KNOWN_PROCESS_COUNT.min(self.node_count.saturating_sub(1)).saturating_sub(known_count);
+        let missing_count =
+            MIN_KNOWN_PROCESS_COUNT.min(host.placement.get_node_count().saturating_sub(1)).saturating_sub(known_count);
         if missing_count == 0 || host.now.monotonic < self.processes.next_discovery_at {
             return;
         }
@@ -73,10 +75,10 @@ impl Shared {
 
     /// Checks `process` unless it was heard recently. Returns false if it has ended, or has not answered in time.
     pub fn check_process(&mut self, host: &Host, process: Process) -> bool {
-        let (now, validity) = (host.now.monotonic, self.scale_interval(self.settings.probe_delay));
+        let (now, validity) = (host.now.monotonic, self.timeouts.repeat_interval);
         let peer = self.processes.peers.get_mut(&process.node);
         let Some(peer) = peer.filter(|peer| peer.incarnation == process.incarnation) else { return false };
-        if peer.checked_at.is_some_and(|time| now >= time + self.settings.suspicion_timeout) {
+        if peer.checked_at.is_some_and(|time| now >= time + self.timeouts.suspicion) {
             self.processes.remove_node(process.node);
             return false;
         }

@@ -1,7 +1,7 @@
 //! The leader of one timeline, as participant, root and acceptor.
 //!
 //! # The horizon
-//! A site that has finished with an attempt must never prepare it. It keeps such attempts in memory until the horizon
+//! A resource manager that has finished with an attempt must never prepare it. It keeps such attempts in memory until the horizon
 //! passes their start, and prepares nothing below the horizon. Nothing is stored for a finished attempt: every log entry
 //! carries the leader's clock, which is above the start of every attempt that it has seen, and the next leader begins with
 //! that clock as its horizon. Ballots ignore the horizon.
@@ -9,8 +9,8 @@
 //! # The caller's obligations
 //! - Execute the effects of one call in order, with their writes in one log entry.
 //! - Honor each [`Gate`]. A gated message needs a log entry even if there is nothing else to write, and the clock of
-//!   that entry is at least the `start` of every attempt that has been passed to the site.
-//! - When leadership ends, drop the site and its gated messages.
+//!   that entry is at least the `start` of every attempt that has been passed to the resource manager.
+//! - When leadership ends, drop the resource manager and its gated messages.
 
 use std::collections::BTreeMap;
 
@@ -20,15 +20,15 @@ use crate::{
     AttemptId, CommitMessage, Conclusion, Decision, Descriptor, Effect, Gate, HolderMessage, Outgoing, Participants,
     PreparedVote, Proposal, Record, RecordState, Vote, Voter,
     closed::ClosedIds,
-    paxos::{Progress, Proposer},
+    paxos::{BallotStatus, Proposer},
     tally::Tally,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
-    /// The caller must now validate, and call [`Site::vote_prepared`] or [`Site::vote_aborted`].
+    /// The caller must now validate, and call [`ResourceManager::vote_prepared`] or [`ResourceManager::vote_aborted`].
     New,
-    /// The site has seen the attempt, or it is below the horizon. The effects hold the answer.
+    /// The resource manager has seen the attempt, or it is below the horizon. The effects hold the answer.
     Answered,
 }
 
@@ -53,16 +53,16 @@ struct StoredRecord {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Site {
+pub struct ResourceManager {
     timeline: TimelineId,
     epoch: Epoch,
     prepared: BTreeMap<AttemptId, Prepared>,
-    /// The attempts that this site will not prepare.
+    /// The attempts that this resource manager will not prepare.
     closed: ClosedIds,
     records: BTreeMap<AttemptId, StoredRecord>,
 }
 
-impl Site {
+impl ResourceManager {
     /// Starts an epoch from the committed log, whose highest clock is `clock`.
     pub fn new(
         timeline: TimelineId,
@@ -122,7 +122,7 @@ impl Site {
         if let Some(prepared) = self.prepared.get(&attempt) {
             send_vote(&prepared.vote, effects);
         } else if self.closed.contains(attempt) {
-            // Not a vote: the site may have prepared and committed the attempt before.
+            // Not a vote: the resource manager may have prepared and committed the attempt before.
             effects.push(Effect::Send(Outgoing::Executor(attempt, Conclusion::Unknown), Gate::Open));
         } else {
             return Admission::New;
@@ -170,7 +170,7 @@ impl Site {
         }
     }
 
-    /// Asks the participants that are not known to have finished, if this site has a record of `attempt`.
+    /// Asks the participants that are not known to have finished, if this resource manager has a record of `attempt`.
     pub fn inquire(&self, attempt: AttemptId, effects: &mut Vec<Effect>) {
         let Some(record) = self.records.get(&attempt) else { return };
         if matches!(record.state, RecordState::Committed(_)) {
@@ -224,8 +224,8 @@ impl Site {
             CommitMessage::Answer { attempt, ballot, acceptor, answer } => {
                 let Some((descriptor, Recovery::Proposing(proposer))) = self.find_recovery(attempt) else { return };
                 match proposer.handle_answer(ballot, acceptor, answer) {
-                    Some(Progress::Propose(proposal)) => send_proposal(descriptor, proposal, effects),
-                    Some(Progress::Chosen(decision)) => {
+                    Some(BallotStatus::Propose(proposal)) => send_proposal(descriptor, proposal, effects),
+                    Some(BallotStatus::Chosen(decision)) => {
                         let others = descriptor.participants.to_vec().into_iter().filter(|&id| id != ballot.timeline);
                         send(others, &CommitMessage::Decide { attempt, decision }, Gate::Open, effects);
                         self.apply_decision(attempt, decision, effects);

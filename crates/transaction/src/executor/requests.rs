@@ -1,0 +1,190 @@
+//! Turns requests and messages into transactions.
+
+use std::{io::Read, time::Duration};
+
+use bytes::Bytes;
+use vatline_model::{
+    Epoch, ErrorCode, Failure, Invocation, InvocationKind, Lane, Message, Reference, SessionId, TimelineId,
+    TransactionId, Urgency,
+    client::{CallKind, MAX_ACKNOWLEDGED_COUNT, ResponseBody},
+};
+
+use super::{Executor, Origin, Phase, Transaction};
+use crate::{
+    ClientRequest, Requester,
+    cells::Fetched,
+    claim::{Claim, Retention},
+    context::Context,
+    outcomes::OutcomeId,
+};
+
+/// What a transaction invokes.
+pub(crate) struct Target {
+    pub kind: InvocationKind,
+    pub reference: Reference,
+    pub method: String,
+    pub arguments: Bytes,
+}
+
+pub(crate) fn describe_unavailable(timeline: TimelineId) -> Failure {
+    Failure::new(ErrorCode::TimelineUnavailable, format!("timeline {timeline} has no reachable majority of replicas"))
+}
+
+impl Executor {
+    pub(crate) fn handle_request(&mut self, context: &mut Context, requester: Requester, request: ClientRequest) {
+        match request {
+            ClientRequest::Call { kind, id, target, method, arguments, acknowledged, timeout } => {
+                let timeline = target.timeline;
+                let Some(epoch) = context.require_leadership(requester, timeline) else { return };
+                let (retention, session) = match id {
+                    TransactionId::Numbered { session, .. } if kind != CallKind::Retained => {
+                        (Retention::UntilAcknowledged, Some(session))
+                    }
+                    _ => (Retention::UntilExpired, None),
+                };
+                let kind = if kind == CallKind::CreateRoot { InvocationKind::CreateRoot } else { InvocationKind::Call };
+                let origin =
+                    Origin::Call { requester, claim: Claim::Outcome { id: OutcomeId::new(&id, &target), retention } };
+                let target = Target { kind, reference: target, method, arguments };
+                let transaction = self.create_transaction(context, epoch, target, origin, timeout);
+                if self.admit_transaction(context, transaction)
+                    && let Some(session) = session
+                {
+                    self.acknowledge_results(context, timeline, session, &acknowledged);
+                }
+            }
+            ClientRequest::Query { target, method, arguments, timeout } => {
+                let target = Target { kind: InvocationKind::Query, reference: target, method, arguments };
+                self.start_query(context, requester, target, timeout);
+            }
+            ClientRequest::Outcome { target, id } => {
+                let Some(epoch) = context.require_leadership(requester, target.timeline) else { return };
+                let claim = Claim::Outcome { id: OutcomeId::new(&id, &target), retention: Retention::Cancellation };
+                let target = Target {
+                    kind: InvocationKind::Call,
+                    reference: target,
+                    method: String::new(),
+                    arguments: Bytes::new(),
+                };
+                let origin = Origin::Outcome { requester, claim };
+                let mut transaction = self.create_transaction(context, epoch, target, origin, Duration::MAX);
+                transaction.forced_failure =
+                    Some(Failure::new(ErrorCode::Cancelled, "an outcome request for this id arrived before the call"));
+                // It runs no application code and ends a client's uncertainty, so it neither waits nor is refused.
+                self.advance(context, transaction);
+            }
+            ClientRequest::Acknowledge { timeline, session, numbers } => {
+                self.handle_acknowledgement(context, requester, timeline, session, &numbers);
+            }
+            ClientRequest::Admin(request) => crate::admin::handle_admin_request(self, context, requester, request),
+        }
+    }
+
+    /// The request has no token, so it must neither start a probe of an invented timeline nor write for an invented
+    /// session.
+    fn handle_acknowledgement(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        timeline: TimelineId,
+        session: SessionId,
+        numbers: &[u64],
+    ) {
+        if !context.leaders.contains_key(&timeline) && context.host.placement.get_replicas(timeline).is_empty() {
+            context.host.placement.request_refresh();
+            return context.services.respond(requester, ResponseBody::NotLeader { leader: None });
+        }
+        if context.require_leadership(requester, timeline).is_none() {
+            return;
+        }
+        if !numbers.is_empty() && context.leaders[&timeline].open_outcomes(context.host).has_session(session) {
+            if context.host.timelines.is_backlogged(timeline) {
+                let failure = context.describe_overload(&format!("replication of timeline {timeline} is behind"));
+                return context.services.respond(requester, ResponseBody::Refused(failure));
+            }
+            self.acknowledge_results(context, timeline, session, numbers);
+        }
+        context.services.respond(requester, ResponseBody::Done);
+    }
+
+    pub(crate) fn start_query(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        target: Target,
+        timeout: Duration,
+    ) {
+        let Some(epoch) = context.require_leadership(requester, target.reference.timeline) else { return };
+        let query = self.create_query(context);
+        let transaction = self.create_transaction(context, epoch, target, Origin::Query { requester, query }, timeout);
+        self.admit_transaction(context, transaction);
+    }
+
+    /// Messages are never refused: each channel has only one running.
+    pub(crate) fn start_delivery(&mut self, context: &mut Context, epoch: Epoch, (claim, message): (Claim, Message)) {
+        let Message { target: reference, method, arguments, .. } = message;
+        let target = Target { kind: InvocationKind::Call, reference, method, arguments };
+        let transaction = self.create_transaction(context, epoch, target, Origin::Delivery { claim }, Duration::MAX);
+        self.admit_transaction(context, transaction);
+    }
+
+    fn acknowledge_results(
+        &mut self,
+        context: &mut Context,
+        timeline: TimelineId,
+        session: SessionId,
+        numbers: &[u64],
+    ) {
+        let Some(leader) = context.leaders.get_mut(&timeline).filter(|_| !numbers.is_empty()) else { return };
+        for &number in numbers.iter().take(MAX_ACKNOWLEDGED_COUNT) {
+            leader.open_outcomes(context.host).acknowledge_result(&OutcomeId::Numbered { session, number });
+        }
+        leader.request_commit(context.services, context.host, Urgency::Deferred);
+    }
+
+    pub(super) fn create_transaction(
+        &mut self,
+        context: &mut Context,
+        epoch: Epoch,
+        target: Target,
+        origin: Origin,
+        timeout: Duration,
+    ) -> Box<Transaction> {
+        let Target { kind, reference, method, arguments } = target;
+        let mut seed = [0; 16];
+        self.seeds.read_exact(&mut seed).expect("the output of BLAKE3 is endless");
+        let wall_time_ms = context.host.timelines.get_wall_time(context.host.now).as_millis() as u64;
+        Box::new(Transaction {
+            id: self.create_task_id(),
+            priority: context.services.create_attempt_id(context.host.now),
+            epoch,
+            invocation: Invocation { kind, target: reference, method, arguments, wall_time_ms, seed },
+            origin,
+            phase: Phase::Ready,
+            cache: Fetched::default(),
+            forced_failure: None,
+            lane: Lane::Inline,
+            job: None,
+            round: 0,
+            incomplete_count: 0,
+            guessing: super::Guessing::Allowed,
+            refusal_score: 0,
+            window: None,
+            sequenced_rows: Default::default(),
+            last_submission: None,
+            reserved: Vec::new(),
+            exact_rows: Vec::new(),
+            started_at: context.host.now.monotonic,
+            deadline: context.host.now.monotonic.saturating_add(timeout),
+            has_had_job: false,
+            first_conflict_at: None,
+            is_in_doubt: false,
+            is_restarting: false,
+            is_prefetching: true,
+            has_checked_deploy: false,
+            has_timer: false,
+            is_original: false,
+            repeats: Vec::new(),
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! Carries the layer's messages: to the leader of a timeline or to a node, and directly, through a relay or on a detour.
+
+mod peers;
+mod probes;
+mod processes;
+mod requests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+pub(crate) use peers::PeerHealth;
+pub(crate) use probes::Health;
+pub(crate) use processes::MIN_KNOWN_PROCESS_COUNT;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+pub(crate) use requests::Route;
+use rustc_hash::FxHashMap;
+use vatline_commit::Process;
+use vatline_model::{NodeId, Now, TimelineId, Timestamp};
+
+use self::{probes::Probe, processes::Processes, requests::Hint};
+use crate::{
+    Host, Output, Settings,
+    relay::{Packet, Relays},
+    timeouts::Timeouts,
+    timers::Timers,
+    wire::{Body, PeerMessage, Reply},
+};
+
+pub(crate) struct Router {
+    node: NodeId,
+    incarnation: u32,
+    is_degraded: bool,
+    random: SmallRng,
+    pub timeouts: Timeouts,
+    pub peers: PeerHealth,
+    pub processes: Processes,
+    pub relays: Relays,
+    hints: FxHashMap<TimelineId, Hint>,
+    probes: BTreeMap<TimelineId, Probe>,
+    /// The start time tells a probe from an earlier one of the same timeline.
+    probe_timers: Timers<(TimelineId, Duration)>,
+    /// For timelines that this node hosts and does not serve, the nodes that have probed them, and when the last did.
+    watchers: BTreeMap<TimelineId, (BTreeSet<NodeId>, Duration)>,
+    /// Messages from this node to itself. Queueing them keeps every handler from being re-entered.
+    pub loopback: VecDeque<Body>,
+    /// Each with its recipient, and whether it is deferrable.
+    packets: Vec<(NodeId, Packet, bool)>,
+}
+
+impl Router {
+    pub fn new(Process { node, incarnation }: Process, settings: &Settings, seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        Self {
+            node,
+            incarnation,
+            is_degraded: false,
+            relays: Relays::new(node, settings.min_hub_peer_count, random.random()),
+            random,
+            timeouts: Timeouts::new(settings, Duration::ZERO, 0),
+            peers: PeerHealth::default(),
+            processes: Processes::default(),
+            hints: FxHashMap::default(),
+            probes: BTreeMap::new(),
+            probe_timers: Timers::new(),
+            watchers: BTreeMap::new(),
+            loopback: VecDeque::new(),
+            packets: Vec::new(),
+        }
+    }
+
+    pub fn send(&mut self, node: NodeId, body: Body, is_deferrable: bool) {
+        if node == self.node {
+            self.loopback.push_back(body);
+        } else if let Some((node, packet)) = self.relays.route_message(node, body, is_deferrable) {
+            self.packets.push((node, packet, is_deferrable));
+        }
+    }
+
+    pub fn reply(&mut self, node: NodeId, reply: Reply) {
+        self.send(node, Body::Reply(reply), false);
+    }
+
+    /// Appends the messages for this node to `bodies`. Returns the number of messages for other nodes.
+    pub fn handle_message(&mut self, now: Now, sender: NodeId, message: PeerMessage, bodies: &mut Vec<Body>) -> u64 {
+        self.peers.set_silent(sender, false);
+        if self.peers.set_degraded(sender, message.is_degraded) {
+            self.hints.retain(|_, hint| hint.leader != sender);
+        }
+        self.processes.record_message(now.monotonic, Process { node: sender, incarnation: message.incarnation });
+        self.relays.handle_packet(now.monotonic, sender, message.packet, &mut self.peers, |peers, source, body| {
+            peers.set_silent(source, false);
+            bodies.push(body);
+        })
+    }
+
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.peers.set_silent(node, true);
+        self.peers.detours.remove_relay(node);
+        self.relays.handle_disconnect(node);
+        self.processes.remove_node(node);
+    }
+
+    /// Updates the timeouts and the relays.
+    pub fn advance_time(&mut self, host: &mut Host, settings: &Settings) {
+        self.timeouts.update(settings, host.timelines.get_round_trip(), host.placement.get_node_count());
+        self.is_degraded = host.timelines.get_degradation().is_some();
+        host.timelines.set_cut_link_count(self.peers.detours.count_cut_links());
+        self.relays.advance_time(host, &mut self.peers);
+    }
+
+    /// Call it after the inputs, which may hold the answers that a timer would miss.
+    pub fn fire_timers(&mut self, host: &mut Host) {
+        self.discover_processes(host);
+        while let Some(timers) = self.probe_timers.pop_due(host.now.monotonic) {
+            timers.into_iter().for_each(|(timeline, started_at)| self.handle_probe_timer(host, timeline, started_at));
+        }
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        if !self.loopback.is_empty() {
+            return Duration::ZERO;
+        }
+        self.probe_timers.get_deadline().into_iter().chain(self.relays.get_deadline()).min().unwrap_or(Duration::MAX)
+    }
+
+    /// Sends the pending packets whose links may be cut through a third node.
+    pub fn detour_packets(&mut self, host: &Host) {
+        for (node, packet, _) in &mut self.packets {
+            self.relays.detour_packet(host, &self.peers, node, packet);
+        }
+    }
+
+    /// Returns the packets that are due, each with `clock`.
+    pub fn drain_outputs(&mut self, clock: Timestamp) -> impl Iterator<Item = Output> {
+        let (incarnation, is_degraded) = (self.incarnation, self.is_degraded);
+        let relayed = self.relays.drain_packets().map(|(node, packet)| (node, packet, false));
+        self.packets.drain(..).chain(relayed).map(move |(node, packet, is_deferrable)| Output::Send {
+            node,
+            message: PeerMessage { clock, incarnation, is_degraded, packet },
+            is_deferrable,
+        })
+    }
+}

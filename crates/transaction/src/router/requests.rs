@@ -1,0 +1,129 @@
+//! Sends each request to the node that is thought to lead its timeline.
+
+use std::time::Duration;
+
+use vatline_commit::{
+    CommitMessage,
+    stream::{Inquiry, ParticipantMessage, SequencerMessage, WitnessMessage},
+};
+use vatline_model::{LeaderStatus, NodeId, TimelineId};
+
+use super::{Router, probes::Probe};
+use crate::{
+    Host,
+    wire::{Body, Request, Routed, SequencerRequest},
+};
+
+const MAX_FORWARD_COUNT: u8 = 2;
+
+/// The way that a request took.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Route {
+    node: NodeId,
+    relay: Option<NodeId>,
+    is_detoured: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Hint {
+    pub leader: NodeId,
+    /// When `leader` last said that it serves.
+    pub confirmed_at: Option<Duration>,
+}
+
+impl Router {
+    /// Returns `None` if the request waits for a leader.
+    pub fn send_request(
+        &mut self,
+        host: &mut Host,
+        timeline: TimelineId,
+        request: Request,
+        is_deferrable: bool,
+    ) -> Option<Route> {
+        let routed = Routed { timeline, origin: self.node, forward_count: 0, request };
+        let is_parked = self.probes.get(&timeline).is_some_and(Probe::is_leaderless);
+        let Some(node) = self.choose_node(host, timeline).filter(|_| !is_parked) else {
+            self.park_request(host, routed);
+            return None;
+        };
+        self.send(node, Body::Request(routed), is_deferrable);
+        let is_detoured = self.peers.detours.get_relay(node).is_some();
+        Some(Route { node, relay: self.relays.get_relay(node), is_detoured })
+    }
+
+    /// Returns true if a request that took `route` should be repeated, because it would now go elsewhere.
+    pub fn has_better_route(&self, host: &Host, timeline: TimelineId, route: Route) -> bool {
+        Some(route.node) != self.choose_node(host, timeline) || self.is_path_broken(route)
+    }
+
+    /// Returns true if a request that took `route` has probably been lost.
+    pub fn is_route_broken(&self, route: Route) -> bool {
+        self.peers.is_silent(route.node) || self.is_path_broken(route)
+    }
+
+    /// Handles a request for a timeline that this node does not serve.
+    pub fn redirect_request(&mut self, host: &mut Host, mut routed: Routed) {
+        match host.timelines.get_leader_status(routed.timeline) {
+            LeaderStatus::Known(leader) if leader != self.node && routed.forward_count < MAX_FORWARD_COUNT => {
+                self.report_leader(host, routed.timeline, routed.origin, false);
+                routed.forward_count += 1;
+                self.send(leader, Body::Request(routed), false);
+            }
+            _ => self.send(routed.origin, Body::Bounce(routed), false),
+        }
+    }
+
+    /// Notes the leader that sent `routed`, if the answer goes to its timeline. Nothing waits for such an answer here,
+    /// so nothing would probe that timeline, and every repetition would be answered to a leader that has failed.
+    pub fn learn_sender(&mut self, routed: &Routed) {
+        let timeline = match routed.request {
+            Request::Commit(CommitMessage::Propose { proposal, .. }) => proposal.ballot.timeline,
+            Request::Commit(
+                CommitMessage::Inquire { acceptor: sender, .. }
+                | CommitMessage::Poll { root: sender, .. }
+                | CommitMessage::RequestDecision { participant: sender, .. }
+                | CommitMessage::RequestPermit { participant: sender, .. },
+            ) => sender,
+            Request::Deliver { source, .. } => source,
+            Request::Branch(ParticipantMessage::Confirm { ref stream, .. }) => stream.sequencer,
+            Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Closed { .. })) => TimelineId::DIRECTORY,
+            Request::Witness(WitnessMessage::Complete(ref closure)) => closure.stream.sequencer,
+            Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Inquire(Inquiry {
+                participant: Some(timeline),
+                ..
+            })))
+            | Request::Witness(WitnessMessage::Inquire(Inquiry { participant: Some(timeline), .. })) => timeline,
+            _ => return,
+        };
+        self.peers.set_silent(routed.origin, false);
+        self.suggest_leader(timeline, routed.origin);
+    }
+
+    pub fn suggest_leader(&mut self, timeline: TimelineId, leader: NodeId) {
+        if self.hints.get(&timeline).is_none_or(|hint| hint.leader != leader) {
+            self.hints.insert(timeline, Hint { leader, confirmed_at: None });
+        }
+    }
+
+    /// Returns the node to which a request for `timeline` goes now.
+    pub fn choose_node(&self, host: &Host, timeline: TimelineId) -> Option<NodeId> {
+        if let LeaderStatus::Known(leader) = host.timelines.get_leader_status(timeline) {
+            return Some(leader);
+        }
+        let replicas = host.placement.get_replicas(timeline);
+        let hint =
+            self.hints.get(&timeline).map(|hint| hint.leader).filter(|&node| self.peers.is_reachable(host, node));
+        let mut reachable = replicas.iter().copied().filter(|&node| self.peers.is_reachable(host, node));
+        hint.or_else(|| reachable.clone().find(|&node| !self.peers.is_degraded(node)))
+            .or_else(|| reachable.next())
+            .or(replicas.first().copied())
+    }
+
+    /// Returns true if the relay of `route` has failed, or a detour has replaced its link.
+    fn is_path_broken(&self, route: Route) -> bool {
+        match route.relay {
+            Some(relay) => self.peers.is_silent(relay),
+            None => !route.is_detoured && self.peers.detours.get_relay(route.node).is_some(),
+        }
+    }
+}

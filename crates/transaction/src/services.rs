@@ -1,0 +1,89 @@
+//! What every role of a node uses: the clock, the timers, the router, the counters and the node-wide accounts.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use vatline_commit::{
+    AttemptId,
+    stream::{Envelope, Process},
+};
+use vatline_model::{NodeId, Now, Timestamp, admin::transaction::TransactionReport, client::ResponseBody};
+
+use crate::{
+    Host, Output, Requester, Settings,
+    admission::Backpressure,
+    clock::Clock,
+    leader::{Gated, HistoryAccount},
+    reversals::Reversals,
+    router::Router,
+    timeouts::Timeouts,
+    timers::{Timer, Timers},
+};
+
+pub(crate) struct Services {
+    pub node: NodeId,
+    pub process: Process,
+    pub settings: Settings,
+    pub clock: Clock,
+    pub router: Router,
+    pub timers: Timers<Timer>,
+    /// For jitter and load spreading only.
+    pub random: SmallRng,
+    /// All but the messages, which the router holds.
+    pub outputs: Vec<Output>,
+    pub counters: TransactionReport,
+    pub reversals: Reversals,
+    pub history: HistoryAccount,
+    pub backpressure: Backpressure,
+}
+
+impl Services {
+    pub fn new(node: NodeId, settings: Settings, seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let process = Process { node, incarnation: random.random() };
+        Self {
+            node,
+            process,
+            router: Router::new(process, &settings, random.random()),
+            settings,
+            clock: Clock::default(),
+            timers: Timers::new(),
+            random,
+            outputs: Vec::new(),
+            counters: TransactionReport::default(),
+            reversals: Reversals::default(),
+            history: HistoryAccount::default(),
+            backpressure: Backpressure::default(),
+        }
+    }
+
+    pub fn timeouts(&self) -> &Timeouts {
+        &self.router.timeouts
+    }
+
+    pub fn create_attempt_id(&mut self, now: Now) -> AttemptId {
+        AttemptId { start: self.clock.tick(now), executor: self.node, incarnation: self.process.incarnation }
+    }
+
+    pub fn respond(&mut self, requester: Requester, body: ResponseBody) {
+        self.outputs.push(Output::Respond { requester, body });
+    }
+
+    pub fn schedule(&mut self, now: Now, delay: Duration, timer: Timer) {
+        self.timers.schedule(now.monotonic, delay, timer);
+    }
+
+    /// Returns the start of the oldest attempts that may still be prepared or sequenced.
+    pub fn compute_horizon(&mut self, now: Now) -> Timestamp {
+        Timestamp(self.clock.tick(now).0.saturating_sub(self.settings.horizon_lag.as_nanos() as u64))
+    }
+
+    pub fn send_envelope(&mut self, host: &mut Host, envelope: Envelope) {
+        Gated::from(envelope).release(self, host);
+    }
+
+    /// Returns a duration between `base` and 1.5 times `base`.
+    pub fn add_jitter(&mut self, base: Duration) -> Duration {
+        base + base * self.random.random_range(0..128) / 256
+    }
+}
