@@ -39,7 +39,7 @@ pub(super) struct Channel {
     acknowledged: Position,
     /// The messages of the unacknowledged shipment.
     shipped: Vec<Position>,
-    shipped_at: Duration,
+    reship_at: Duration,
     reship_count: u32,
 }
 
@@ -138,8 +138,8 @@ impl Leader {
         }
         if !channel.shipped.is_empty() {
             // The receiver has the rest of the shipment and is making progress.
-            channel.shipped_at = host.now.monotonic;
             let timeout = get_reship_timeout(services, channel);
+            channel.reship_at = host.now.monotonic + timeout;
             self.schedule(services, host, timeout, LeaderTimer::Reship(destination));
         }
         self.resize_channel(services, host, destination, -(delivered_count as i64));
@@ -151,7 +151,7 @@ impl Leader {
         let Some(channel) = self.channels.get_mut(&destination).filter(|channel| !channel.shipped.is_empty()) else {
             return self.ship_messages(services, host, destination);
         };
-        if host.now.monotonic < channel.shipped_at + get_reship_timeout(services, channel) {
+        if host.now.monotonic < channel.reship_at {
             return;
         }
         if services.router.probe_timeline(host, destination) != Health::Healthy {
@@ -205,8 +205,8 @@ impl Leader {
             return;
         }
         channel.shipped = messages.iter().map(|(position, _)| *position).collect();
-        channel.shipped_at = host.now.monotonic;
         let timeout = get_reship_timeout(services, channel);
+        channel.reship_at = host.now.monotonic + timeout;
         self.schedule(services, host, timeout, LeaderTimer::Reship(destination));
         let request = Request::Deliver { source: self.timeline, messages };
         self.after_commit(
