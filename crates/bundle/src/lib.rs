@@ -39,6 +39,7 @@ pub const RUNTIME_EXPORTS: &[&str] = &[
     "getRef",
     "getRefStatus",
     "isSameObject",
+    "replaceRef",
     "revoke",
     "send",
     "tryCall",

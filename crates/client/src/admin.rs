@@ -105,7 +105,9 @@ impl Client {
     async fn attempt_deploy(&self, request: &AdminRequest) -> Result<DeployReply, Error> {
         let reply: DeployReply = self.send_admin_request(Destination::AnyNode, request).await?;
         let options = CallOptions { kind: CallKind::CreateRoot, ..CallOptions::default() };
-        self.prepare_call(reply.root, "", &[], options)?.send().await?;
-        Ok(reply)
+        Ok(match self.prepare_call(reply.root, "", &[], options)?.send().await? {
+            Some(vatline_value::Value::Token(root)) => DeployReply { root, ..reply },
+            _ => reply,
+        })
     }
 }

@@ -21,13 +21,16 @@ pub enum InvocationKind {
     Call,
     /// Fails with `read_only` at the first write, except in an upgrade: see [`Execution::UpgradesRequired`].
     Query,
-    /// Constructs the application's root class as `target`, unless that object exists.
+    /// Constructs the application's root class as `target`, unless that object exists. If its reference has been
+    /// replaced, the result is the current one.
     CreateRoot,
     /// A query that returns the class and the fields of `target` to an operator, without calling a method. If the
     /// invocation has a method and arguments, they are those of an [`crate::admin::transaction::EntryPage`].
     Inspect,
     /// Upgrades the object of the reference that is the only argument, if it exists and is outdated.
     Upgrade,
+    /// Has the effect and the result of `replaceRef` in `target`, whose revision is not checked.
+    ReplaceReference { revokes_facets: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -38,6 +38,19 @@ define_integer_id!(
     /// A hash of a class name. The compiler refuses an application in which two classes collide.
     ClassId(u32)
 );
+define_integer_id!(
+    /// The number of times that an object's own reference has been replaced.
+    Revision(u32)
+);
+
+impl Revision {
+    /// Matches every revision. Only the target of a message has it, never a value or a token.
+    pub const ANY: Self = Self((1 << 20) - 1);
+
+    pub fn get_next(self) -> Option<Self> {
+        Some(Self(self.0 + 1)).filter(|&next| next < Self::ANY)
+    }
+}
 
 impl TimelineId {
     pub const DIRECTORY: Self = Self(0);
@@ -53,7 +66,7 @@ impl fmt::Display for ObjectId {
     }
 }
 
-/// A facet of one object.
+/// A facet of one object. The values up to [`Revision::ANY`] are revisions instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FacetId(pub NonZeroU64);
 
@@ -64,8 +77,26 @@ pub struct Reference {
     pub object: ObjectId,
     /// Lets an argument guard check `Ref<Class>` without reading the object.
     pub class: ClassId,
-    /// `None` allows every public method.
+    /// A facet, or the [`Revision`] of the object's own reference, which allows every public method. `None` is 0.
     pub facet: Option<FacetId>,
+}
+
+impl Reference {
+    /// Returns `None` for a facet.
+    pub fn get_revision(&self) -> Option<Revision> {
+        let bits = self.facet.map_or(0, |facet| facet.0.get());
+        (bits <= Revision::ANY.0.into()).then_some(Revision(bits as u32))
+    }
+
+    /// Returns `None` for the object's own reference.
+    pub fn get_facet(&self) -> Option<FacetId> {
+        self.facet.filter(|_| self.get_revision().is_none())
+    }
+
+    /// Returns the object's own reference with `revision`.
+    pub fn with_revision(self, revision: Revision) -> Self {
+        Self { facet: NonZeroU64::new(revision.0.into()).map(FacetId), ..self }
+    }
 }
 
 /// A [`Reference`] with its authentication code: the credential that exists outside the cluster.

@@ -374,6 +374,7 @@ fn index_class(
         id: class.id,
         name: class.name.clone(),
         header: Header {
+            revisions: Default::default(),
             class_id: class.id.0,
             version,
             deploy,

@@ -16,13 +16,15 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use vatline_bundle::GenerationId;
 use vatline_model::{
-    Bounds, CellValue, DeployNumber, FacetId, Key, KeySpace, ObjectId, Reference, RowAddress, TimelineId,
+    Bounds, CellValue, DeployNumber, FacetId, Key, KeySpace, ObjectId, Reference, Revision, RowAddress, TimelineId,
 };
 use vatline_value::MAX_SAFE_INTEGER;
 
 const FORMAT_VERSION: u8 = 1;
 /// The first byte of a header that ends in a generation other than 0.
 const GENERATION_HEADER_TAG: u8 = 2;
+/// The first byte of a header that ends in its generation and its [`Revisions`].
+const REVISION_HEADER_TAG: u8 = 3;
 pub const HEADER_COLUMN: &[u8] = b"";
 /// The only column of an entry or a facet.
 pub const VALUE_COLUMN: &[u8] = b"";
@@ -33,7 +35,7 @@ const DESCRIPTOR_TAG: u8 = 0x1f;
 const NUMBER_KEY_TAG: u8 = 1;
 const STRING_KEY_TAG: u8 = 2;
 
-/// Every call reads the header, so it is rewritten only when the object is upgraded.
+/// Every call reads the header, so it is rewritten only when the object is upgraded or its reference is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     #[serde(with = "postcard::fixint::le")]
@@ -46,24 +48,49 @@ pub struct Header {
     /// Determines the version of each class in the hierarchy.
     #[serde(skip)]
     pub generation: GenerationId,
+    #[serde(skip)]
+    pub revisions: Revisions,
+}
+
+/// Which references to an object still work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revisions {
+    /// That of the object's own reference.
+    pub current: Revision,
+    /// The facets that the object created before this revision are revoked.
+    pub first_with_facets: Revision,
+}
+
+impl Revisions {
+    /// Returns whether a reference works that has `revision` or is derived from one that has.
+    pub fn allows(&self, revision: Revision, is_derived_by_object: bool) -> bool {
+        let first = if is_derived_by_object { self.first_with_facets } else { self.current };
+        (first..=self.current).contains(&revision) || revision == Revision::ANY
+    }
 }
 
 impl Header {
     /// Returns whether an object with one of the headers needs no upgrade to have the other.
     pub fn has_same_shape(&self, other: &Self) -> bool {
-        Self { deploy: other.deploy, ..*self } == *other
+        Self { deploy: other.deploy, revisions: other.revisions, ..*self } == *other
     }
 
     pub fn encode(&self) -> CellValue {
         match self.generation {
+            generation if self.revisions != Revisions::default() => {
+                encode_tagged(REVISION_HEADER_TAG, &(self, generation, self.revisions))
+            }
             GenerationId(0) => encode_tagged(FORMAT_VERSION, self),
             generation => encode_tagged(GENERATION_HEADER_TAG, &(self, generation)),
         }
     }
 
     pub fn decode(cell: &[u8]) -> Option<Self> {
-        decode_tagged(FORMAT_VERSION, cell).or_else(|| {
-            decode_tagged(GENERATION_HEADER_TAG, cell).map(|(header, generation)| Self { generation, ..header })
+        let decode_with_generation =
+            || decode_tagged(GENERATION_HEADER_TAG, cell).map(|(header, generation)| Self { generation, ..header });
+        decode_tagged(FORMAT_VERSION, cell).or_else(decode_with_generation).or_else(|| {
+            let (header, generation, revisions) = decode_tagged(REVISION_HEADER_TAG, cell)?;
+            Some(Self { generation, revisions, ..header })
         })
     }
 }
@@ -111,11 +138,12 @@ impl Descriptor {
     }
 }
 
-/// A facet is valid while its row and the rows of its ancestors exist.
+/// A facet is valid while its row and the rows of its ancestors exist, and [`Revisions::allows`] the first of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FacetRecord<'a> {
     /// `None` if the target created the facet.
     pub creator: Option<(TimelineId, ObjectId)>,
+    /// The [`Reference::facet`] of the reference that was narrowed.
     pub parent: Option<FacetId>,
     /// A subset of the parent's.
     #[serde(borrow)]
@@ -143,8 +171,8 @@ fn decode_tagged<'a, T: Deserialize<'a>>(tag: u8, cell: &'a [u8]) -> Option<T> {
 
 /// The lowest bit of a facet id is set if the target created the facet, so that it can revoke it without a fetch.
 pub fn create_facet_id(random_bytes: [u8; 8], is_created_by_target: bool) -> FacetId {
-    let bits = u64::from_le_bytes(random_bytes) & !1 | u64::from(is_created_by_target);
-    FacetId(NonZeroU64::new(bits).unwrap_or(NonZeroU64::MIN.saturating_add(1)))
+    let random_bits = u64::from_le_bytes(random_bytes).max(u64::from(Revision::ANY.0) + 1);
+    FacetId(NonZeroU64::new(random_bits & !1 | u64::from(is_created_by_target)).expect("it exceeds every revision"))
 }
 
 pub fn is_created_by_target(facet: FacetId) -> bool {
@@ -233,11 +261,15 @@ mod tests {
             deploy: DeployNumber(300),
             initializer_hash: [9; 4],
             generation: GenerationId(0),
+            revisions: Revisions::default(),
         };
         let encoded = [1, 1, 2, 3, 4, 2, 0xac, 2, 9, 9, 9, 9];
         assert_eq!((&header.encode()[..], Header::decode(&encoded)), (&encoded[..], Some(header)));
         let header = Header { generation: GenerationId(7), ..header };
         let encoded = [2, 1, 2, 3, 4, 2, 0xac, 2, 9, 9, 9, 9, 7];
+        assert_eq!((&header.encode()[..], Header::decode(&encoded)), (&encoded[..], Some(header)));
+        let header = Header { revisions: Revisions { current: Revision(6), first_with_facets: Revision(5) }, ..header };
+        let encoded = [3, 1, 2, 3, 4, 2, 0xac, 2, 9, 9, 9, 9, 7, 6, 5];
         assert_eq!((&header.encode()[..], Header::decode(&encoded)), (&encoded[..], Some(header)));
 
         for (descriptor, encoded) in [
@@ -248,7 +280,7 @@ mod tests {
             assert_eq!((&descriptor.encode()[..], Descriptor::decode(encoded)), (encoded, Some(descriptor)));
         }
 
-        let parent = Some(create_facet_id([4, 0, 0, 0, 0, 0, 0, 0], true));
+        let parent = NonZeroU64::new(5).map(FacetId);
         let record = FacetRecord { creator: None, parent, methods: ["get"].into_iter().collect() };
         let encoded = b"\x01\x00\x01\x05\x01\x03get";
         assert_eq!((&record.encode()[..], FacetRecord::decode(encoded)), (&encoded[..], Some(record.clone())));

@@ -84,7 +84,10 @@ impl MemoryStore {
             match (&execution, invocation.kind) {
                 (
                     Execution::Returned(_),
-                    InvocationKind::Call | InvocationKind::CreateRoot | InvocationKind::Upgrade,
+                    InvocationKind::Call
+                    | InvocationKind::CreateRoot
+                    | InvocationKind::Upgrade
+                    | InvocationKind::ReplaceReference { .. },
                 ) => turn.commit(),
                 _ => turn.roll_back(),
             }

@@ -43,6 +43,7 @@ impl Generations {
 
     /// `current` is the header of a new object. Returns `None` if the code cannot read an object with `stored`.
     pub fn plan_upgrade(&self, stored: &Header, current: &Header) -> Option<Upgrade<'_>> {
+        let current = &Header { revisions: stored.revisions, ..*current };
         let is_readable = |generation: &&Generation| generation.state != GenerationState::Empty { is_readable: false };
         let (stored_generation, target) =
             (self.0.get_generation(stored.generation).filter(is_readable)?, self.get_current());

@@ -22,6 +22,7 @@ define_natives! {
     Create = "create",
     Destroy = "destroy",
     GetRef = "getRef",
+    ReplaceRef = "replaceRef",
     IsSameObject = "isSameObject",
     Facet = "facet",
     Revoke = "revoke",

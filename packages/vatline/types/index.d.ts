@@ -104,6 +104,13 @@ export type TriedRef<Target> = { readonly [Name in keyof Target as CallableName<
  */
 export function tryCall<Target>(target: Ref<Target>): TriedRef<Target>;
 
+/**
+ * Gives the object a new own reference, as part of the transaction. Every copy of the old one stops working, as a token
+ * and in other objects, and so do the facets that other objects derived from it. The facets that the object created
+ * itself keep working, unless `revokeFacets` is true.
+ */
+export function replaceRef<Target extends Persistent>(object: Target, options?: { revokeFacets?: boolean }): Ref<Target>;
+
 /** Returns whether calls through `target` can run. A facet of a destroyed object is `"destroyed"`. */
 export function getRefStatus(target: Ref): Promise<"active" | "revoked" | "destroyed">;
 

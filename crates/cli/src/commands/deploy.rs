@@ -34,11 +34,14 @@ pub struct Arguments {
     /// Only report whether the cluster would accept the deploy.
     #[arg(long = "check")]
     is_check: bool,
+    /// Print the root's token, as the first deploy does.
+    #[arg(long = "print-token", conflicts_with = "is_check")]
+    is_token_printed: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
-pub async fn run(Arguments { entry_path, is_check, cluster }: Arguments) -> anyhow::Result<()> {
+pub async fn run(Arguments { entry_path, is_check, is_token_printed, cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
     let application = build_application(&compile_with_warnings(&entry_path).result?)?;
     if is_check {
@@ -52,6 +55,13 @@ pub async fn run(Arguments { entry_path, is_check, cluster }: Arguments) -> anyh
     let root = format_token(&reply.root);
     if cluster.is_json {
         return print_json(&json!({"root": root, "version": reply.version}));
+    }
+    if reply.version != DeployNumber(1) && !is_token_printed {
+        eprintln!(
+            "Deployed version {}. Commands accept `root` for the root's token; --print-token prints it.",
+            reply.version
+        );
+        return Ok(());
     }
     eprintln!("Deployed version {}. The root's token follows; commands also accept `root` for it.", reply.version);
     print_line(root)
@@ -94,7 +104,7 @@ pub async fn deploy_application(
             "warning: objects of removed or changed classes were created meanwhile; deploy code that reads them: {classes}"
         );
     }
-    // The deploy has succeeded, and the token is printed too.
+    // The deploy has succeeded, and the next one can print the token.
     write_root_token(cluster_directory, &reply.root).unwrap_or_else(|error| eprintln!("warning: {error:#}"));
     if let Ok(directory) = ClusterDirectory::open(cluster_directory) {
         directory.delete_founding_permits().unwrap_or_else(|error| eprintln!("warning: {error:#}"));

@@ -40,6 +40,9 @@ impl<'a> Runner<'a> {
                 Operation::Upgrade { target: self.require_target(&reference, "upgrade")? }
             }
             InvocationKind::Inspect => Operation::Inspect { target },
+            InvocationKind::ReplaceReference { revokes_facets } => {
+                Operation::ReplaceReference { target, revokes_facets }
+            }
         })
     }
 
@@ -87,8 +90,8 @@ impl<'a> Runner<'a> {
     ) -> Step<(Rc<Instance>, &'a Method)> {
         let instance = self.load_object(target)?;
         let class = self.get_class(&instance);
-        if target.facet.is_some() {
-            self.check_facet(target, &[self.describe_key(name)])?;
+        if target.get_revision() != Some(instance.header.get().revisions.current) {
+            self.check_facet(&instance, target, &[self.describe_key(name)])?;
         }
         let method = self.find_method(class, name)?;
         self.check_arguments(class, &method.signature, arguments)?;
@@ -136,7 +139,8 @@ impl<'a> Runner<'a> {
 
     fn send_message(&self, target: Reference, delay_ms: u64, name: Atom, arguments: &[Value]) -> JsResult<()> {
         self.require_writable(|| "send a message".into())?;
-        let sender = self.get_current_frame()?.instance.reference;
+        let frame = self.get_current_frame()?;
+        let (sender, target) = (frame.instance.reference, frame.instance.get_message_target(target));
         let method = self.describe_key(name);
         let describe_arguments = || format!("{method}: arguments");
         let encoded_arguments = self.encode_arguments(arguments, MAX_STORED_VALUE_BYTES, &describe_arguments)?;

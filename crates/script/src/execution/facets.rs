@@ -5,9 +5,9 @@
 
 use vatline_model::{ErrorCode, Reference};
 
-use super::{Runner, Step, scheduler::Operation};
+use super::{Runner, Step, objects::Instance, scheduler::Operation};
 use crate::{
-    layout::{self, FacetRecord, HEADER_COLUMN, VALUE_COLUMN},
+    layout::{self, FacetRecord, HEADER_COLUMN, Revisions, VALUE_COLUMN},
     limits::MAX_FACET_DEPTH,
     quickjs::{JsResult, Kind, Thrown, Value},
 };
@@ -24,36 +24,53 @@ impl Runner<'_> {
 
     /// Implements `getRefStatus(target)`.
     pub(super) fn get_reference_status(&self, target: &Reference) -> Step<&'static str> {
-        let exists = match self.tables.find_instance(target) {
-            Some(instance) => !instance.is_destroyed.get(),
-            None => self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN)?.is_some(),
-        };
+        let revisions = self.read_revisions(target)?;
         self.charge_heap(0)?;
-        Ok(if exists { self.visit_facets(target, |_| {})?.map_or("revoked", |_| "active") } else { "destroyed" })
+        let Some(revisions) = revisions else { return Ok("destroyed") };
+        Ok(self.visit_facets(target, revisions, |_| {})?.map_or("revoked", |_| "active"))
+    }
+
+    /// Returns `None` if the object does not exist.
+    pub(super) fn read_revisions(&self, target: &Reference) -> Step<Option<Revisions>> {
+        if let Some(instance) = self.tables.find_instance(target) {
+            return Ok((!instance.is_destroyed.get()).then(|| instance.header.get().revisions));
+        }
+        let Some(cell) = self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN)? else {
+            return Ok(None);
+        };
+        Ok(Some(self.decode_header(target, Some(&cell))?.revisions))
     }
 
     /// Visits the facet of `target` and its ancestors. Returns their number, or `None` if one has been revoked.
-    fn visit_facets(&self, target: &Reference, mut visit: impl FnMut(&FacetRecord)) -> Step<Option<usize>> {
-        let (mut next_facet, mut depth) = (target.facet, 0);
-        while let Some(facet) = next_facet {
+    fn visit_facets(
+        &self,
+        target: &Reference,
+        revisions: Revisions,
+        mut visit: impl FnMut(&FacetRecord),
+    ) -> Step<Option<usize>> {
+        let (mut ancestor, mut is_derived_by_object, mut depth) = (*target, false, 0);
+        while let Some(facet) = ancestor.get_facet() {
             let cell = self.turn().read_cell(&layout::get_facet_row(target, facet), VALUE_COLUMN)?;
             let Some(cell) = cell else { return Ok(None) };
             let record = self.decode_facet(&cell)?;
             visit(&record);
-            (next_facet, depth) = (record.parent, depth + 1);
+            (ancestor.facet, is_derived_by_object, depth) = (record.parent, record.creator.is_none(), depth + 1);
         }
-        Ok(Some(depth))
+        Ok(ancestor.get_revision().filter(|&revision| revisions.allows(revision, is_derived_by_object)).map(|_| depth))
     }
 
     /// Checks that `target` is not revoked and allows `methods`. Returns the number of facets in its chain.
-    pub(super) fn check_facet(&self, target: &Reference, methods: &[String]) -> Step<usize> {
+    pub(super) fn check_facet(&self, instance: &Instance, target: &Reference, methods: &[String]) -> Step<usize> {
         let mut refused_method = None;
-        let depth = self.visit_facets(target, |record| {
+        let depth = self.visit_facets(target, instance.header.get().revisions, |record| {
             refused_method =
                 refused_method.or(methods.iter().find(|method| !record.methods.contains(&method.as_str())));
         })?;
         let depth = depth.ok_or_else(|| {
-            let message = format!("this facet of {} has been revoked", self.describe_reference(target));
+            let message = match target.get_facet() {
+                Some(_) => format!("this facet of {} has been revoked", self.describe_reference(target)),
+                None => format!("this reference to {} has been replaced", self.describe_reference(target)),
+            };
             self.fail(ErrorCode::ReferenceRevoked, message)
         })?;
         if let Some(method) = refused_method {
@@ -84,7 +101,7 @@ impl Runner<'_> {
 
     pub(super) fn create_facet(&self, target: &Reference, methods: &[String]) -> Step<Value> {
         let instance = self.load_object(target)?;
-        if self.check_facet(target, methods)? >= MAX_FACET_DEPTH {
+        if self.check_facet(&instance, target, methods)? >= MAX_FACET_DEPTH {
             let message = format!("the chain of facets exceeds max_facet_depth={MAX_FACET_DEPTH}");
             return Err(self.fail(ErrorCode::LimitExceeded, message).into());
         }
@@ -121,7 +138,7 @@ impl Runner<'_> {
                 format!("{revoker} cannot revoke a reference to {target} that {cause}"),
             )
         };
-        let facet = target.facet.ok_or_else(|| deny("is not a facet"))?;
+        let facet = target.get_facet().ok_or_else(|| deny("is not a facet"))?;
         let row = layout::get_facet_row(target, facet);
         let is_creator = if layout::is_created_by_target(facet) {
             is_same_object(&revoker, target)

@@ -47,7 +47,8 @@ impl Host for Runner<'_> {
             }
             Native::AdoptInstance => self.adopt_instance(first),
             Native::Destroy => self.destroy_object(first).map(return_undefined),
-            Native::GetRef => self.new_reference(self.require_instance(first, "getRef")?.reference),
+            Native::GetRef => self.new_reference(self.require_instance(first, "getRef")?.get_own_reference()),
+            Native::ReplaceRef => self.replace_own_reference(first, second),
             Native::IsSameObject => Ok(context.new_boolean(self.compare_targets(first, second)?)),
             Native::Send => self.create_sender(first, second),
             Native::TryCall => self.add_sender(self.require_target(first, "tryCall")?, Delivery::TriedCall),
@@ -204,7 +205,7 @@ impl Runner<'_> {
     pub(super) fn require_target(&self, value: &Value, function: &str) -> JsResult<Reference> {
         match self.tables.get_handle(value) {
             Some(Handle::Reference(index)) => Ok(self.tables.references.borrow()[index].reference),
-            Some(Handle::Instance(index)) => Ok(self.tables.get_instance(index).reference),
+            Some(Handle::Instance(index)) => Ok(self.tables.get_instance(index).get_own_reference()),
             _ => Err(self.fail(ErrorCode::InvalidArgument, format!("{function}: expected a reference or `this`"))),
         }
     }

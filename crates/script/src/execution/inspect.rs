@@ -16,7 +16,7 @@ const MAX_PAGE_ENTRY_COUNT: usize = 50;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
 impl Runner<'_> {
-    /// Returns `{ class, version, deploy, fields }`. A `Counter` is `{ type, value, min?, max? }`, and a collection is
+    /// Returns `{ revision?, class, version, deploy, fields }`. A `Counter` is `{ type, value, min?, max? }`, and a collection is
     /// `{ type, size }`.
     pub(super) fn inspect_object(&self, target: &Reference) -> Step<Bytes> {
         let row = self.turn().read_row(&layout::get_object_row(target))?;
@@ -26,7 +26,12 @@ impl Runner<'_> {
         }
         let class = self.application.get_class(ClassId(header.class_id));
         let mut writer = Writer::new();
-        writer.write_object_header(4);
+        let is_replaced = header.revisions != Default::default();
+        writer.write_object_header(4 + usize::from(is_replaced));
+        if is_replaced {
+            writer.write_string("revision");
+            writer.write_integer(header.revisions.current.0.into());
+        }
         writer.write_string("class");
         writer.write_string(class.map_or("(unknown)", |class| &class.name));
         for (name, integer) in [("version", header.version), ("deploy", header.deploy.0)] {

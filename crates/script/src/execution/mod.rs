@@ -22,6 +22,7 @@ mod objects;
 mod opaque;
 mod prefetch;
 mod queue;
+mod revisions;
 mod scheduler;
 mod speculation;
 mod tables;

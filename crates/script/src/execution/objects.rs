@@ -24,7 +24,7 @@ const MAX_INITIAL_FIELD_CAPACITY: usize = 8;
 /// An object that this execution has loaded or created. Its row is fetched.
 pub struct Instance {
     pub class_index: usize,
-    /// Without a facet.
+    /// Without a facet or a revision.
     pub reference: Reference,
     pub row: RowAddress,
     /// `this`.
@@ -167,10 +167,15 @@ impl Runner<'_> {
             _ => ObjectId(self.id_generator.generate_bytes()),
         };
         let row = RowAddress { timeline, key: Key::from_object(object) };
-        if !matches!(placement, Placement::Root(_)) {
+        if let Placement::Root(root) = placement {
+            if let Some(revisions) = self.read_revisions(&root)? {
+                if root.get_revision() != Some(revisions.current) {
+                    self.set_reference_result(root.with_revision(revisions.current));
+                }
+                return Ok(None);
+            }
+        } else {
             self.turn().create_row(&row);
-        } else if self.turn().read_cell(&row, HEADER_COLUMN)?.is_some() {
-            return Ok(None);
         }
         let instance = self.add_instance(class_index, object, row, None)?;
         self.write_cell(&instance.row, HEADER_COLUMN, Some(self.get_class(&instance).header.encode()))?;

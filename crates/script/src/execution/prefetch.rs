@@ -56,7 +56,7 @@ impl Runner<'_> {
     /// Requests the rows that `operation` reads first.
     pub(super) fn probe_operation(&self, operation: &Operation) -> Result<(), NotFetched> {
         let probe_facet = |target: &Reference| {
-            let row = target.facet.map(|facet| layout::get_facet_row(target, facet));
+            let row = target.get_facet().map(|facet| layout::get_facet_row(target, facet));
             row.map_or(Ok(()), |row| self.turn().read_cell(&row, VALUE_COLUMN).map(drop))
         };
         match operation {
@@ -71,6 +71,7 @@ impl Runner<'_> {
             Operation::Revoke { .. }
             | Operation::Create { .. }
             | Operation::Inspect { .. }
+            | Operation::ReplaceReference { .. }
             | Operation::Upgrade { .. } => Ok(()),
         }
     }
@@ -115,7 +116,7 @@ impl Runner<'_> {
             }
             let target = &candidate.reference;
             hint_count += usize::from(self.prefetch_row(&layout::get_object_row(target)));
-            if let Some(facet) = target.facet {
+            if let Some(facet) = target.get_facet() {
                 self.prefetch_row(&layout::get_facet_row(target, facet));
             }
             if hint_count == max_hint_count {

@@ -40,6 +40,7 @@ pub enum Operation {
     Collection { collection: Rc<Attachment>, operation: CollectionOperation },
     Inspect { target: Reference },
     Upgrade { target: Reference },
+    ReplaceReference { target: Reference, revokes_facets: bool },
 }
 
 pub enum Purpose {
@@ -150,6 +151,9 @@ impl Runner<'_> {
             Operation::Revoke { facet } => self.revoke_facet(facet),
             Operation::Collection { collection, operation } => self.run_collection_operation(collection, operation),
             Operation::Upgrade { target } => self.upgrade_if_stored(target),
+            Operation::ReplaceReference { target, revokes_facets } => {
+                self.replace_target_reference(target, *revokes_facets)
+            }
             Operation::Inspect { target } => {
                 self.result.set(Some(self.inspect_object(target)?));
                 Ok(self.context.new_undefined())
@@ -235,7 +239,7 @@ impl Runner<'_> {
         let describe_result = || format!("the result of {}", self.describe_frame(frame));
         match (&frame.purpose, &frame.caller) {
             (Purpose::Method(_), Some(_)) => return self.copy_value(value, &describe_result),
-            (Purpose::Constructor, _) => return self.new_reference(frame.instance.reference),
+            (Purpose::Constructor, _) => return self.new_reference(frame.instance.get_own_reference()),
             (Purpose::Method(_), None) => {
                 let is_stored = self.invocation.kind == InvocationKind::Call;
                 let max_bytes = if is_stored { MAX_STORED_VALUE_BYTES } else { vatline_value::MAX_VALUE_BYTES };

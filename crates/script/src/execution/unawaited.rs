@@ -37,7 +37,10 @@ impl Runner<'_> {
                 (CollectionOperation::Scan(_), _) => "PersistentList.slice",
                 (CollectionOperation::Write(..), _) => return None,
             },
-            Operation::Revoke { .. } | Operation::Inspect { .. } | Operation::Upgrade { .. } => return None,
+            Operation::Revoke { .. }
+            | Operation::Inspect { .. }
+            | Operation::ReplaceReference { .. }
+            | Operation::Upgrade { .. } => return None,
         }))
     }
 

@@ -2,7 +2,7 @@
 
 import { host } from "vatline:host";
 
-export const { create, destroy, facet, getRef, getRefStatus, isSameObject, revoke, send, tryCall } = host;
+export const { create, destroy, facet, getRef, getRefStatus, isSameObject, replaceRef, revoke, send, tryCall } = host;
 
 export class Persistent {
   constructor() {
