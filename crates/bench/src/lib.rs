@@ -1,7 +1,7 @@
 //! Load generation and verification, through the public client only.
 //!
 //! [`furlong`] is the main job. It is a `driver::Workload`: it generates requests, and records their answers in a
-//! ledger that is compared with the cluster's state after the run. [`hot_object`] is another workload, and [`width`]
+//! ledger that is compared with the cluster's state after the run. [`hot_object`] and [`calls`] are others, and [`width`]
 //! times single operations at small and large sizes. [`contention`] produces a [`schedule`] for each of its phases,
 //! which the simulator can run too.
 //!
@@ -10,6 +10,7 @@
 //! - Every call that may have committed has a known outcome before verification starts.
 
 mod audit;
+pub mod calls;
 mod client_runner;
 mod cluster;
 pub mod contention;

@@ -10,6 +10,12 @@ export class Wallet extends Persistent {
     this.balance += amount;
   }
 
+  depositAfterLoop(iterationCount: number) {
+    let remainingCount = iterationCount;
+    while (remainingCount > 0) remainingCount -= 1;
+    this.balance += 1;
+  }
+
   async transfer(receiver: Ref<Wallet>, amount: number) {
     this.balance -= amount;
     await receiver.deposit(amount);

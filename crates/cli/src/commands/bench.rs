@@ -4,7 +4,7 @@ use std::{fmt::Display, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use vatline_bench::{LoadOptions, Report, contention, furlong, hot_object, long_timeline, width};
+use vatline_bench::{LoadOptions, Report, calls, contention, furlong, hot_object, long_timeline, width};
 use vatline_client::ClientConfig;
 use vatline_model::NodeId;
 use vatline_server::ClusterDirectory;
@@ -21,6 +21,8 @@ pub enum Command {
     Furlong(Arguments<furlong::Options>),
     /// Commit cross-timeline transactions through one plain object. Needs a cluster without another application.
     HotObject(Arguments<hot_object::Options>),
+    /// Send one-timeline calls of a chosen cost to some vats, beside quiet vats. It can share a cluster with hot-object.
+    Calls(Arguments<calls::Options>),
     /// Run a contended application whose shape a seed draws, at a steady rate and in a burst. Needs a cluster without
     /// another application.
     Contention(Arguments<contention::ClientOptions>),
@@ -57,6 +59,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::HotObject(Arguments { cluster, options }) => {
             let report = hot_object::run(&cluster.load_client_config()?, &options)?;
             finish_load(&cluster, &options.load, "hot-object.svg", &report)
+        }
+        Command::Calls(Arguments { cluster, options }) => {
+            let report = calls::run(&cluster.load_client_config()?, &options)?;
+            finish_load(&cluster, &options.load, "calls.svg", &report)
         }
         Command::Contention(Arguments { cluster, options }) => {
             let report = contention::run_on_cluster(&cluster.load_client_config()?, &options)?;
