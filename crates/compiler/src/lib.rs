@@ -2,7 +2,7 @@
 //!
 //! The passes run in this order:
 //! 1. `sources` and `graph` read and parse the entry module and its imports, and resolve names across modules.
-//! 2. `module_state` and `persistence` refuse code that cannot work, with its source position. `failure_handlers` warns.
+//! 2. `module_state`, `persistence` and `lost_updates` refuse code that cannot work. `failure_handlers` warns.
 //! 3. `classes` collects the subclasses of `Persistent`, and `guards` derives their argument guards.
 //! 4. `shapes` and `migrations` describe what each class stores and migrates, which a deploy compares.
 //! 5. `emit` removes the types and generates JavaScript.
@@ -18,6 +18,7 @@ mod failure_handlers;
 mod graph;
 mod guards;
 mod libraries;
+mod lost_updates;
 mod migrations;
 mod module_state;
 mod persistence;
@@ -86,6 +87,7 @@ fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>
     let has_library_state = module_state::check_modules(&graph, &mut report);
     for module in graph.list_runtime_modules() {
         persistence::check_module(&graph, module, &mut report);
+        lost_updates::check_module(module, &mut report);
     }
     let (classes, guards) = class_table.describe_classes(&graph, &mut report);
     class_table.classes.iter().for_each(|class| migrations::check_migration_order(&graph, class, &mut report));
