@@ -57,6 +57,16 @@ If the newer version keeps `cents` and derives `mills`, a write of the older cod
 | Refuse the rollback | Also blocks it for all objects that have not migrated, and for code that never changes `cents` |
 | **Abort that write, on migrated objects only** | Chosen. It costs one comparison per write. Names show no data flow, so every field that the migration uses counts as a source |
 
+That left a field that only the newer *methods* maintain: after a sale by each version, `total` was 5 instead of 10. It needs no
+version at all, since to the comparison such a rollback is the removal of a field.
+
+| Option | Verdict |
+|---|---|
+| Extend the abort to the fields that those methods use | Stops sales during the emergency that the rollback is for, and misses a total of what *other* objects do |
+| Mark the objects that the older code writes, and refuse only if there are some | Misses the same totals, and adds a header write |
+| Reset the field to its initializer | Another silent wrong value, and it destroys data |
+| **Refuse the deploy in which a removed field returns, unless a migration uses it** | Chosen. It needs no data flow, and asks the author when there is time. It also refuses fields that are not stale |
+
 ## Hierarchies
 
 Each class has its own version, so `super.migrate` would run twice. A compile error would break most hierarchies that
@@ -79,4 +89,3 @@ objects in 20 vats took 2.0 s, and the next two 0.39 and 0.30 s (one run, 3 node
 - 0.1.0 stored no types, and only its last deploy. Names, literal initializers and counter bounds are recovered from its
   generated JavaScript.
 - A field of type `any`, and a change of meaning within one type, are invisible.
-- A field that only the newer *methods* derive, and that no migration names, still goes stale during a rollback.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt};
 use vatline_model::ClassId;
 
 use super::{
-    Bound, ClassHistory, Content, FieldOrigin, FieldShape, Generation, Migration, Shape, ValueType,
+    Bound, ClassHistory, Content, FieldOrigin, FieldShape, Generation, GenerationState, Migration, Shape, ValueType,
     assignability::{can_read_field, find_changed_enum_member},
     format_field_name,
 };
@@ -39,6 +39,7 @@ impl Reader<'_> {
         comparison.compare_migrations();
         comparison.compare_contents();
         stored.shapes.iter().for_each(|shape| comparison.compare_field_names(shape));
+        comparison.compare_restored_fields();
         comparison.differences
     }
 }
@@ -180,6 +181,36 @@ impl Comparison<'_> {
                 Content::Value(_) => "convert it",
             };
             self.require_conversion(field, format!("changes from {} to {}", stored.content, field.content), action);
+        }
+    }
+
+    /// Finds the fields that the deployed code lacks and the new code declares again. Objects still have their old values.
+    fn compare_restored_fields(&mut self) {
+        let (stored, shape) = (self.stored, self.reader.shape);
+        let Some(current) = self.reader.history.get_current_generation() else { return };
+        let Some(deployed) = current.shapes.last() else { return };
+        if stored.state == (GenerationState::Empty { is_readable: false }) {
+            return;
+        }
+        // The code of any other generation moves the objects that it uses out of this one.
+        let writers =
+            self.reader.history.generations.iter().filter(|other| other.id == stored.id || stored.is_ahead_of(other));
+        let writers: Vec<_> = writers.filter_map(|writer| writer.shapes.last()).collect();
+        for field in shape.iter_extra_fields(deployed) {
+            let is_maintained = writers.iter().all(|writer| writer.get_field(&field.name).is_some());
+            let has_name = |other: &FieldShape| other.name == field.name;
+            let is_stored =
+                stored.shapes.iter().flat_map(|shape| &shape.fields).chain(&stored.undeclared_fields).any(has_name);
+            // The engine has refused each change of the sources of such a field.
+            let is_guarded =
+                deployed.fields.iter().any(|source| stored.iter_derived_fields(current, &source.name).any(has_name));
+            if is_stored && !is_maintained && !is_guarded && !self.is_migrated(field) {
+                let problem = format!(
+                    "{} may be stale, because objects kept it while code without it was deployed",
+                    self.describe_field(field)
+                );
+                self.require_migration(problem, "recompute it, or assign it to itself,");
+            }
         }
     }
 

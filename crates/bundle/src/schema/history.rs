@@ -118,6 +118,25 @@ impl Generation {
         other.versions.iter().any(|(name, version)| self.get_version(name) > Some(*version))
     }
 
+    /// Iterates over the fields that the code of `older` lacks, and that a migration which it also lacks uses together
+    /// with the field `source_name`.
+    pub fn iter_derived_fields<'a>(
+        &'a self,
+        older: &'a Self,
+        source_name: &str,
+    ) -> impl Iterator<Item = &'a FieldShape> {
+        let is_derived = move |field: &FieldShape, (owner, migration): &(String, Migration)| {
+            let version = older.get_version(owner).filter(|&version| self.get_version(owner) > Some(version));
+            version.is_some_and(|version| {
+                migration.uses_name(source_name, version) && migration.uses_name(&field.name, version)
+            })
+        };
+        self.shapes.iter().flat_map(move |shape| {
+            let extra_fields = older.shapes.last().into_iter().flat_map(|deployed| shape.iter_extra_fields(deployed));
+            extra_fields.filter(move |field| shape.migrations.iter().any(|migration| is_derived(field, migration)))
+        })
+    }
+
     /// Iterates over the classes whose version in `target` is above that of an object of this generation, the base
     /// class first. A base class that the object did not have has nothing to migrate.
     pub fn iter_steps<'a>(&self, header_version: u32, target: &'a Self) -> impl Iterator<Item = MigrationStep<'a>> {

@@ -197,7 +197,7 @@ fn each_object_migrates_once_through_rollbacks() {
     let first = "cents = 5;";
     let second = "cents = 5; mills = 0; migrate(from: number) { if (from < 2) this.mills += this.cents * 10; }";
     let third = "cents = 5; mills = 0; fee = 0;
-        migrate(from: number) { if (from < 2) this.mills += this.cents * 10; if (from < 3) this.fee++; }";
+        migrate(from: number) { if (from < 2) this.mills += this.cents * 10; if (from < 3) this.fee += this.cents / 5; }";
     let format_version = |version, members| format_item(&format!("static version = {version}; {members}"));
     let (mut cluster, migrated) = store_item(first);
     let [called, untouched] = [(); 2].map(|()| cluster.create_item());
@@ -254,6 +254,28 @@ fn rolled_back_code_cannot_leave_a_derived_field_stale() {
         for item in [migrated, unmigrated] {
             expect_json(cluster.harness.call_on(item, "getMills", &[]), "10");
         }
+    }
+}
+
+#[test]
+fn a_field_that_methods_maintain_returns_after_a_rollback_only_with_a_migration() {
+    let first = "sales: number[] = []; sell() { this.sales.push(5); }";
+    let second = "sales: number[] = []; total = 0; sell() { this.sales.push(5); this.total += 5; }";
+    for (version, migration) in [(1, ""), (2, "migrate() { this.sales.sort(); }"), (2, "migrate() { this.total = 0; }")]
+    {
+        let format_version = |version, members: &str| format_item(&format!("static version = {version}; {members}"));
+        let newer = format_version(version, &format!("{second} {migration}"));
+        let (mut cluster, item) = store_item(first);
+        for source in [&newer, &format_version(version, first)] {
+            cluster.deploy(source);
+            cluster.harness.call_on(item, "sell", &[]).unwrap();
+        }
+        cluster.expect_refusal(&newer, "Item.total may be stale");
+        cluster.deploy(&format_version(
+            version + 1,
+            &format!("{second} migrate() {{ this.total = 5 * this.sales.length; }}"),
+        ));
+        cluster.expect_fields(item, r#"{"sales": [5, 5], "total": 10}"#);
     }
 }
 
