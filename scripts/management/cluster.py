@@ -95,10 +95,13 @@ class Cluster:
     def connect_http(self, node):
         return http.client.HTTPConnection(self.read_nodes()[node]["http_address"], timeout=60)
 
-    def read_metric(self, node, name):
+    def read_metric_lines(self, node):
         connection = self.connect_http(node)
         connection.request("GET", "/metrics")
-        lines = connection.getresponse().read().decode().splitlines()
+        return connection.getresponse().read().decode().splitlines()
+
+    def read_metric(self, node, name):
+        lines = self.read_metric_lines(node)
         return next(float(line.split()[1]) for line in lines if line.startswith(f"vatline_{name} "))
 
     def sum_metric(self, name, nodes=None):

@@ -19,6 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import MIB, Cluster, Furlong, measure_seconds, post_request, wait_until
+from exhaustion import EXHAUSTION_CASES, STEP_CASES, Workload
 from shelf import DOCUMENT_BYTES, DOCUMENTS_PATH, Shelf
 
 FURLONG_PATH = Path(__file__).parents[2] / "examples/furlong/app.ts"
@@ -390,6 +391,23 @@ def measure_vats(cluster):
     print_result("aborted_vats", aborted_count_per_round=5000, timeline_counts=timeline_counts)
 
 
+def run_cases(cluster, cases):
+    for name in cluster.options.variants or cases:
+        measure_case, *arguments = cases[name]
+        with Cluster(cluster.options, name) as new_cluster:
+            print_result(name, **measure_case(Workload(new_cluster), *arguments))
+
+
+def measure_steps(cluster):
+    """The delay that the largest transactions and a large deploy cause in other vats."""
+    run_cases(cluster, STEP_CASES)
+
+
+def measure_exhaustion(cluster):
+    """Inputs that need more time, or more memory than --memory-limit-mib, than a node has."""
+    run_cases(cluster, EXHAUSTION_CASES)
+
+
 MEASUREMENTS = {
     "latency": measure_latency,
     "restore": measure_restore,
@@ -403,6 +421,8 @@ MEASUREMENTS = {
     "directory-outage": measure_directory_outage,
     "large-state": measure_large_state,
     "vats": measure_vats,
+    "steps": measure_steps,
+    "exhaustion": measure_exhaustion,
 }
 
 
@@ -421,10 +441,10 @@ def main():
     parser.add_argument("--scale", default=1, help="of the Furlong data set")
     parser.add_argument("--rate", default=10000, help="of the Furlong load, per second")
     parser.add_argument("--rounds", type=int, default=3, help="of latency, move-crashes and bulk-restarts")
-    parser.add_argument("--variants", nargs="+", help="of latency; the default is all")
+    parser.add_argument("--variants", nargs="+", help="of latency, steps and exhaustion; the default is all")
     parser.add_argument("--backup-location", help="of restore and archive, such as s3://BUCKET/PREFIX; else a directory")
     parser.add_argument("--state-mib", type=int, default=4096, help="of large-state")
-    parser.add_argument("--memory-limit-mib", type=int, default=1024, help="of large-state: each node's RLIMIT_DATA")
+    parser.add_argument("--memory-limit-mib", type=int, default=1024, help="RLIMIT_DATA in large-state, steps and exhaustion")
     options = parser.parse_args()
     options.directory = options.directory.absolute()
     for name in options.measurements:
