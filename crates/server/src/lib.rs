@@ -43,6 +43,7 @@ mod protocol;
 mod request_sampler;
 mod sealed_id;
 mod server;
+mod step_meter;
 mod transport;
 
 pub use cluster_directory::{ClusterDirectory, Manifest, ManifestNode, NodePlan};

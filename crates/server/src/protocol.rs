@@ -29,6 +29,7 @@ use crate::{
     process,
     request_sampler::RequestSampler,
     sealed_id::IdKey,
+    step_meter::StepMeter,
     transport::{Handler, PeerEvent, Transport},
 };
 
@@ -120,7 +121,7 @@ impl ProtocolThread {
 
     fn run_event_loop(&mut self) -> anyhow::Result<()> {
         let (mut inputs, mut batches) = (Vec::new(), Vec::new());
-        let mut pacer = Pacer::new(Instant::now());
+        let (mut pacer, mut step_meter) = (Pacer::new(Instant::now()), StepMeter::new(Instant::now()));
         self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
         loop {
             self.run_node(&mut pacer, &mut batches);
@@ -131,7 +132,9 @@ impl ProtocolThread {
                 self.transport.flush();
                 return Ok(());
             }
-            let pause = pacer.end_iteration(Instant::now());
+            let now = Instant::now();
+            step_meter.end_iteration(now, &mut self.report);
+            let pause = pacer.end_iteration(now);
             if !pause.is_zero() {
                 std::thread::sleep(pause);
             }

@@ -38,6 +38,11 @@ pub struct ServerReport {
     /// User and system time of all threads.
     pub cpu_seconds_total: f64,
     pub protocol_thread_cpu_seconds_total: f64,
+    /// The iterations of the protocol thread that took at least 20 ms of CPU time.
+    #[serde(default)]
+    pub long_steps_total: u64,
+    #[serde(default)]
+    pub long_step_seconds_total: f64,
     /// 0 if the operating system does not report it.
     pub resident_memory_bytes: u64,
     /// The live heap, which is what counts toward `memory_limit_bytes`.
