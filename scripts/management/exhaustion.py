@@ -56,7 +56,7 @@ class Workload:
         assert result == expected, f"method={arguments[1]} has result={result}, expected={expected}"
 
     def wait_for_count(self, store, count):
-        wait_until(lambda: self.send_request("query", store, "getCount") == count, 600, 0.001 if count < 1000 else 0.1)
+        wait_until(lambda: self.send_request("query", store, "getCount") == count, 180, 0.001 if count < 1000 else 0.1)
 
     def create_children(self, count, batch_size, byte_count, has_own_vat):
         keys = range(0, count, batch_size)
@@ -165,13 +165,13 @@ def measure_large_writers(workload):
     figures = workload.measure_action(
         lambda: run_concurrently(lambda child: workload.call(child, "overwriteContent", 4 * MEGABYTE), children)
     )
-    run_concurrently(lambda child: workload.expect_result(2, "query", child, "getCount"), children, 2)
+    run_concurrently(lambda child: workload.expect_result(1, "query", child, "getCount"), children, 2)
     return figures
 
 
 def measure_queries(workload, megabyte_count, has_own_vat, query_count, expected):
     workload.create_children(megabyte_count, 4, MEGABYTE, has_own_vat)
-    return workload.measure_requests(expected, "query", workload.store, "sumChildren", count=query_count)
+    return workload.measure_requests(expected, "query", workload.store, "sumContentLengths", count=query_count)
 
 
 def measure_unread_responses(workload):
@@ -282,7 +282,7 @@ EXHAUSTION_CASES = {
     "large-writers": [measure_large_writers],
     "large-vat-queries": [measure_queries, 1200, False, 4, "limit_exceeded"],
     "wide-queries": [measure_queries, 1200, True, 4, "limit_exceeded"],
-    "concurrent-queries": [measure_queries, 12, True, 200, 12],
+    "concurrent-queries": [measure_queries, 12, True, 200, 12 * MEGABYTE],
     "endless-vats": [measure_call, "limit_exceeded", "createVatsForever"],
     "unread-responses": [measure_unread_responses],
     "weak-map-chain": [measure_call, 200_000, "freeWeakMapChain", 200_000],

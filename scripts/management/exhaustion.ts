@@ -7,9 +7,18 @@ function mapRange<T>(count: number, action: (index: number) => T) {
 
 export class Store extends Persistent {
   count = 0;
-  content = new Uint8Array(0);
+  content: Uint8Array;
   entries = new PersistentMap<number, string>();
   children = new PersistentMap<number, Ref<Store>>();
+
+  constructor(byteCount = 0) {
+    super();
+    this.content = new Uint8Array(byteCount);
+  }
+
+  getContentLength() {
+    return this.content.length;
+  }
 
   increment() {
     return ++this.count;
@@ -71,10 +80,9 @@ export class Store extends Persistent {
   }
 
   async createChildren(firstKey: number, count: number, byteCount: number, hasOwnVat: boolean) {
-    const createChild = () => (hasOwnVat ? create(Store, [], { newVat: true }) : create(Store, []));
+    const createChild = () => (hasOwnVat ? create(Store, [byteCount], { newVat: true }) : create(Store, [byteCount]));
     const children = await Promise.all(mapRange(count, createChild));
     children.forEach((child, index) => this.children.set(firstKey + index, child));
-    await Promise.all(children.map((child) => child.overwriteContent(byteCount)));
     return children;
   }
 
@@ -86,8 +94,8 @@ export class Store extends Persistent {
     return (await Promise.all((await this.children.scan({ limit })).map(([, child]) => child.increment()))).length;
   }
 
-  async sumChildren() {
-    const counts = await Promise.all((await this.children.scan({})).map(([, child]) => child.getCount()));
+  async sumContentLengths() {
+    const counts = await Promise.all((await this.children.scan({})).map(([, child]) => child.getContentLength()));
     return counts.reduce((sum, count) => sum + count, 0);
   }
 

@@ -57,6 +57,9 @@ pub fn start_heap_manager(limit_bytes: usize) -> io::Result<MemoryBudget> {
         libmimalloc_sys::mi_option_set_default(MAX_ARENA_OBJECT_SIZE_OPTION, (MAX_ARENA_OBJECT_BYTES >> 10) as c_long);
     }
     thread::Builder::new().name("heap".into()).spawn(move || manage_heap(limit_bytes as u64))?;
+    let (disposer, values) = std::sync::mpsc::channel();
+    thread::Builder::new().name("disposal".into()).spawn(move || values.into_iter().for_each(drop))?;
+    vatline_model::set_disposer(disposer);
     Ok(MemoryBudget::new(limit_bytes, get_allocated_bytes))
 }
 

@@ -5,7 +5,7 @@
 
 use std::{
     fmt,
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Mutex, OnceLock, Weak, mpsc::Sender},
 };
 
 use crate::{ErrorCode, Failure};
@@ -127,6 +127,21 @@ impl Default for MemoryBudget {
 impl fmt::Debug for MemoryBudget {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("MemoryBudget").field("limit_bytes", &self.0.limit_bytes).finish_non_exhaustive()
+    }
+}
+
+/// Like the allocator, it belongs to the process, and has no effect on any result.
+static DISPOSER: OnceLock<Sender<Box<dyn Send>>> = OnceLock::new();
+
+/// From now on, [`drop_in_background`] passes its values to `disposer`. Only the first call has an effect.
+pub fn set_disposer(disposer: Sender<Box<dyn Send>>) {
+    let _ = DISPOSER.set(disposer);
+}
+
+/// Frees a large `value` outside the protocol thread, or at once if the process has no disposer.
+pub fn drop_in_background(value: impl Send + 'static) {
+    if let Some(disposer) = DISPOSER.get() {
+        let _ = disposer.send(Box::new(value));
     }
 }
 

@@ -138,6 +138,9 @@ pub trait Timelines {
     /// can then commit without the later ones. A call before each transaction bounds the size of a log entry.
     fn close_full_entry(&mut self, _timeline: TimelineId) {}
 
+    /// While the open entry is held, nothing ends it. So writes that take several steps still commit atomically.
+    fn set_entry_held(&mut self, _timeline: TimelineId, _is_held: bool) {}
+
     /// Hints that these timelines are about to be used. They need not be led or hosted here.
     fn prefetch_timelines(&self, _timelines: &[TimelineId]) {}
 

@@ -95,7 +95,8 @@ impl CheckpointJob {
         let mut folder =
             WriteFolder { rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() };
         for (timeline, run) in &runs {
-            folder.fold_writes(*timeline, run.entries().flat_map(|(_, data)| decode_writes(data)), &mut checkpoint);
+            let writes = run.payloads().flat_map(|payload| decode_writes(payload.data));
+            folder.fold_writes(*timeline, writes, &mut checkpoint);
         }
         for (timeline, chunks) in &snapshot_writes {
             folder.fold_writes(*timeline, chunks.iter().flat_map(|chunk| split_writes(chunk)), &mut checkpoint);

@@ -47,6 +47,10 @@ pub struct Config {
     /// A timeline is backlogged above this many bytes of uncommitted entries, and a batch is full above an eighth of
     /// them. Default 32 MiB.
     pub max_uncommitted_bytes: usize,
+    /// A larger batch is split into entries of this size. Default 512 KiB, minimum 16.
+    pub fragment_bytes: usize,
+    /// The writes that new leaders put into their row caches in one flush. Default 4,096.
+    pub max_replayed_write_count: usize,
     /// All timelines are backlogged above this many bytes of unsynced log records. Default 64 MiB.
     pub max_unsynced_bytes: usize,
     /// All timelines are backlogged above this many bytes of records whose checkpoint has not finished, which a restart
@@ -86,6 +90,8 @@ impl Config {
             history_bytes: 32 << 20,
             catch_up_bytes: 256 << 20,
             max_uncommitted_bytes: 32 << 20,
+            fragment_bytes: 512 << 10,
+            max_replayed_write_count: 4096,
             max_unsynced_bytes: 64 << 20,
             max_uncheckpointed_bytes: 192 << 20,
             max_pinned_bytes: 384 << 20,
@@ -128,6 +134,8 @@ impl Config {
             Some(format!(
                 "checkpoint_bytes={checkpoint_bytes} must be at most half of max_uncheckpointed_bytes={max_uncheckpointed_bytes}"
             ))
+        } else if self.fragment_bytes < 16 {
+            Some(format!("fragment_bytes={} must be at least 16", self.fragment_bytes))
         } else if *snapshot_bytes_per_second == 0 {
             Some("snapshot_bytes_per_second=0 must be positive".into())
         } else {

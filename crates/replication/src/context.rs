@@ -22,13 +22,15 @@ use crate::{
     outbox::Outbox,
     peers::Peers,
     replica::Leader,
-    row_cache::CacheAccount,
+    row_cache::{CacheAccount, RowCache},
 };
 
 /// A tick with fewer row reads and log records is idle. The directory and the expiry of results cause a few.
 const MIN_ACTIVE_OPERATION_COUNT: u64 = 16;
 const IDLE_DELAY: Duration = Duration::from_secs(15);
 const MAX_IDLE_CACHE_BYTES: usize = 4 << 20;
+/// A larger row cache is freed on another thread.
+const MAX_FREED_CACHE_BYTES: usize = 1 << 20;
 
 pub(crate) struct Context {
     pub config: Config,
@@ -48,8 +50,10 @@ pub(crate) struct Context {
     pub events: VecDeque<TimelineEvent>,
     pub counters: ReplicationReport,
     pub cache_account: CacheAccount,
-    /// The size of the entries that the leaders have proposed and not committed.
+    /// The size of the entries that the leaders have queued or proposed, and not committed.
     pub uncommitted_bytes: usize,
+    /// By new leaders, since the last flush.
+    pub replayed_write_count: usize,
     pub queues: Queues,
     /// Every reachable peer has had the chance to object to this node's disk.
     pub is_ready: bool,
@@ -86,6 +90,8 @@ pub(crate) struct Queues {
     pub timers: BinaryHeap<Reverse<(Duration, TimelineId)>>,
     /// Leaders whose `write_count` is not zero.
     pub written_leaders: Vec<TimelineId>,
+    /// New leaders whose row cache is incomplete.
+    pub replaying_leaders: VecDeque<TimelineId>,
     /// Leaders to examine at the next tick.
     pub active_leaders: Vec<TimelineId>,
     /// Leaders whose membership change or transfer may advance at the next flush.
@@ -123,6 +129,7 @@ impl Context {
             counters: ReplicationReport::default(),
             cache_account: CacheAccount { max_bytes: config.cache_bytes, ..CacheAccount::default() },
             uncommitted_bytes: 0,
+            replayed_write_count: 0,
             queues: Queues::default(),
             is_ready: false,
             is_disk_copied: config.is_disk_copied,
@@ -136,6 +143,13 @@ impl Context {
             spare_raft_messages: Vec::new(),
             spare_raft_entries: Vec::new(),
             config,
+        }
+    }
+
+    pub fn discard_rows(&mut self, rows: RowCache) {
+        self.cache_account.byte_count -= rows.byte_count();
+        if rows.byte_count() > MAX_FREED_CACHE_BYTES {
+            vatline_model::drop_in_background(rows);
         }
     }
 

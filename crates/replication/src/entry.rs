@@ -1,15 +1,19 @@
-//! The payload of a log entry.
+//! The payloads of log entries.
 //!
 //! ```text
 //! (empty)                                       the first entry of a term
 //! 1 clock:u64le turn_count turns:bytes write*   a batch; turns holds `TurnRecord`s in postcard
 //! 2 membership                                  a `Membership` in postcard
+//! 3 entry_count:u32le batch                     a batch whose bytes continue in the next entries, its fragments
 //! write = kind:u8 key:bytes value:bytes         counts and lengths are LEB128
 //! ```
+//!
+//! If a term ends before the last fragment of a batch, that batch has no effect.
 //!
 //! Entries come from this process, from a checksummed disk or from an authenticated peer, so a malformed one is a
 //! violated invariant.
 
+use bytes::Bytes;
 use serde::Deserialize;
 use vatline_model::{Key, Row, RowUpdate, Timestamp, TurnRecord, append_encoded, prefetch::prefetch_value};
 
@@ -17,6 +21,9 @@ use crate::Membership;
 
 const BATCH_TAG: u8 = 1;
 const MEMBERSHIP_TAG: u8 = 2;
+const FRAGMENTS_TAG: u8 = 3;
+/// The usual size of the kind and the two lengths of a write.
+const WRITE_HEADER_BYTES: usize = 3;
 const WELL_FORMED: &str = "a log entry is well-formed";
 
 /// A smaller row is always written whole, so that a checkpoint need not read it.
@@ -56,24 +63,40 @@ pub(crate) fn is_batch(data: &[u8]) -> bool {
     data.first() == Some(&BATCH_TAG)
 }
 
+/// Returns the number of entries that the payload starting with the entry `data` takes, and its offset in `data`.
+pub(crate) fn decode_extent(data: &[u8]) -> (u64, usize) {
+    match data.split_first_chunk::<5>() {
+        Some((header @ [FRAGMENTS_TAG, count @ ..], _)) => (u32::from_le_bytes(*count).into(), header.len()),
+        _ => (1, 0),
+    }
+}
+
 pub(crate) fn encode_membership(membership: &Membership) -> Vec<u8> {
     postcard::to_extend(membership, vec![MEMBERSHIP_TAG]).expect("a membership is serializable")
 }
 
-/// Iterates over the `(kind, key, value)` writes of the entry `data`, whatever its type.
-pub(crate) fn decode_writes(data: &[u8]) -> impl Iterator<Item = (WriteKind, &[u8], &[u8])> {
-    split_writes(match Payload::decode(data) {
+/// Returns the writes of the payload `data`, whatever its type.
+pub(crate) fn get_encoded_writes(data: &[u8]) -> &[u8] {
+    match Payload::decode(data) {
         Payload::Batch(batch) => batch.split_sections().1,
         _ => &[],
-    })
+    }
+}
+
+/// Iterates over the `(kind, key, value)` writes of the payload `data`.
+pub(crate) fn decode_writes(data: &[u8]) -> impl Iterator<Item = (WriteKind, &[u8], &[u8])> {
+    split_writes(get_encoded_writes(data))
 }
 
 /// Iterates over a sequence of encoded writes.
 pub(crate) fn split_writes(mut remaining: &[u8]) -> impl Iterator<Item = (WriteKind, &[u8], &[u8])> {
-    std::iter::from_fn(move || {
-        let kind = [WriteKind::Put, WriteKind::Insert, WriteKind::Patch][usize::from(*remaining.split_off_first()?)];
-        Some((kind, split_bytes(&mut remaining), split_bytes(&mut remaining)))
-    })
+    std::iter::from_fn(move || split_write(&mut remaining))
+}
+
+#[inline]
+pub(crate) fn split_write<'a>(remaining: &mut &'a [u8]) -> Option<(WriteKind, &'a [u8], &'a [u8])> {
+    let kind = [WriteKind::Put, WriteKind::Insert, WriteKind::Patch][usize::from(*remaining.split_off_first()?)];
+    Some((kind, split_bytes(remaining), split_bytes(remaining)))
 }
 
 #[inline]
@@ -192,25 +215,99 @@ impl WriteBatch {
         self.writes.len()
     }
 
-    /// Appends the entry's payload to `output`, and leaves the batch empty.
+    /// Appends the payload to `output`, and leaves the batch empty.
     pub fn encode_and_clear(&mut self, output: &mut Vec<u8>) {
+        self.encode_and_clear_turns(output);
+        self.write_bytes = 0;
+        self.writes.drain(..).for_each(|write| write.encode(output));
+    }
+
+    /// Appends the part of the payload that precedes the writes.
+    fn encode_and_clear_turns(&mut self, output: &mut Vec<u8>) {
         output.push(BATCH_TAG);
         output.extend_from_slice(&std::mem::take(&mut self.clock).0.to_le_bytes());
         append_encoded(output, &std::mem::take(&mut self.turn_count));
         push_bytes(output, &self.turns);
         self.turns.clear();
-        self.write_bytes = 0;
-        for PendingWrite { key, row, was_absent, large_old_row } in self.writes.drain(..) {
-            if was_absent && row.is_empty() {
-                continue;
-            }
-            let patch = large_old_row.map(|old_row| encode_patch(&old_row, &row));
-            match patch.filter(|patch| patch.len() + MIN_PATCHED_ROW_BYTES / 2 < row.get_byte_count()) {
-                Some(patch) => encode_write(output, WriteKind::Patch, &key, &patch),
-                None if was_absent => encode_write(output, WriteKind::Insert, &key, &row.to_bytes()),
-                None => encode_write(output, WriteKind::Put, &key, &row.to_bytes()),
-            }
+    }
+}
+
+impl PendingWrite {
+    #[inline]
+    fn encode(self, output: &mut Vec<u8>) {
+        let Self { key, row, was_absent, large_old_row } = self;
+        if was_absent && row.is_empty() {
+            return;
         }
+        let patch = large_old_row.map(|old_row| encode_patch(&old_row, &row));
+        match patch.filter(|patch| patch.len() + MIN_PATCHED_ROW_BYTES / 2 < row.get_byte_count()) {
+            Some(patch) => encode_write(output, WriteKind::Patch, &key, &patch),
+            None if was_absent => encode_write(output, WriteKind::Insert, &key, &row.to_bytes()),
+            None => encode_write(output, WriteKind::Put, &key, &row.to_bytes()),
+        }
+    }
+
+    /// Returns about the size of the encoding. It gives up a patch that would save nothing.
+    fn plan_encoding(&mut self) -> usize {
+        let row_bytes = self.row.get_byte_count();
+        let value_bytes = self.large_old_row.as_ref().map_or(row_bytes, |old_row| {
+            let changes = old_row.iter_differences(&self.row);
+            changes.map(|(name, _, value)| WRITE_HEADER_BYTES + name.len() + value.map_or(0, <[u8]>::len)).sum()
+        });
+        self.large_old_row.take_if(|_| value_bytes + MIN_PATCHED_ROW_BYTES / 2 >= row_bytes);
+        WRITE_HEADER_BYTES + self.key.len() + if self.large_old_row.is_some() { value_bytes } else { row_bytes }
+    }
+}
+
+/// A payload that is encoded entry by entry. The number of entries is fixed first, and the last takes what remains.
+#[derive(Default)]
+pub(crate) struct PayloadEncoder {
+    pub remaining_entry_count: u64,
+    /// About the size of the remaining entries.
+    pub byte_count: usize,
+    pub is_fragmented: bool,
+    /// Precedes `writes`.
+    encoded: Bytes,
+    writes: std::vec::IntoIter<PendingWrite>,
+}
+
+impl PayloadEncoder {
+    pub fn from_membership(membership: &Membership) -> Self {
+        Self { remaining_entry_count: 1, encoded: encode_membership(membership).into(), ..Self::default() }
+    }
+
+    pub fn from_batch(mut batch: WriteBatch, fragment_bytes: usize) -> Self {
+        let byte_count = batch.turns.len() + batch.writes.iter_mut().map(PendingWrite::plan_encoding).sum::<usize>();
+        let (entry_count, mut encoded) = (byte_count.div_ceil(fragment_bytes).max(1) as u32, Vec::new());
+        if entry_count > 1 {
+            encoded.push(FRAGMENTS_TAG);
+            encoded.extend_from_slice(&entry_count.to_le_bytes());
+        }
+        batch.encode_and_clear_turns(&mut encoded);
+        Self {
+            remaining_entry_count: entry_count.into(),
+            byte_count,
+            is_fragmented: entry_count > 1,
+            encoded: encoded.into(),
+            writes: batch.writes.into_iter(),
+        }
+    }
+
+    pub fn take_entry(&mut self, fragment_bytes: usize) -> Bytes {
+        self.remaining_entry_count -= 1;
+        let max_bytes = if self.remaining_entry_count == 0 { usize::MAX } else { fragment_bytes };
+        self.byte_count = self.byte_count.saturating_sub(max_bytes);
+        if self.encoded.len() < max_bytes {
+            let mut encoded = Vec::with_capacity(2 * fragment_bytes);
+            encoded.extend_from_slice(&self.encoded);
+            while encoded.len() < max_bytes
+                && let Some(write) = self.writes.next()
+            {
+                write.encode(&mut encoded);
+            }
+            self.encoded = encoded.into();
+        }
+        self.encoded.split_to(max_bytes.min(self.encoded.len()))
     }
 }
 

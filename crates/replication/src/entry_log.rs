@@ -6,6 +6,7 @@
 //! # Invariants
 //! - Runs are consecutive. Sealed runs hold only applied entries, and are in the state store or in the running job.
 //! - `first_index - 1 <= checkpointed_index <= open.base.index <= applied.index <= last_index`.
+//! - `applied.index` is at the end of a payload, so all fragments of a batch are in one run.
 
 use std::{collections::VecDeque, mem, ops::RangeInclusive, sync::Arc};
 
@@ -20,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     Membership,
-    entry::{Payload, is_batch},
+    entry::{Payload, decode_extent, is_batch},
 };
 
 const TYPICAL_ENTRY_BYTES: usize = 224;
@@ -49,10 +50,11 @@ impl AppliedState {
         ChainPosition { entry_index: self.index, turn_count: self.turn_count, digest: self.digest }
     }
 
-    /// Returns true if the entry changed the membership.
-    fn apply_entry(&mut self, term: u64, data: &[u8]) -> bool {
+    /// Returns true if the payload changed the membership.
+    fn apply_payload(&mut self, LoggedPayload { last_index, term, data }: LoggedPayload) -> bool {
         let payload = Payload::decode(data);
         self.apply_summary(EntrySummary::new(term, &payload));
+        self.index = last_index;
         let Payload::Membership(membership) = payload else { return false };
         self.membership = Arc::new(membership);
         true
@@ -105,6 +107,15 @@ struct EntryHeader {
     end_offset: usize,
 }
 
+/// The content of one entry, or of all fragments of a batch.
+#[derive(Clone, Copy)]
+pub(crate) struct LoggedPayload<'a> {
+    pub last_index: u64,
+    /// That of the entry at `last_index`.
+    pub term: u64,
+    pub data: &'a [u8],
+}
+
 /// Consecutive entries, and the state before the first.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct EntryRun {
@@ -137,9 +148,28 @@ impl EntryRun {
         (header.term, &self.data[self.get_end_offset(index - 1)..header.end_offset])
     }
 
-    /// Iterates over `(term, data)`.
-    pub fn entries(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        (self.base.index + 1..=self.last_index()).map(|index| self.get_entry(index))
+    /// Returns the payload that starts at `index`, unless the run ends before it does. The fragments of an unfinished
+    /// batch count as part of the empty entry that begins the next term.
+    fn get_payload(&self, index: u64) -> Option<LoggedPayload<'_>> {
+        let (term, data) = (index <= self.last_index()).then(|| self.get_entry(index))?;
+        let (entry_count, offset) = decode_extent(data);
+        let last_index = index + entry_count - 1;
+        for later_index in index + 1..=last_index {
+            let later_term = self.headers.get((later_index - self.base.index - 1) as usize)?.term;
+            if later_term != term {
+                return Some(LoggedPayload { last_index: later_index, term: later_term, data: &[] });
+            }
+        }
+        let data = &self.data[self.get_end_offset(index - 1) + offset..self.get_end_offset(last_index)];
+        Some(LoggedPayload { last_index, term, data })
+    }
+
+    fn payloads_after(&self, index: u64) -> impl Iterator<Item = LoggedPayload<'_>> {
+        std::iter::successors(self.get_payload(index + 1), |payload| self.get_payload(payload.last_index + 1))
+    }
+
+    pub fn payloads(&self) -> impl Iterator<Item = LoggedPayload<'_>> {
+        self.payloads_after(self.base.index)
     }
 
     /// Stores the entry at `index`, and discards any entries that were at or after it.
@@ -175,8 +205,8 @@ impl EntryRun {
     /// Returns the position after the entry at `index`, which can be the base's.
     pub fn compute_position(&self, index: u64) -> ChainPosition {
         let mut state = self.base.clone();
-        for (term, data) in self.entries().take((index - self.base.index) as usize) {
-            state.apply_entry(term, data);
+        for payload in self.payloads().take_while(|payload| payload.last_index <= index) {
+            state.apply_payload(payload);
         }
         state.get_position()
     }
@@ -184,11 +214,11 @@ impl EntryRun {
     /// Iterates over the turns of the entries up to `last_index`, starting with the turn `from_turn_index`.
     pub fn turns(&self, from_turn_index: u64, last_index: u64) -> impl Iterator<Item = TurnDescription> {
         let mut state = self.base.clone();
-        let entries = self.entries().take((last_index - self.base.index) as usize);
-        let batches = entries.filter_map(move |(term, data)| {
+        let payloads = self.payloads().take_while(move |payload| payload.last_index <= last_index);
+        let batches = payloads.filter_map(move |payload| {
             let first_turn_index = state.turn_count + 1;
-            state.apply_entry(term, data);
-            match Payload::decode(data) {
+            state.apply_payload(payload);
+            match Payload::decode(payload.data) {
                 Payload::Batch(batch) if state.turn_count >= from_turn_index => {
                     Some((first_turn_index, state.digest, batch))
                 }
@@ -262,7 +292,12 @@ impl EntryLog {
         if self.applied.index == self.last_index() {
             return 0;
         }
-        self.open.data.len() - self.open.get_end_offset(self.applied.index)
+        self.get_bytes_after(self.applied.index)
+    }
+
+    /// `index` must be at least `applied.index`.
+    pub fn get_bytes_after(&self, index: u64) -> usize {
+        self.open.data.len() - self.open.get_end_offset(index)
     }
 
     /// Returns `None` if the entry is compacted or does not exist.
@@ -278,13 +313,17 @@ impl EntryLog {
     }
 
     /// Iterates over `(term, data)` of retained entries.
-    pub fn entries(&self, indexes: RangeInclusive<u64>) -> impl Iterator<Item = (u64, &[u8])> {
-        indexes.map(|index| self.get_entry(index))
+    fn entries(&self, indexes: RangeInclusive<u64>) -> impl Iterator<Item = (u64, &[u8])> {
+        indexes.map(|index| self.find_run(index).get_entry(index))
     }
 
-    /// Returns `(term, data)` of a retained entry.
-    pub fn get_entry(&self, index: u64) -> (u64, &[u8]) {
-        self.find_run(index).get_entry(index)
+    /// Returns the payload that starts at the retained entry `index`.
+    pub fn get_applied_payload(&self, index: u64) -> LoggedPayload<'_> {
+        self.find_run(index).get_payload(index).expect("an applied payload is complete")
+    }
+
+    pub fn unapplied_payloads(&self) -> impl Iterator<Item = LoggedPayload<'_>> {
+        self.open.payloads_after(self.applied.index)
     }
 
     fn find_run(&self, index: u64) -> &EntryRun {
@@ -310,21 +349,24 @@ impl EntryLog {
         }
     }
 
-    /// Applies the entry after `applied.index`, and returns true if it changed the membership.
-    pub fn apply_next_entry(&mut self) -> bool {
+    /// Applies the next payload if it ends at or before `commit_index`, and returns whether it changed the membership.
+    pub fn apply_next_payload(&mut self, commit_index: u64) -> Option<bool> {
         let mut has_new_membership = false;
-        if let Some(summary) = self.next_summary.take() {
+        if self.applied.index >= commit_index {
+            return None;
+        } else if let Some(summary) = self.next_summary.take() {
             self.applied.apply_summary(summary);
         } else {
-            let (term, data) = self.open.get_entry(self.applied.index + 1);
-            has_new_membership = self.applied.apply_entry(term, data);
+            let payload = self.open.get_payload(self.applied.index + 1);
+            has_new_membership =
+                self.applied.apply_payload(payload.filter(|payload| payload.last_index <= commit_index)?);
         }
         // A follower learns of a commit with the next entry, which it has then just stored.
         if self.applied.index + 1 == self.last_index() {
             let (term, data) = self.open.get_entry(self.last_index());
             self.next_summary = summarize_batch(term, data);
         }
-        has_new_membership
+        Some(has_new_membership)
     }
 
     /// Moves the applied entries of the open run to a sealed one, for a checkpoint.

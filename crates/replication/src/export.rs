@@ -13,7 +13,7 @@ use vatline_storage::{MemoryStore, StateReader};
 
 use crate::{
     entry::{Payload, decode_writes, fold_write},
-    entry_log::EntryRun,
+    entry_log::{EntryRun, LoggedPayload},
     replicator::get_full_range,
     row_cache::visit_overlaid_rows,
 };
@@ -40,10 +40,11 @@ pub struct ExportJob {
     pub(crate) start: Key,
 }
 
-/// Iterates over the longest prefix of entries that has no clock above `cut`.
-pub(crate) fn entries_in_cut(runs: &[Arc<EntryRun>], cut: Timestamp) -> impl Iterator<Item = &[u8]> {
-    let entries = runs.iter().flat_map(|run| run.entries()).map(|(_, data)| data);
-    entries.take_while(move |data| !matches!(Payload::decode(data), Payload::Batch(batch) if batch.clock > cut))
+/// Iterates over the longest prefix of payloads that has no clock above `cut`.
+pub(crate) fn payloads_in_cut(runs: &[Arc<EntryRun>], cut: Timestamp) -> impl Iterator<Item = LoggedPayload<'_>> {
+    let payloads = runs.iter().flat_map(|run| run.payloads());
+    payloads
+        .take_while(move |payload| !matches!(Payload::decode(payload.data), Payload::Batch(batch) if batch.clock > cut))
 }
 
 impl ExportJob {
@@ -68,9 +69,9 @@ impl ExportJob {
     /// Writes set absolute values, so replaying those that the view already has is harmless.
     fn build_overlay(&self) -> Overlay {
         let (mut rows, mut index) = (BTreeMap::new(), self.runs[0].base.index);
-        for data in entries_in_cut(&self.runs, self.cut) {
-            index += 1;
-            for (kind, key, value) in decode_writes(data) {
+        for payload in payloads_in_cut(&self.runs, self.cut) {
+            index = payload.last_index;
+            for (kind, key, value) in decode_writes(payload.data) {
                 let key = Key::from(key);
                 let update = fold_write(|| rows.remove(&key), kind, value);
                 rows.insert(key, update);

@@ -150,7 +150,7 @@ fn formats_match_the_fixture() {
     let mut log = EntryLog::new(EntryRun::new(AppliedState::new(build_membership())));
     log.put_entry(1, 1, &encode_batch());
     log.put_entry(2, 1, &[]);
-    log.apply_next_entry();
+    log.apply_next_payload(u64::MAX);
     log.seal_applied_entries();
     let hard_state = HardState { term: 5, vote: MEMBER.id.to_raft_id(), commit_index: 1 };
     let hosted = StoredReplica::Hosted(Box::new(ReplicaImage {

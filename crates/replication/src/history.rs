@@ -31,11 +31,11 @@ impl HistoryRun {
     }
 
     pub fn count_turns(&self) -> u64 {
-        let count_entry_turns = |(_, data)| match Payload::decode(data) {
+        let count_entry_turns = |data| match Payload::decode(data) {
             Payload::Batch(batch) => batch.get_turn_count(),
             _ => 0,
         };
-        self.0.entries().map(count_entry_turns).sum()
+        self.0.payloads().map(|payload| count_entry_turns(payload.data)).sum()
     }
 
     /// Hashes the entries up to `entry_index`, which is that of the start or of an entry of the run.

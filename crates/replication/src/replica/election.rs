@@ -189,10 +189,9 @@ impl Replica {
     /// Commits the entry of `membership`, which another replica has applied, if the log holds it. Otherwise this replica
     /// would keep asking for the vote of a member that has deleted itself.
     fn commit_membership(&mut self, context: &mut Context, membership: &Membership) {
-        let indexes = self.log().applied.index + 1..=self.log().last_index();
-        let position = indexes.clone().zip(self.log().entries(indexes)).find_map(|(index, (term, data))| {
-            matches!(Payload::decode(data), Payload::Membership(logged) if logged == *membership)
-                .then_some(LogPosition { term, index })
+        let position = self.log().unapplied_payloads().find_map(|payload| {
+            matches!(Payload::decode(payload.data), Payload::Membership(logged) if logged == *membership)
+                .then_some(LogPosition { term: payload.term, index: payload.last_index })
         });
         if let Some(position) = position {
             self.learn_commit(context, position);

@@ -1,40 +1,41 @@
-//! The leader's side of a replica: batches, proposals and retransmission.
+//! The leader's side of a replica: its role, requests for commits, and retransmission.
 //!
 //! # Invariants
-//! - The open batch becomes the entry at `Leader::next_index`, which is its [`LogEntryNumber`]. It is proposed in this
-//!   term or dropped, as are the closed batches, which become the entries just before it.
 //! - A retransmission is an `Append` without entries. The follower's rejection then asks for exactly what it lacks, so
 //!   a follower that is merely slow is not sent anything twice.
 
-use std::mem;
+use std::{collections::VecDeque, mem};
 
-use bytes::Bytes;
-use raft::{ProgressState, StateRole, eraftpb};
+use raft::{ProgressState, StateRole};
 use vatline_model::{
     Epoch, LogEntryNumber, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency, prefetch::prefetch_value,
 };
 
-use super::{Replica, confirmation::Confirmation, reconfiguration::Change, steady_state::FollowerProgress, step_raft};
+use super::{
+    Replica, confirmation::Confirmation, reconfiguration::Change, replay::ReplayCursor, steady_state::FollowerProgress,
+    step_raft,
+};
 use crate::{
     GroupMember, ReplicaId,
     context::Context,
-    entry::WriteBatch,
+    entry::{PayloadEncoder, WriteBatch},
     message::{Delivery, LogPosition, ReplicaMessage},
     row_cache::RowCache,
 };
 
-/// Turns on one row share a write, so the load of a timeline counts each turn too, as this many writes.
-const WRITES_PER_TURN: usize = 2;
-/// This many full batches make a timeline backlogged.
-const BACKLOG_BATCH_COUNT: usize = 8;
-
 pub(crate) struct Leader {
     pub rows: RowCache,
     pub batch: Option<WriteBatch>,
-    /// Full batches that wait for the next flush.
-    closed_batches: Vec<WriteBatch>,
+    /// They precede the open batch.
+    pub(super) queued_payloads: VecDeque<PayloadEncoder>,
+    /// The open batch is neither closed nor proposed.
+    pub(super) is_batch_held: bool,
+    /// The next fragment waits for a commit.
+    pub(super) is_window_full: bool,
+    pub(super) replay: ReplayCursor,
     /// A write has followed the last `request_commit`, so the open batch can hold part of an atomic change.
-    has_unrequested_write: bool,
+    pub(super) has_unrequested_write: bool,
+    /// The first entry of the open batch, which is its [`LogEntryNumber`].
     pub next_index: u64,
     /// The last entry, which can be the open batch, for whose commit somebody waits.
     pub(super) awaited_index: u64,
@@ -49,12 +50,12 @@ pub(crate) struct Leader {
     /// The highest index that was reported as committed.
     reported_index: u64,
     /// The queue that the open batch is in.
-    queued_urgency: Option<Urgency>,
+    pub(super) queued_urgency: Option<Urgency>,
     /// Whether the leader is in `Queues::active_leaders`.
     is_active: bool,
     last_index_at_tick: u64,
-    /// This leader's part of `Context::uncommitted_bytes`.
-    uncommitted_bytes: usize,
+    /// This leader's part of `Context::uncommitted_bytes`, without the queued payloads.
+    pub(super) uncommitted_bytes: usize,
 }
 
 impl Leader {
@@ -67,7 +68,7 @@ impl Leader {
         self.change.prefetch_status();
     }
 
-    fn set_uncommitted_bytes(&mut self, context: &mut Context, byte_count: usize) {
+    pub(super) fn set_uncommitted_bytes(&mut self, context: &mut Context, byte_count: usize) {
         context.uncommitted_bytes += byte_count;
         context.uncommitted_bytes -= mem::replace(&mut self.uncommitted_bytes, byte_count);
     }
@@ -106,15 +107,6 @@ impl Leader {
         self.queued_urgency = Some(urgency);
         LogEntryNumber(self.next_index)
     }
-
-    pub fn close_full_entry(&mut self, context: &mut Context, timeline: TimelineId) {
-        let max_bytes = context.config.max_uncommitted_bytes / BACKLOG_BATCH_COUNT;
-        if !self.has_unrequested_write && self.batch.as_ref().is_some_and(|batch| batch.get_byte_count() > max_bytes) {
-            self.request_commit(context, timeline, Timestamp::default(), Urgency::Immediate);
-            self.closed_batches.extend(self.batch.take());
-            self.next_index += 1;
-        }
-    }
 }
 
 impl Replica {
@@ -135,7 +127,12 @@ impl Replica {
         }
         let (timeline, log) = (self.timeline, self.raft.store());
         let leader = self.leader.as_deref_mut().expect("the leader was just created");
-        if log.applied.index > leader.reported_index {
+        if mem::take(&mut leader.is_window_full) {
+            context.queues.immediate_batches.push(timeline);
+        }
+        if log.applied.index > leader.reported_index
+            && (leader.is_serving || leader.replay_entries(context, timeline, log))
+        {
             leader.reported_index = log.applied.index;
             leader.set_uncommitted_bytes(context, log.get_unapplied_bytes());
             if mem::replace(&mut leader.is_serving, true) {
@@ -143,10 +140,6 @@ impl Replica {
                     .events
                     .push_back(TimelineEvent::Committed { timeline, entry: LogEntryNumber(log.applied.index) });
             } else {
-                let first_index = log.checkpointed_index + 1;
-                for (index, (_, data)) in (first_index..).zip(log.entries(first_index..=log.applied.index)) {
-                    leader.rows.replay_entry(&mut context.cache_account, index, data);
-                }
                 let (epoch, clock) = (Epoch(leader.first_index), log.applied.clock.max(self.fence));
                 context.events.push_back(TimelineEvent::LeadershipGained { timeline, epoch, clock });
                 self.request_change_step(context);
@@ -163,7 +156,10 @@ impl Replica {
         self.leader = Some(Box::new(Leader {
             rows: RowCache::new(self.timeline, self.log().checkpointed_index, context.hash_seed),
             batch: None,
-            closed_batches: Vec::new(),
+            queued_payloads: VecDeque::new(),
+            is_batch_held: false,
+            is_window_full: false,
+            replay: ReplayCursor::default(),
             has_unrequested_write: false,
             next_index: first_index + 1,
             awaited_index: 0,
@@ -189,76 +185,22 @@ impl Replica {
     pub fn drop_leader(&mut self, context: &mut Context) {
         let Some(mut leader) = self.leader.take() else { return };
         leader.set_uncommitted_bytes(context, 0);
+        context.uncommitted_bytes -= leader.get_queued_bytes();
+        leader.is_batch_held = true;
         context.queues.eviction_order.swap_remove(&self.timeline);
         if leader.is_serving {
             context.events.push_back(TimelineEvent::LeadershipLost { timeline: self.timeline });
             if let Some(earlier) = context.deposed_leaders.insert(self.timeline, leader) {
-                context.cache_account.byte_count -= earlier.rows.byte_count();
+                context.discard_rows(earlier.rows);
             }
+        } else {
+            context.discard_rows(leader.rows);
         }
     }
 
     pub(super) fn step_down(&mut self, context: &mut Context) {
         let term = self.raft.term;
         self.drive_raft(context, |raft| raft.become_follower(term, raft::INVALID_ID));
-    }
-
-    /// Includes the batches that are not yet proposed.
-    pub fn get_uncommitted_bytes(&self) -> usize {
-        let batches = self.leader.iter().flat_map(|leader| leader.closed_batches.iter().chain(&leader.batch));
-        self.log().get_unapplied_bytes() + batches.map(WriteBatch::get_byte_count).sum::<usize>()
-    }
-
-    /// Proposes the closed batches and the open one, unless a leadership transfer holds them back.
-    pub fn propose_batch(&mut self, context: &mut Context) {
-        let Some(leader) = self.leader.as_deref_mut() else { return };
-        leader.queued_urgency = None;
-        if leader.change.is_holding_proposals() {
-            return;
-        }
-        let (closed_batches, open_batch) = (mem::take(&mut leader.closed_batches), leader.batch.take());
-        leader.next_index -= closed_batches.len() as u64;
-        for batch in closed_batches.into_iter().chain(open_batch) {
-            self.propose_writes(context, batch);
-        }
-    }
-
-    fn propose_writes(&mut self, context: &mut Context, mut batch: WriteBatch) {
-        let write_count = batch.get_write_count() + WRITES_PER_TURN * batch.get_turn_count();
-        let leader = self.leader.as_deref_mut().expect("only a leader proposes");
-        if leader.write_count == 0 && write_count > 0 {
-            context.queues.written_leaders.push(self.timeline);
-        }
-        leader.write_count += write_count as u64;
-        let mut data = mem::take(&mut context.encode_buffer);
-        data.clear();
-        batch.encode_and_clear(&mut data);
-        context.spare_batches.push(batch);
-        self.propose_entry(context, &data);
-        context.encode_buffer = data;
-    }
-
-    pub(super) fn propose_entry(&mut self, context: &mut Context, data: &[u8]) {
-        let leader = self.leader.as_deref_mut().expect("only a leader proposes");
-        let (next_index, last_index) = (leader.next_index, self.raft.store().last_index());
-        assert!(next_index == last_index + 1, "next_index={next_index} does not follow last_index={last_index}");
-        leader.next_index += 1;
-        leader.set_uncommitted_bytes(context, leader.uncommitted_bytes + data.len());
-        context.counters.entries_proposed_total += 1;
-        context.counters.entry_bytes_proposed_total += data.len() as u64;
-        self.activate_leader(context);
-        if !self.try_append_proposal(context, data) {
-            self.append_with_raft(context, data);
-        }
-    }
-
-    pub(super) fn append_with_raft(&mut self, context: &mut Context, data: &[u8]) {
-        let data = Bytes::copy_from_slice(data);
-        self.drive_raft(context, |raft| {
-            let is_appended = raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
-            assert!(is_appended, "raft has no limit on uncommitted entries");
-            raft.bcast_append();
-        });
     }
 
     pub fn handle_proposal_sync(&mut self, context: &mut Context, position: LogPosition) {

@@ -1,7 +1,7 @@
 //! One replica: a `raft::Raft`, driven directly instead of through `RawNode`, whose `Ready` allocates and copies.
 //!
 //! # Invariants
-//! - After [`Replica::advance`], every entry is in the [`EntryLog`] and in a log record, and every committed entry is
+//! - After [`Replica::advance`], every entry is in the [`EntryLog`] and in a log record, and every committed payload is
 //!   applied, whether or not its record is durable. A checkpoint waits for the records.
 //! - A leader's messages wait for the record of its term. Every other reply waits for the replica's latest record.
 //! - The commit index is logged with each entry, so a replica never holds two membership changes that it does not
@@ -10,7 +10,9 @@
 mod confirmation;
 mod election;
 mod leader;
+mod proposals;
 mod reconfiguration;
+mod replay;
 mod steady_state;
 mod survey;
 mod survivor;
@@ -90,9 +92,7 @@ impl Replica {
     pub fn new(context: &mut Context, timeline: TimelineId, image: ReplicaImage) -> Box<Self> {
         let ReplicaImage { member, hard_state: HardState { term, vote, commit_index }, has_rows, run } = image;
         let mut log = EntryLog::new(run);
-        while log.applied.index < commit_index {
-            log.apply_next_entry();
-        }
+        while log.apply_next_payload(commit_index).is_some() {}
         context.peers.watch_membership(&log.applied.membership);
         let config = raft::Config {
             id: member.id.to_raft_id(),
@@ -400,9 +400,14 @@ impl Replica {
     }
 
     fn apply_committed_entries(&mut self, context: &mut Context) {
-        while self.log().applied.index < self.raft.raft_log.committed {
-            let has_new_membership = self.raft.mut_store().apply_next_entry();
-            self.raft.raft_log.applied += 1;
+        loop {
+            let raft_log = &mut self.raft.raft_log;
+            let Some(has_new_membership) = raft_log.store.apply_next_payload(raft_log.committed) else {
+                // To `raft`, the committed fragments of an unfinished batch are applied too.
+                raft_log.applied = raft_log.committed;
+                return;
+            };
+            raft_log.applied = raft_log.store.applied.index;
             context.counters.entries_applied_total += 1;
             self.mark_dirty(context);
             if has_new_membership {

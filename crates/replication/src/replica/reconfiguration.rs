@@ -10,8 +10,8 @@ use raft::ProgressState;
 use smallvec::SmallVec;
 use vatline_model::NodeId;
 
-use super::Replica;
-use crate::{GroupMember, Membership, ReplicaId, context::Context, entry::encode_membership, message::ReplicaMessage};
+use super::{Leader, Replica};
+use crate::{GroupMember, Membership, ReplicaId, context::Context, entry::PayloadEncoder, message::ReplicaMessage};
 
 /// A follower counts as caught up if it lacks at most this many committed entries.
 const MAX_LAG_ENTRY_COUNT: u64 = 64;
@@ -19,9 +19,10 @@ const MAX_LAG_ENTRY_COUNT: u64 = 64;
 #[derive(Clone, Copy)]
 enum Transfer {
     Requested(ReplicaId),
-    /// No entry is proposed until the follower has them all, or until `deadline`.
+    /// No entry after `last_index` is proposed until the follower has them all, or until `deadline`.
     Draining {
         successor: ReplicaId,
+        last_index: u64,
         deadline: Duration,
     },
 }
@@ -53,8 +54,13 @@ impl Change {
         vatline_model::prefetch::prefetch_value(&self.is_unfinished);
     }
 
-    pub fn is_holding_proposals(&self) -> bool {
-        self.is_forming_pair || matches!(self.transfer, Some(Transfer::Draining { .. }))
+    /// Returns the last entry that may be proposed now.
+    pub fn get_max_proposed_index(&self) -> u64 {
+        match self.transfer {
+            _ if self.is_forming_pair => self.step_index,
+            Some(Transfer::Draining { last_index, .. }) => last_index,
+            _ => u64::MAX,
+        }
     }
 
     pub fn is_removal_unannounced(&self, id: ReplicaId) -> bool {
@@ -65,6 +71,16 @@ impl Change {
 impl Replica {
     fn get_change(&mut self) -> &mut Change {
         &mut self.leader.as_mut().expect("only a leader changes the membership").change
+    }
+
+    fn is_batch_held(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.is_batch_held)
+    }
+
+    fn close_batch(&mut self, context: &mut Context) -> &mut Leader {
+        let leader = self.leader.as_deref_mut().expect("only a leader has a batch");
+        leader.close_batch(context, self.timeline);
+        leader
     }
 
     pub fn request_change_step(&mut self, context: &mut Context) {
@@ -155,7 +171,7 @@ impl Replica {
             self.advance_transfer(context, transfer);
         } else if context.is_stopping {
             self.request_any_transfer(context);
-        } else if self.get_change().step_index <= self.log().applied.index {
+        } else if self.get_change().step_index <= self.log().applied.index && !self.is_batch_held() {
             self.advance_membership(context);
         }
         if self.leader.as_ref().is_some_and(|leader| leader.change.is_unfinished) {
@@ -178,14 +194,16 @@ impl Replica {
 
     fn advance_transfer(&mut self, context: &mut Context, transfer: Transfer) {
         let (successor, deadline) = match transfer {
-            Transfer::Draining { successor, deadline } => (successor, deadline),
+            Transfer::Draining { successor, deadline, .. } => (successor, deadline),
+            Transfer::Requested(_) if self.is_batch_held() => return,
             Transfer::Requested(successor) => {
+                let last_index = self.close_batch(context).next_index - 1;
                 self.propose_batch(context);
                 // Entries and acknowledgements may be deferred.
                 self.list_available_voters(context).into_iter().for_each(|voter| self.probe_follower(context, voter));
                 let deadline =
                     context.now + context.config.transfer_timeout + context.peers.own_health.get_transfer_delay();
-                self.get_change().transfer = Some(Transfer::Draining { successor, deadline });
+                self.get_change().transfer = Some(Transfer::Draining { successor, last_index, deadline });
                 context.queues.timers.push(Reverse((deadline, self.timeline)));
                 (successor, deadline)
             }
@@ -213,10 +231,12 @@ impl Replica {
         };
         if let Some(next) = next {
             self.log_fence(context);
+            let next = Membership { term: self.raft.term, ..next };
+            let leader = self.close_batch(context);
+            leader.change.step_index = leader.next_index;
+            leader.change.is_forming_pair = next.voters().count() == 2 && membership.voters().count() != 2;
+            leader.queue_payload(context, PayloadEncoder::from_membership(&next));
             self.propose_batch(context);
-            self.get_change().step_index = self.log().last_index() + 1;
-            self.get_change().is_forming_pair = next.voters().count() == 2 && membership.voters().count() != 2;
-            self.propose_entry(context, &encode_membership(&Membership { term: self.raft.term, ..next }));
         } else if membership.is_at_target() {
             let change = self.get_change();
             change.is_unfinished = !change.unannounced_removals.is_empty();

@@ -27,10 +27,8 @@ impl Replica {
         if !has_no_other_voter(membership) || context.peers.is_suspected(partner.node) || context.is_disk_copied {
             return None;
         }
-        let first_index = self.log().applied.index + 1;
-        let mut unapplied = (first_index..).zip(self.log().entries(first_index..=self.log().last_index()));
-        let change = unapplied.find_map(|(index, (_, data))| match Payload::decode(data) {
-            Payload::Membership(next) if !has_no_other_voter(&next) => Some((index, next)),
+        let change = self.log().unapplied_payloads().find_map(|payload| match Payload::decode(payload.data) {
+            Payload::Membership(next) if !has_no_other_voter(&next) => Some((payload.last_index, next)),
             _ => None,
         });
         Some((partner, change))

@@ -26,7 +26,7 @@ use crate::{
     ExportJob,
     entry::Payload,
     entry_log::{AppliedState, EntryLog, EntryRun},
-    export::{Overlay, entries_in_cut},
+    export::{Overlay, payloads_in_cut},
 };
 
 const PIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -72,7 +72,7 @@ impl PinnedTimeline {
 
     fn is_empty(&self, cut: Timestamp) -> bool {
         let has_content = |data| matches!(Payload::decode(data), Payload::Batch(batch) if !batch.is_empty());
-        self.runs[0].base.digest == 0 && !entries_in_cut(&self.runs, cut).any(has_content)
+        self.runs[0].base.digest == 0 && !payloads_in_cut(&self.runs, cut).any(|payload| has_content(payload.data))
     }
 
     /// Returns true if the open run of `log` continues the pinned ones.
@@ -143,8 +143,8 @@ impl Replicator {
         // An acknowledged entry is in the logs of a majority, which may not know that it is committed.
         for log in self.replicas.values().map(|replica| replica.log()) {
             clock = clock.max(log.applied.clock);
-            for (_, data) in log.entries(log.applied.index + 1..=log.last_index()) {
-                if let Payload::Batch(batch) = Payload::decode(data) {
+            for payload in log.unapplied_payloads() {
+                if let Payload::Batch(batch) = Payload::decode(payload.data) {
                     clock = clock.max(batch.clock);
                 }
             }

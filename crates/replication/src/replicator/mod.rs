@@ -66,7 +66,7 @@ impl Replicator {
         context.now = now.monotonic;
         if !context.deposed_leaders.is_empty() && context.events.is_empty() {
             for leader in mem::take(&mut context.deposed_leaders).into_values() {
-                context.cache_account.byte_count -= leader.rows.byte_count();
+                context.discard_rows(leader.rows);
             }
         }
     }
@@ -254,6 +254,12 @@ impl Replicator {
         for (timeline, node) in self.context.followers.take_late_requests(now) {
             self.with_replica(timeline, |replica, context| replica.hedge_requests(context, Some(node)));
         }
+        while self.context.replayed_write_count < self.context.config.max_replayed_write_count
+            && let Some(timeline) = self.context.queues.replaying_leaders.pop_front()
+        {
+            self.with_replica(timeline, Replica::continue_replay);
+        }
+        self.context.replayed_write_count = 0;
         self.propose_batches();
         while let Some(timeline) = self.context.queues.confirming_leaders.pop() {
             self.with_replica(timeline, Replica::start_confirmation);
@@ -295,6 +301,7 @@ impl Replicator {
         let Context { queues, peers, outbox, .. } = &self.context;
         let has_work = !self.inbox.is_empty()
             || !queues.immediate_batches.is_empty()
+            || !queues.replaying_leaders.is_empty()
             || !queues.confirming_leaders.is_empty()
             || !queues.changing_leaders.is_empty()
             || !peers.newly_watched.is_empty()

@@ -100,6 +100,10 @@ impl Timelines for Replicator {
         self.with_replica(timeline, |replica, context| replica.request_confirmation(context, fence));
     }
 
+    fn set_entry_held(&mut self, timeline: TimelineId, is_held: bool) {
+        self.with_replica(timeline, |replica, context| replica.set_batch_held(context, is_held));
+    }
+
     fn close_full_entry(&mut self, timeline: TimelineId) {
         self.with_leader(timeline, |leader, context| leader.close_full_entry(context, timeline));
     }

@@ -24,7 +24,7 @@ use vatline_storage::{StateReader, StorageError};
 
 use self::gaps::{Gaps, RowVisitor};
 pub(crate) use self::overlay::visit_overlaid_rows;
-use crate::entry::{WriteBatch, decode_writes, fold_write};
+use crate::entry::{WriteBatch, WriteKind, fold_write};
 
 /// The memory that a cached row takes beside its key and its columns.
 const SLOT_OVERHEAD_BYTES: usize = 160;
@@ -40,6 +40,8 @@ const MAX_UNSCANNED_KEY_COUNT: usize = 16;
 /// A larger cache keeps its index, because the next scan would stall to rebuild it.
 const MAX_REINDEXED_SLOT_COUNT: usize = 4096;
 
+/// The key spaces that are scanned while a timeline is in use.
+const SCANNED_SPACES: [KeySpace; 3] = [KeySpace::Entry, KeySpace::Outbox, KeySpace::Timer];
 /// After this many deletions in a key space that is scanned, the deleted rows around the last are recorded as a gap.
 const DELETIONS_PER_GAP_SEARCH: u32 = 256;
 const MAX_GAP_SEARCH_ROW_COUNT: usize = 4 * DELETIONS_PER_GAP_SEARCH as usize;
@@ -182,8 +184,7 @@ impl RowCache {
             account.pinned_bytes += SLOT_OVERHEAD_BYTES + byte_count;
             account.pinned_row_count += 1;
         }
-        if byte_count == 0 && [KeySpace::Entry, KeySpace::Outbox, KeySpace::Timer].iter().any(|&space| key.is_in(space))
-        {
+        if byte_count == 0 && SCANNED_SPACES.iter().any(|&space| key.is_in(space)) {
             self.record_deletion(store, key);
         }
     }
@@ -201,13 +202,11 @@ impl RowCache {
         }
     }
 
-    /// Overlays the writes of the entry at `index`, for a new leader. It reads no stored row.
-    pub fn replay_entry(&mut self, account: &mut CacheAccount, index: u64, data: &[u8]) {
-        for (kind, key, value) in decode_writes(data) {
-            let key = Key::from(key);
-            let content = fold_write(|| self.slots.get(&key).map(|slot| slot.content.clone()), kind, value);
-            self.put_slot(account, index, &key, content, |_| 0);
-        }
+    /// Overlays a write of the entry at `index`, for a new leader. It reads no stored row.
+    pub fn replay_write(&mut self, account: &mut CacheAccount, index: u64, kind: WriteKind, key: &[u8], value: &[u8]) {
+        let key = Key::from(key);
+        let content = fold_write(|| self.slots.get(&key).map(|slot| slot.content.clone()), kind, value);
+        self.put_slot(account, index, &key, content, |_| 0);
     }
 
     /// Returns the previous `written_index`.
@@ -304,7 +303,7 @@ impl RowCache {
 
     /// Passes the live rows of the range of `scan` to `visit`. It stops after `max_row_count` rows, live or deleted.
     fn visit_rows(&mut self, store: &dyn StateReader, scan: &Scan, mut max_row_count: usize, visit: RowVisitor) {
-        self.index_spaces(scan);
+        self.index_spaces(&scan.range);
         let visit_source = |range: &KeyRange, visit: RowVisitor| {
             let mut keys = self.ordered_keys.range::<Key, _>(&range.start..&range.end);
             let keys = std::iter::from_fn(|| if scan.is_reverse { keys.next_back() } else { keys.next() });
@@ -317,11 +316,16 @@ impl RowCache {
         self.gaps.visit_live_rows(scan.range.clone(), scan.is_reverse, visit_source, visit);
     }
 
-    fn index_spaces(&mut self, scan: &Scan) {
+    /// Precedes many writes, so that the first scan after them does not have to index them all.
+    pub fn index_collections(&mut self) {
+        SCANNED_SPACES.into_iter().for_each(|space| self.index_spaces(&KeyRange::from_space(space)));
+    }
+
+    fn index_spaces(&mut self, range: &KeyRange) {
         self.unscanned_key_count = 0;
-        let last_space = get_space(&scan.range.end) - u8::from(scan.range.end.len() == 1 && scan.range.end[0] > 0);
+        let last_space = get_space(&range.end) - u8::from(range.end.len() == 1 && range.end[0] > 0);
         let indexed_count = self.scanned_spaces.len();
-        for space in get_space(&scan.range.start)..=last_space {
+        for space in get_space(&range.start)..=last_space {
             if !self.scanned_spaces.contains(&space) {
                 self.scanned_spaces.push(space);
             }

@@ -158,7 +158,9 @@ fn a_new_leader_reads_a_patched_row_only_when_it_is_used() {
     fixture.store.rows.insert(key.clone(), old_row);
     fixture.expected_rows.insert(key.clone(), new_row.clone());
 
-    fixture.cache.replay_entry(&mut fixture.account, 1, &entry);
+    for (kind, key, value) in crate::entry::decode_writes(&entry) {
+        fixture.cache.replay_write(&mut fixture.account, 1, kind, key, value);
+    }
     assert!(entry.len() < 100 && fixture.account.byte_count < 1000);
     assert_eq!(fixture.store.read_count.load(Ordering::Relaxed), 0);
     fixture.check_scan(0, 2, 1, false);

@@ -41,6 +41,9 @@ fn run_seed(seed: u64) -> u64 {
     let mut cluster = Cluster::new(seed, NODE_COUNT, |config| {
         use_small_limits(config);
         config.catch_up_bytes = [0, 20_000, 1 << 20][seed as usize % 3];
+        if seed % 80 >= 40 {
+            (config.fragment_bytes, config.max_replayed_write_count) = (100, 5);
+        }
     });
     (cluster.step_probability, cluster.confirmation_probability) = (0.02, 0.02);
     for _ in 0..TIMELINE_COUNT {
@@ -74,7 +77,7 @@ fn run_seed(seed: u64) -> u64 {
 
 #[test]
 fn replicas_converge_after_random_faults() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("0..80".into());
     let (start, end) = seeds.split_once("..").expect("SEEDS has the form START..END");
     let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
     let failed_seeds: Vec<_> = seeds.filter(|&seed| std::panic::catch_unwind(|| run_seed(seed)).is_err()).collect();

@@ -15,7 +15,7 @@ use vatline_storage::StateReader;
 use super::get_full_range;
 use crate::{
     entry::{WriteKind, decode_writes, encode_write},
-    entry_log::{AppliedState, EntryLog},
+    entry_log::{AppliedState, EntryLog, LoggedPayload},
     row_cache::expect_readable,
 };
 
@@ -83,8 +83,8 @@ impl SnapshotSource {
     pub fn read_writes(&mut self, log: &EntryLog, max_bytes: usize, output: &mut Vec<u8>) {
         let mut byte_count = 0;
         while byte_count < max_bytes && self.has_due_writes(log) {
-            self.index += 1;
-            let (_, data) = log.get_entry(self.index);
+            let LoggedPayload { last_index, data, .. } = log.get_applied_payload(self.index + 1);
+            self.index = last_index;
             byte_count += data.len();
             for (kind, key, value) in decode_writes(data).filter(|(_, key, _)| *key < &*self.scan.range.start) {
                 // The recipient can have a newer row where the leader had none.
