@@ -182,7 +182,7 @@ def measure_bulk_restart(cluster, document_bytes):
         for first_key in itertools.count(0, count):
             status, body = post_request(connection, "call", shelf, "fillDocuments", first_key, count, document_bytes)
             if status != 200:
-                assert "is behind" in body["error"]["message"], body
+                assert "the wait for replication" in body["error"]["message"], body
                 break
         log_mib = round(cluster.read_metric(leader, "server_log_retained_bytes") / MIB)
         cluster.kill_nodes(cluster.read_nodes())
