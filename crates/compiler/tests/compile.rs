@@ -36,6 +36,14 @@ fn check_refusal(declarations: &str, members: &str, expected_line: usize, expect
 }
 
 #[test]
+fn types_of_node_modules_can_be_imported_but_guard_no_argument() {
+    for import in ["import type { Stats } from 'node:fs';", "import { type Stats } from 'node:fs';"] {
+        check_guard(&format!("{import} export type Report = Stats[];"), "a: number", "number");
+        check_refusal(import, "run(a: Stats) {}", 3, "Stats");
+    }
+}
+
+#[test]
 fn guards_follow_annotations() {
     check_guard(
         "",

@@ -79,7 +79,8 @@ impl<'a> Graph<'a> {
                         }
                         dependencies.insert(specifier, find_module_index(name));
                     }
-                    Err(_) if !has_code => {}
+                    // No file stands for the types of a Node.js module.
+                    Err(_) if !has_code || (meaning == Meaning::Type && specifier.starts_with("node:")) => {}
                     Err(reason) => report.add_error(
                         &file,
                         source.span,
@@ -334,7 +335,12 @@ impl<'a> Graph<'a> {
 
 fn get_import_source<'a>(statement: &'a Statement<'a>) -> Option<(&'a StringLiteral<'a>, ImportOrExportKind)> {
     match statement {
-        Statement::ImportDeclaration(import) => Some((&import.source, import.import_kind)),
+        Statement::ImportDeclaration(import) => {
+            let is_type = |item: &_| matches!(item, ImportDeclarationSpecifier::ImportSpecifier(item) if item.import_kind.is_type());
+            let has_only_types =
+                import.specifiers.as_ref().is_some_and(|items| !items.is_empty() && items.iter().all(is_type));
+            Some((&import.source, if has_only_types { ImportOrExportKind::Type } else { import.import_kind }))
+        }
         Statement::ExportFromDeclaration(export) => Some((&export.source, export.export_kind)),
         Statement::ExportAllDeclaration(export) => Some((&export.source, export.export_kind)),
         _ => None,

@@ -11,14 +11,20 @@ function getBytes(source) {
   throw new TypeError("expected an ArrayBuffer, a typed array or a DataView");
 }
 
+// Stands in for a DOMException, which the sandbox lacks.
+function createNamedError(name, message) {
+  return Object.defineProperty(new Error(message), "name", { value: name, writable: true, configurable: true });
+}
+
 const crypto = {
   getRandomValues(array) {
     if (!ArrayBuffer.isView(array) || !/int/i.test(array[Symbol.toStringTag])) {
-      throw new TypeError("getRandomValues: expected a typed array of integers");
+      throw createNamedError("TypeMismatchError", "getRandomValues: expected a typed array of integers");
     }
     const bytes = getBytes(array);
     if (bytes.length > MAX_RANDOM_BYTES) {
-      throw new RangeError(`getRandomValues: byteLength=${bytes.length} exceeds ${MAX_RANDOM_BYTES}`);
+      const message = `getRandomValues: byteLength=${bytes.length} exceeds ${MAX_RANDOM_BYTES}`;
+      throw createNamedError("QuotaExceededError", message);
     }
     for (let index = 0, word = 0; index < bytes.length; index++, word >>>= 8) {
       if (index % 4 === 0) word = host.getRandom() * 2 ** 32;

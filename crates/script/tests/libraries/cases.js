@@ -61,6 +61,13 @@ export const CASES = {
     new TextEncoder().encodeInto("a😀😀", new Uint8Array(7)),
     new TextDecoder().decode(Uint8Array.of(0, 239, 187, 191, 97, 195, 240, 159).subarray(1)),
     new Set(crypto.getRandomValues(new Uint8Array(20_000))).size,
+    [new Float32Array(1), new Uint8Array(65_537)].map((array) => {
+      try {
+        return crypto.getRandomValues(array).length;
+      } catch (error) {
+        return error.name;
+      }
+    }),
   ],
   // Node.js runs it once, and the engine must give that result every time.
   state() {
