@@ -205,7 +205,10 @@ impl<'a> Delivery<'a> {
                 self.unconfirmed_refusal = Some((connection.node, failure));
                 self.search = Some(self.router.join_search(self.timeline));
             }
-            Some(ResponseBody::Refused(failure)) if is_transient(&failure) && !self.can_refuse() => {
+            // The token may have been replaced since an earlier copy was accepted.
+            Some(ResponseBody::Refused(failure))
+                if (is_transient(&failure) || failure.code == ErrorCode::InvalidReference) && !self.can_refuse() =>
+            {
                 let now = Instant::now();
                 let backoff = ((now - self.start_time) / 2).clamp(RESEND_DELAY, MAX_OVERLOAD_DELAY);
                 self.resend_time = now + backoff.max(failure.get_retry_delay().unwrap_or_default());

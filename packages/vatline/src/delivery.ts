@@ -167,7 +167,11 @@ class Delivery {
       // The node may be on the minority side of a partition.
       this.#unconfirmedRefusal = { connection, failure: response.failure };
       this.#joinSearch();
-    } else if (isTransient(response.failure.code) && !this.#canRefuse()) {
+    } else if (
+      // The token may have been replaced since an earlier copy was accepted.
+      (isTransient(response.failure.code) || response.failure.code === "invalid_reference") &&
+      !this.#canRefuse()
+    ) {
       const now = performance.now();
       const backoffMs = Math.min(Math.max((now - this.#startTime) / 2, RESEND_DELAY_MS), MAX_OVERLOAD_DELAY_MS);
       this.#resendTime = now + Math.max(backoffMs, parseRetryDelay(response.failure) ?? 0);
