@@ -44,6 +44,10 @@ impl Leader {
 
     pub(super) fn queue_payload(&mut self, context: &mut Context, payload: PayloadEncoder) {
         self.next_index += payload.remaining_entry_count;
+        if payload.is_fragmented {
+            // A small last fragment would otherwise wait for a heartbeat.
+            self.awaited_index = self.next_index - 1;
+        }
         context.uncommitted_bytes += payload.byte_count;
         self.queued_payloads.push_back(payload);
     }

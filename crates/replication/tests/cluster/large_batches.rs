@@ -45,6 +45,19 @@ fn no_flush_sends_more_than_a_window_of_a_large_batch() {
 }
 
 #[test]
+fn small_fragments_are_not_deferred() {
+    let mut cluster = start_cluster(3, 1, |config| config.fragment_bytes = 1_000);
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(500));
+    for index in 0..5 {
+        let leader = cluster.get_replicator(NODE_1);
+        leader.write_row(TIMELINE, get_key(index), Row::from_value(&[0; 1_100]));
+        let entry = leader.request_commit(TIMELINE, Timestamp(0), Urgency::Immediate);
+        cluster.run_until(ms(20), |cluster| cluster.describe_replica(NODE_1, TIMELINE).applied_index > entry.0);
+    }
+}
+
+#[test]
 fn a_batch_whose_leader_fails_between_its_fragments_has_no_effect() {
     let mut cluster = start_large_batch();
     let initial_index = cluster.describe_replica(NODE_1, TIMELINE).last_index;
