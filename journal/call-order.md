@@ -47,17 +47,7 @@ async function starts, which libraries and the comparison with Node.js rely on. 
 `get` or `has` that is being awaited returns what other callbacks have written meanwhile (`queue.rs`). Both orders of two
 concurrent operations are legal, and this one loses no update.
 
-A lost update of a *field* within one call is neither prevented nor detected. These were compared by counterexample, not built:
-
-| Option | A correct program that it breaks |
-|---|---|
-| Start a direct call only when the previous one has ended | `const paying = this.pay(); this.cart = []; await paying`, in which `pay` reads the cart before its first `await`; two helpers that wait for each other |
-| Abort when two async methods of one object overlap | `Promise.all(payees.map((payee) => this.pay(payee)))` |
-| Abort when a callback writes a field that another has changed since it read it | `if (!this.isVerified) { await registry.check(); this.isVerified = true }`, called twice |
-
-The last program has the same reads, calls and writes, in the same order and with the same values, as the `buy` that sells
-twice. Only the author knows whether the awaited call may be repeated. Exempting a write of an equal value lets the double sale
-through, and also two credits of one amount. `getRef(this).buy()` states the intent, and runs in sequence.
+The other cases abort; see [races.md](races.md).
 
 ## Cost
 

@@ -30,8 +30,19 @@ A list and its index became two objects in the next transaction.
 | **Encode the tree as before, behind an annotation of the offsets that are one object** | Values without sharing keep their bytes. Others are as large as before, plus the annotation |
 
 The annotation also holds missing prototypes and holes. Fields that share an object name each other and load together, so
-other fields still do not conflict with them. Frozen objects are never linked: they come back mutable, and two fields that
-start as one module constant must not change together.
+other fields still do not conflict with them. Module constants are never linked: they come back mutable, and two fields that
+start as one must not change together. At first every frozen object counted as one, so `indexOf` missed a frozen license.
+
+## A copy of a constant
+
+`this.tier === Tiers.Exclusive` is true in the transaction that assigns it, and false in every later one.
+
+| Option | Result |
+|---|---|
+| Refuse to store a constant | Breaks `this.settings = DEFAULTS`. Not built |
+| Make `===` true for an equal copy | Wrong for two constants with equal contents, and for `{ ...DEFAULTS }`. Not built |
+| Refuse the comparison in the compiler | It knows no types, so it cannot tell whether `license.tier` was stored. Not built |
+| **Abort when application code compares a constant with an equal decoded object** | Two flags on each object. Libraries are exempt, since a deep comparison tries identity first. A lookup in a `Map` or `Set` is not seen |
 
 ## A promise in place of its result
 

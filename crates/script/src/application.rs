@@ -112,7 +112,6 @@ define_helpers! {
     create_set = "createSet",
     delete_property = "deleteProperty",
     capture_state = "captureState",
-    is_frozen = "isFrozen",
     get_date_time = "getDateTime",
     format_bigint = "formatBigInt",
     parse_bigint = "parseBigInt",

@@ -60,18 +60,7 @@ impl Generations {
     /// After a rollback, returns a field of the generation `stored` that the deployed code lacks, and that a rolled-back
     /// migration uses together with the field `source_name`.
     pub fn find_derived_field(&self, stored: GenerationId, source_name: &str) -> Option<&FieldShape> {
-        let (stored, current) = (self.0.get_generation(stored)?, self.get_current());
-        let deployed_shape = current.shapes.last()?;
-        stored.shapes.iter().find_map(|shape| {
-            shape.migrations.iter().find_map(|(owner, migration)| {
-                let version =
-                    current.get_version(owner).filter(|&version| stored.get_version(owner) > Some(version))?;
-                let is_derived = |field: &&FieldShape| {
-                    migration.uses_name(source_name, version) && migration.uses_name(&field.name, version)
-                };
-                shape.iter_extra_fields(deployed_shape).find(is_derived)
-            })
-        })
+        self.0.get_generation(stored)?.iter_derived_fields(self.get_current(), source_name).next()
     }
 }
 

@@ -17,7 +17,7 @@ use super::{
     queue::Resolver,
     scheduler::{Arguments, Frame, Operation},
 };
-use crate::quickjs::{JsResult, Kind, Thrown, Value};
+use crate::quickjs::{JsResult, Kind, StrandEvent, Thrown, Value};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
@@ -187,6 +187,7 @@ impl Runner<'_> {
             self.context.budget().interrupt();
             return Err(self.context.throw_uncatchable());
         }
+        self.handle_strand_event(StrandEvent::Job, 0);
         let mut results = results.take();
         match state.replace(State::Running) {
             State::Resumable { is_rejected: true } => Err(self.context.throw(results.swap_remove(0))),

@@ -113,6 +113,13 @@ impl Runner<'_> {
         }
     }
 
+    /// Returns whether the encoding of `value` reaches the object with `identity`.
+    pub(super) fn contains_object(&self, value: &Value, identity: usize) -> bool {
+        let mut graph = ObjectGraph::default();
+        let _ = encode_root(self, &mut Writer::new(), value, MAX_VALUE_BYTES, Some(&mut graph));
+        graph.has_mutable_object(identity)
+    }
+
     pub(super) fn encode_value(&self, value: &Value, max_bytes: usize, describe_root: DescribeRoot) -> JsResult<Bytes> {
         if value.is_undefined() {
             return Ok(Bytes::from_static(ENCODED_UNDEFINED));
@@ -234,7 +241,7 @@ impl Runner<'_> {
             Item::Reference(reference) => self.new_reference(reference),
             Item::Token(_) => Err(self.fail(ErrorCode::InvalidValue, "a value inside the cluster contains a token")),
             _ if depth == MAX_DEPTH => Err(self.fail_on_decoding(&ValueError::TooDeep)),
-            Item::Array(count) => self.read_array(decoder, count, depth),
+            Item::Array(count) => self.read_array(decoder, count, depth).map(Value::mark_copy),
             Item::Set(count) => helpers.create_set.apply(&[self.read_array(decoder, count, depth)?]),
             Item::Map(count) => helpers.create_map.apply(&[self.read_array(decoder, 2 * count, depth)?]),
             Item::Object(count) => {
@@ -244,7 +251,7 @@ impl Runner<'_> {
                         context.new_atom(decoder.reader.read_key().map_err(|error| self.fail_on_decoding(&error))?)?;
                     object.define(key.as_atom(), self.read_value(decoder, depth + 1)?)?;
                 }
-                Ok(object)
+                Ok(object.mark_copy())
             }
         }
     }
@@ -296,19 +303,15 @@ fn encode_root(
 
 impl Encoder<'_, '_> {
     /// Adds the object that is about to be written to the graph.
-    fn record_object(&mut self, object: &Value, kind: Kind) -> JsResult<()> {
-        let (Some(graph), Some(identity)) = (&mut self.graph, object.get_identity()) else { return Ok(()) };
+    fn record_object(&mut self, object: &Value, kind: Kind) {
+        let (Some(graph), Some(identity)) = (&mut self.graph, object.get_identity()) else { return };
         // Decoded objects are mutable. If the copies of a frozen constant were one object, a change would affect all.
-        let is_frozen = !object.is_extensible()?
-            && self.runner.application.helpers.is_frozen.apply(slice::from_ref(object))?.get_kind()
-                == Kind::Boolean(true);
-        if !is_frozen {
+        if !object.is_constant() {
             graph.add_mutable_object(identity, self.writer.len());
         }
         if kind == Kind::Plain && !object.has_prototype() {
             graph.add_prototypeless_object(self.writer.len());
         }
-        Ok(())
     }
 
     /// The format has room only for the contents of `object`.
@@ -323,7 +326,7 @@ impl Encoder<'_, '_> {
     fn write_value(&mut self, value: &Value) -> Result<(), EncodeError> {
         let (helpers, kind) = (&self.runner.application.helpers, value.get_kind());
         if matches!(kind, Kind::Array | Kind::Bytes | Kind::Date | Kind::Map | Kind::Plain | Kind::Set) {
-            self.record_object(value, kind)?;
+            self.record_object(value, kind);
         }
         if matches!(kind, Kind::Array | Kind::Bytes | Kind::Date | Kind::Map | Kind::Set) {
             self.refuse_other_properties(value)?;

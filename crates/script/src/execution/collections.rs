@@ -7,7 +7,12 @@ use std::rc::Rc;
 
 use vatline_model::{CellValue, ErrorCode, Key, KeyRange, NotFetched, RowAddress, Scan};
 
-use super::{Runner, Step, counters::Attachment, scheduler::Operation};
+use super::{
+    Runner, Step,
+    counters::Attachment,
+    races::{Access, Location},
+    scheduler::Operation,
+};
 use crate::{
     layout::{self, Descriptor, EntryKey, VALUE_COLUMN},
     limits::{MAX_KEY_BYTES, MAX_STORED_VALUE_BYTES},
@@ -89,6 +94,8 @@ impl Runner<'_> {
         let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
         self.release_entry_copies(&key, value)?;
+        self.record_access(Access::Write, || Location::Entry(collection.index, key.clone()));
+        self.record_access(Access::Update, || Location::Attachment(collection.index));
         if let Some((value, cell)) = value.zip(cell.as_ref()) {
             self.track_entry_copy(&collection, &key, value, cell)?;
         }
@@ -97,6 +104,7 @@ impl Runner<'_> {
 
     pub(super) fn prepare_size_read(&self, receiver: &Value) -> JsResult<Operation> {
         let collection = self.require_attachment(receiver, MAP)?;
+        self.record_access(Access::Observation, || Location::Attachment(collection.index));
         Ok(Operation::Collection { collection, operation: CollectionOperation::GetSize })
     }
 
@@ -139,6 +147,7 @@ impl Runner<'_> {
         self.track_entry_copy(&list, &key, value, &cell)?;
         self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
+        self.record_access(Access::Update, || Location::Attachment(list.index));
         Ok(self.context.new_undefined())
     }
 
@@ -167,6 +176,7 @@ impl Runner<'_> {
         limit: usize,
         is_reverse: bool,
     ) -> JsResult<Operation> {
+        self.record_access(Access::Observation, || Location::Attachment(collection.index));
         let progress = Box::new(ScanProgress { range, limit, is_reverse, results: Vec::new() });
         Ok(Operation::Collection { collection, operation: CollectionOperation::Scan(progress) })
     }
@@ -228,7 +238,7 @@ impl Runner<'_> {
         Ok(match operation {
             CollectionOperation::Get(key) | CollectionOperation::Has(key) => {
                 let cell = self.read_entry(collection, key)?;
-                self.finish_lookup(collection, operation, cell)?
+                self.finish_lookup(collection, operation, cell, Access::QueuedRead)?
             }
             CollectionOperation::Write(key, cell) => {
                 let stored = self.read_entry(collection, key)?;
@@ -252,7 +262,11 @@ impl Runner<'_> {
         map: &Rc<Attachment>,
         lookup: &CollectionOperation,
         cell: Option<CellValue>,
+        access: Access,
     ) -> JsResult<Value> {
+        if let CollectionOperation::Get(key) | CollectionOperation::Has(key) = lookup {
+            self.record_access(access, || Location::Entry(map.index, key.clone()));
+        }
         match (lookup, cell) {
             (CollectionOperation::Get(key), Some(cell)) => self.decode_entry(map, key, &cell),
             (CollectionOperation::Get(_), None) => Ok(self.context.new_undefined()),
@@ -297,6 +311,13 @@ impl Runner<'_> {
             EntryKey::Number(number) => Ok(self.context.new_number(number)),
             EntryKey::String(text) => self.context.new_string(text),
         }
+    }
+
+    /// Returns a path such as `Ledger.totals["ada"]`.
+    pub(super) fn describe_entry(&self, collection: &Attachment, key: &Key) -> JsResult<String> {
+        let key = self.decode_map_key(&key[collection.get_entry_prefix().key.len()..])?;
+        let key = if key.get_kind() == Kind::String { format!("{:?}", key.to_text()?) } else { key.to_text()? };
+        Ok(format!("{}[{key}]", self.describe_attachment(collection)))
     }
 
     /// Deletes the entries of the collections that are no longer in a field.

@@ -8,7 +8,12 @@ use std::{
 use rustc_hash::FxHashSet;
 use vatline_model::{AddError, Bounds, CellValue, ErrorCode, Key, decode_counter, encode_counter};
 
-use super::{Runner, objects::Instance, tables::Handle};
+use super::{
+    Runner,
+    objects::Instance,
+    races::{Access, Location},
+    tables::Handle,
+};
 use crate::{
     application::FieldName,
     layout::Descriptor,
@@ -20,7 +25,7 @@ pub struct Attachment {
     pub descriptor: Descriptor,
     pub owner: Rc<Instance>,
     /// The position in [`super::Tables::attachments`].
-    index: usize,
+    pub index: usize,
     /// The field whose counter cell holds the count.
     field: RefCell<Option<Rc<FieldName>>>,
     /// The count while `field` is `None`.
@@ -222,6 +227,7 @@ impl Runner<'_> {
     pub(super) fn add_to_counter(&self, receiver: &Value, delta: &Value) -> JsResult<()> {
         let counter = self.require_attachment(receiver, "Counter")?;
         self.require_changeable(&counter)?;
+        self.record_access(Access::Update, || Location::Attachment(counter.index));
         self.add_to_count(&counter, self.require_integer(delta, "Counter.add: delta")?)
     }
 
@@ -230,13 +236,15 @@ impl Runner<'_> {
         self.require_changeable(&counter)?;
         let value = self.require_integer(value, "Counter.set: value")?;
         self.check_bounds(&counter, value)?;
+        self.record_access(Access::Write, || Location::Attachment(counter.index));
         self.set_count(&counter, value)?;
         Ok(self.context.new_undefined())
     }
 
     /// Implements `Counter.get` and `PersistentList.getLength`.
     pub(super) fn read_count(&self, receiver: &Value, type_name: &str) -> JsResult<Value> {
-        let count = self.get_count(&*self.require_attachment(receiver, type_name)?);
-        Ok(self.new_integer(count))
+        let attachment = self.require_attachment(receiver, type_name)?;
+        self.record_access(Access::Read, || Location::Attachment(attachment.index));
+        Ok(self.new_integer(self.get_count(&attachment)))
     }
 }

@@ -17,7 +17,7 @@ use vatline_value::split_annotation;
 use super::{Runner, counters::Attachment};
 use crate::{
     layout::{CollectionId, Descriptor},
-    quickjs::{JsResult, Kind, Value},
+    quickjs::{JsResult, Value},
 };
 
 struct EntryCopy {
@@ -109,15 +109,13 @@ impl Runner<'_> {
         if self.encode_if_valid(value).as_deref() == Some(split_annotation(&cell.borrow()).1) {
             return self.context.check_interrupt();
         }
-        let key = self.decode_map_key(&key[collection.get_entry_prefix().key.len()..])?;
-        let key = if key.get_kind() == Kind::String { format!("{:?}", key.to_text()?) } else { key.to_text()? };
         let remedy = match collection.descriptor {
             Descriptor::Map(_) => "call set after the change",
             _ => "make the change before append",
         };
         let message = format!(
-            "{}[{key}]: a copy of this entry was changed and not stored: {remedy}, or change a structuredClone of it",
-            self.describe_attachment(collection)
+            "{}: a copy of this entry was changed and not stored: {remedy}, or change a structuredClone of it",
+            self.describe_entry(collection, key)?
         );
         Err(self.fail(ErrorCode::InvalidValue, message))
     }

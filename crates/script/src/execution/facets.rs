@@ -5,7 +5,7 @@
 
 use vatline_model::{ErrorCode, Reference};
 
-use super::{Runner, Step, objects::Instance, scheduler::Operation};
+use super::{Runner, Step, objects::Instance, races::Access, scheduler::Operation};
 use crate::{
     layout::{self, FacetRecord, HEADER_COLUMN, Revisions, VALUE_COLUMN},
     limits::MAX_FACET_DEPTH,
@@ -32,6 +32,7 @@ impl Runner<'_> {
 
     /// Returns `None` if the object does not exist.
     pub(super) fn read_revisions(&self, target: &Reference) -> Step<Option<Revisions>> {
+        self.record_status_access(Access::Read, target, None);
         if let Some(instance) = self.tables.find_instance(target) {
             return Ok((!instance.is_destroyed.get()).then(|| instance.header.get().revisions));
         }
@@ -50,6 +51,7 @@ impl Runner<'_> {
     ) -> Step<Option<usize>> {
         let (mut ancestor, mut is_derived_by_object, mut depth) = (*target, false, 0);
         while let Some(facet) = ancestor.get_facet() {
+            self.record_status_access(Access::Read, target, Some(facet));
             let cell = self.turn().read_cell(&layout::get_facet_row(target, facet), VALUE_COLUMN)?;
             let Some(cell) = cell else { return Ok(None) };
             let record = self.decode_facet(&cell)?;
@@ -140,6 +142,7 @@ impl Runner<'_> {
         };
         let facet = target.get_facet().ok_or_else(|| deny("is not a facet"))?;
         let row = layout::get_facet_row(target, facet);
+        self.record_status_access(Access::Write, target, Some(facet));
         let is_creator = if layout::is_created_by_target(facet) {
             is_same_object(&revoker, target)
         } else {

@@ -10,6 +10,7 @@ use super::{
     Runner, Tables,
     identity::{Annotation, ObjectGraph, SharedObjects},
     objects::Instance,
+    races::{Access, Location},
 };
 use crate::{
     application::{ClassMember, FieldName},
@@ -44,6 +45,13 @@ enum Content {
 }
 
 impl Field {
+    fn get_changeable_value(&self) -> Option<Value> {
+        match &self.content {
+            Content::Dirty(value) => value.clone(),
+            Content::Undecoded | Content::Clean(_) => None,
+        }
+    }
+
     fn has_annotation(&self) -> bool {
         self.stored.as_deref().is_some_and(|cell| split_annotation(cell).0.is_some())
     }
@@ -60,12 +68,14 @@ impl Field {
 }
 
 impl Instance {
+    /// Returns each field that the execution has used, with its value if that may differ from the stored one.
+    pub fn list_touched_fields(&self) -> Vec<(Rc<FieldName>, Option<Value>)> {
+        self.fields.borrow().iter().map(|field| (field.name.clone(), field.get_changeable_value())).collect()
+    }
+
     /// Returns the value of the field `key`, if it may differ from the stored one.
     pub fn get_changeable_value(&self, key: Atom) -> Option<Value> {
-        match &self.fields.borrow().iter().find(|field| field.key_id == key.get_id())?.content {
-            Content::Dirty(value) => value.clone(),
-            Content::Undecoded | Content::Clean(_) => None,
-        }
+        self.fields.borrow().iter().find(|field| field.key_id == key.get_id())?.get_changeable_value()
     }
 }
 
@@ -151,7 +161,9 @@ impl Runner<'_> {
     }
 
     pub(super) fn get_field(&self, instance: &Rc<Instance>, key: Atom) -> JsResult<Option<Value>> {
-        self.find_field(instance, key)?.map_or(Ok(None), |index| self.load_field(instance, index))
+        let Some(index) = self.find_field(instance, key)? else { return Ok(None) };
+        self.record_access(Access::Read, || Location::Field(instance.reference.object, key.get_id()));
+        self.load_field(instance, index)
     }
 
     /// Decodes the group of fields that share objects with the undecoded field at `index`.
@@ -168,7 +180,9 @@ impl Runner<'_> {
             if let (Content::Undecoded, Some(cell)) = (&field.content, &field.stored)
                 && (index == first_index || field.list_linked_columns().first() == columns.first())
             {
-                field.content = Content::Dirty(Some(self.decode_linked_value(cell, &mut shared_objects)?));
+                let value = self.decode_linked_value(cell, &mut shared_objects)?;
+                self.watch_value(&value);
+                field.content = Content::Dirty(Some(value));
             }
         }
         Ok(())
@@ -193,6 +207,7 @@ impl Runner<'_> {
             Some(descriptor) => self.load_attachment(instance, descriptor, &field.name)?,
             None => self.decode_value(cell)?,
         };
+        self.watch_value(&value);
         let is_immutable = !value.is_object() || self.tables.get_reference(&value).is_some();
         field.content = if is_immutable { Content::Clean(value.clone()) } else { Content::Dirty(Some(value.clone())) };
         Ok(Some(value))
@@ -241,6 +256,8 @@ impl Runner<'_> {
         if has_dependents {
             self.load_field(instance, index)?;
         }
+        self.record_access(Access::Write, || Location::Field(instance.reference.object, name.atom.as_atom().get_id()));
+        value.iter().for_each(|value| self.watch_value(value));
         let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
         let previous = std::mem::replace(&mut instance.fields.borrow_mut()[index].content, Content::Dirty(value));
         if let Content::Dirty(Some(previous)) = previous

@@ -19,7 +19,7 @@ use crate::{
     limits::MAX_CONSOLE_LINE_COUNT,
     native::Native,
     pure_natives::call_pure_native,
-    quickjs::{Atom, Host, JsResult, Kind, OwnedAtom, Value},
+    quickjs::{Atom, Host, JsResult, Kind, OwnedAtom, StrandEvent, Value},
     random::Generator,
     stack_trace::sanitize_text,
 };
@@ -130,6 +130,22 @@ impl Host for Runner<'_> {
 
     fn track_conversion(&self, promise: &Value) {
         self.require_await(promise, Some(Origin::Conversion));
+    }
+
+    fn track_constant_comparison(&self, constant: &Value, copy: &Value) {
+        self.check_constant_comparison(constant, copy);
+    }
+
+    fn start_strand(&self, parent: u32, function: &Value) -> u32 {
+        self.fork_strand(parent, function)
+    }
+
+    fn track_strand(&self, event: StrandEvent, strand: u32) -> u32 {
+        self.handle_strand_event(event, strand)
+    }
+
+    fn track_access(&self, object: &Value, atom: Option<Atom>, key: Option<usize>, is_write: bool) {
+        self.record_nested_access(object, atom, key, is_write);
     }
 }
 

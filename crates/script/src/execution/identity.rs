@@ -68,6 +68,10 @@ impl ObjectGraph {
         self.mutable_objects.push(Occurrence { identity, cell_index: self.cell_index, offset: offset as u32 });
     }
 
+    pub fn has_mutable_object(&self, identity: usize) -> bool {
+        self.mutable_objects.iter().any(|occurrence| occurrence.identity == identity)
+    }
+
     pub fn add_prototypeless_object(&mut self, offset: usize) {
         self.annotations.entry(self.cell_index).or_default().prototypeless_offsets.insert(offset as u32);
     }

@@ -16,8 +16,8 @@ const MAX_PAGE_ENTRY_COUNT: usize = 50;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
 impl Runner<'_> {
-    /// Returns `{ revision?, class, version, deploy, fields }`. A `Counter` is `{ type, value, min?, max? }`, and a collection is
-    /// `{ type, size }`.
+    /// Returns `{ revision?, class, version, deploy, fields, attachments }`. A `Counter` is `{ type, value, min?, max? }`, and a
+    /// collection is `{ type, size }`. `attachments` names the fields that hold one.
     pub(super) fn inspect_object(&self, target: &Reference) -> Step<Bytes> {
         let row = self.turn().read_row(&layout::get_object_row(target))?;
         let header = self.decode_header(target, row.get_column(HEADER_COLUMN))?;
@@ -27,7 +27,7 @@ impl Runner<'_> {
         let class = self.application.get_class(ClassId(header.class_id));
         let mut writer = Writer::new();
         let is_replaced = header.revisions != Default::default();
-        writer.write_object_header(4 + usize::from(is_replaced));
+        writer.write_object_header(5 + usize::from(is_replaced));
         if is_replaced {
             writer.write_string("revision");
             writer.write_integer(header.revisions.current.0.into());
@@ -51,6 +51,10 @@ impl Runner<'_> {
                 None => writer.write_encoded(split_annotation(cell).1),
             }
         }
+        let list_attachments = || list_fields().filter(|(_, cell)| Descriptor::decode(cell).is_some());
+        writer.write_string("attachments");
+        writer.write_array_header(list_attachments().count());
+        list_attachments().for_each(|(column, _)| writer.write_string(column));
         Ok(writer.finish())
     }
 

@@ -10,6 +10,7 @@ mod blocking;
 mod calls;
 mod codec;
 mod collections;
+mod constants;
 mod counters;
 mod entry_copies;
 mod facets;
@@ -22,6 +23,7 @@ mod objects;
 mod opaque;
 mod prefetch;
 mod queue;
+mod races;
 mod revisions;
 mod scheduler;
 mod speculation;
@@ -47,7 +49,8 @@ use vatline_model::{
 
 pub use self::tables::Tables;
 use self::{
-    entry_copies::EntryCopies, objects::Instance, scheduler::Frame, speculation::FieldSource, try_call::UndoLog,
+    entry_copies::EntryCopies, objects::Instance, races::Races, scheduler::Frame, speculation::FieldSource,
+    try_call::UndoLog,
 };
 use crate::{
     Limits,
@@ -87,6 +90,7 @@ pub struct Runner<'a> {
     abandoned_count: Cell<usize>,
     entry_copies: RefCell<Option<Box<EntryCopies>>>,
     undo_log: UndoLog,
+    races: Races,
     /// The new object that the next call of `Persistent`'s constructor returns.
     unconstructed: Cell<Option<Rc<Instance>>>,
     /// Set when the invoked method returns.
@@ -142,6 +146,7 @@ impl<'a> Runner<'a> {
             reusable_task_count: Cell::new(0),
             parent: None,
             undo_log: UndoLog::default(),
+            races: Races::default(),
             entry_copies: RefCell::new(None),
             abandoned_count: Cell::new(0),
             unconstructed: Cell::new(None),
@@ -205,6 +210,7 @@ impl<'a> Runner<'a> {
     }
 
     fn describe_early_end(&self) -> Execution {
+        self.context.set_access_reports(false);
         self.record_exception();
         match (self.early_end.take(), self.context.budget().get_exhausted(), self.settings.lane) {
             (Some(execution), _, _) => *execution,

@@ -11,6 +11,7 @@ use vatline_model::{ClassId, ErrorCode, Execution, Key, KeySpace, ObjectId, Refe
 use super::{
     Runner, Step,
     fields::Field,
+    races::Access,
     scheduler::{Operation, Purpose},
     tables::Handle,
 };
@@ -49,6 +50,7 @@ pub enum Placement {
 
 impl Runner<'_> {
     pub(super) fn load_object(&self, target: &Reference) -> Step<Rc<Instance>> {
+        self.record_status_access(Access::Read, target, None);
         if let Some(instance) = self.tables.find_instance(target) {
             return if instance.is_destroyed.get() { Err(self.fail_on_destroyed(target).into()) } else { Ok(instance) };
         }
@@ -212,6 +214,7 @@ impl Runner<'_> {
         let instance = self.require_instance(object, "destroy")?;
         self.save_life_cycle(&instance);
         instance.is_destroyed.set(true);
+        self.record_status_access(Access::Write, &instance.reference, None);
         Ok(())
     }
 

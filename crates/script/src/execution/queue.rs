@@ -5,12 +5,14 @@ use std::{collections::VecDeque, ops::Range};
 use rustc_hash::FxHashMap;
 use vatline_model::{CellValue, Key};
 
-use super::{collections::CollectionOperation, scheduler::Operation};
+use super::{collections::CollectionOperation, races::Position, scheduler::Operation};
 use crate::quickjs::Value;
 
 pub struct Task {
     pub operation: Operation,
     pub resolver: Resolver,
+    /// Of the code that submitted it.
+    pub position: Position,
     /// The number of tasks that had been pushed when this one was found to be awaited.
     awaited_since: Option<usize>,
 }
@@ -47,13 +49,13 @@ pub struct TaskQueue {
 }
 
 impl TaskQueue {
-    pub fn push(&mut self, operation: Operation, resolver: Resolver) {
+    pub fn push(&mut self, operation: Operation, resolver: Resolver, position: Position) {
         if let Operation::Collection { operation: CollectionOperation::Write(key, _), .. } = &operation
             && self.popped_count < self.first_new
         {
             self.last_writes.insert(key.clone(), self.popped_count + self.tasks.len());
         }
-        self.tasks.push_back(Task { operation, resolver, awaited_since: None });
+        self.tasks.push_back(Task { operation, resolver, position, awaited_since: None });
     }
 
     /// Requires that no promise job is pending.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use vatline_model::{ErrorCode, Reference, Revision};
 
-use super::{Runner, Step, objects::Instance};
+use super::{Runner, Step, objects::Instance, races::Access};
 use crate::{
     layout::{HEADER_COLUMN, Header},
     quickjs::{JsResult, Kind, Value},
@@ -60,6 +60,7 @@ impl Runner<'_> {
             revisions.first_with_facets = revisions.current;
         }
         self.save_life_cycle(instance);
+        self.record_status_access(Access::Update, &instance.reference, None);
         instance.header.update(|header| Header { revisions, ..header });
         self.write_cell(&instance.row, HEADER_COLUMN, Some(instance.header.get().encode()))?;
         Ok(instance.get_own_reference())

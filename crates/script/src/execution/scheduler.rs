@@ -22,6 +22,7 @@ use super::{
     counters::Attachment,
     objects::{Instance, Placement},
     queue::{Resolver, Task, TaskQueue},
+    races::Access,
     unawaited::Origin,
 };
 use crate::{
@@ -64,6 +65,10 @@ pub struct Frame {
 }
 
 impl Frame {
+    pub fn is_upgrade(&self) -> bool {
+        matches!(self.purpose, Purpose::Upgrade)
+    }
+
     /// Iterates over this frame and its callers.
     pub fn iter_stack(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |frame| frame.caller.as_deref())
@@ -84,7 +89,7 @@ impl Runner<'_> {
     }
 
     pub(super) fn queue_operation(&self, operation: Operation, resolver: Resolver) -> JsResult<()> {
-        self.get_current_frame()?.queue.borrow_mut().push(operation, resolver);
+        self.get_current_frame()?.queue.borrow_mut().push(operation, resolver, self.reserve_position());
         // A task's memory is reused once it has run, so only the largest number of queued tasks counts.
         match self.reusable_task_count.get().checked_sub(1) {
             Some(count) => self.reusable_task_count.set(count),
@@ -97,11 +102,12 @@ impl Runner<'_> {
     pub(super) fn run_next_task(&self, frame: &Frame) -> JsResult<bool> {
         let Some(task) = &mut frame.queue.borrow_mut().pop() else { return Ok(false) };
         self.reusable_task_count.update(|count| count + 1);
+        self.enter_operation(task.position);
         let concurrent_write = frame.queue.borrow().find_concurrent_write(task);
         let Task { operation, resolver, .. } = task;
         let result = match (concurrent_write, &mut *operation) {
             (Some(cell), Operation::Collection { collection, operation }) => {
-                self.finish_lookup(collection, operation, cell).map_err(Stop::from)
+                self.finish_lookup(collection, operation, cell, Access::Read).map_err(Stop::from)
             }
             (_, operation) => self.run_operation(operation),
         };
@@ -167,7 +173,10 @@ impl Runner<'_> {
             // A variant could not be abandoned at a missing row.
             match method.blocking_variant.as_ref().filter(|_| !self.is_speculative()) {
                 Some(variant) => self.run_variant(frame, variant, arguments),
-                None => method.function.call(&frame.instance.value, arguments),
+                None => {
+                    self.races.starting_method.set(method.function.get_identity());
+                    method.function.call(&frame.instance.value, arguments)
+                }
             }
         })
     }
@@ -229,6 +238,7 @@ impl Runner<'_> {
 
     fn finish_frame(&self, frame: &Frame, completion: &Value, value: &Value) -> JsResult<Value> {
         self.check_awaited(frame, completion)?;
+        self.check_races(frame)?;
         while !frame.queue.borrow().tasks.is_empty() {
             self.run_next_task(frame)?;
         }

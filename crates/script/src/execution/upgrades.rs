@@ -78,7 +78,9 @@ impl<'a> Runner<'a> {
             Some(self.context.new_array([migrate, self.new_integer(from_version.into())]))
         });
         let steps = self.context.new_array(steps.collect::<JsResult<Vec<_>>>()?)?;
-        self.application.helpers.run_migrations.apply(&[instance.value.clone(), steps])
+        let run_migrations = &self.application.helpers.run_migrations;
+        self.races.starting_method.set(run_migrations.get_identity());
+        run_migrations.apply(&[instance.value.clone(), steps])
     }
 
     /// The deploy only saw that a migration uses `field`. This fails unless the field now matches its declaration.

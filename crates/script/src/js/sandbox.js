@@ -74,7 +74,6 @@ export function getErrorName(error) {
 
 export const createSet = (contents) => new Set(contents);
 export const { deleteProperty } = Reflect;
-export const { isFrozen } = Object;
 export const getDateTime = (date) => Date.prototype.getTime.call(date);
 export const formatBigInt = (value) => value.toString(16);
 export const parseBigInt = (hex) => (hex[0] === "-" ? -BigInt(`0x${hex.slice(1)}`) : BigInt(`0x${hex}`));

@@ -11,7 +11,7 @@ use std::{
 use rquickjs_sys as qjs;
 use smallvec::SmallVec;
 
-use super::{Atom, Context, JsResult, OwnedAtom, Thrown, Value};
+use super::{Atom, Context, JsResult, OwnedAtom, StrandEvent, Thrown, Value};
 
 /// The behavior of native functions and host objects. A host object is identified by the `handle` it was created with.
 pub trait Host {
@@ -53,6 +53,23 @@ pub trait Host {
 
     /// Reports that `promise` is converted to a boolean or another primitive. It must not throw.
     fn track_conversion(&self, _promise: &Value) {}
+
+    /// Reports a comparison of a [constant](Value::is_constant) with a [copy](Value::mark_copy). It must not throw.
+    fn track_constant_comparison(&self, _constant: &Value, _copy: &Value) {}
+
+    /// Returns the id of a new strand within `parent`, or 0 for none. `function` is undefined for a promise's callback.
+    fn start_strand(&self, _parent: u32, _function: &Value) -> u32 {
+        0
+    }
+
+    /// Returns the strand in which the following code runs.
+    fn track_strand(&self, _event: StrandEvent, _strand: u32) -> u32 {
+        0
+    }
+
+    /// Reports an access of a [watched](Value::watch) object: of the member that `atom` or the identity `key` denotes,
+    /// or else of all its contents. It must not run JavaScript.
+    fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: Option<usize>, _is_write: bool) {}
 }
 
 pub(super) static HOST_OBJECT_METHODS: qjs::JSClassExoticMethods = qjs::JSClassExoticMethods {
@@ -247,6 +264,21 @@ pub(super) unsafe extern "C" fn track_conversion(raw_context: *mut qjs::JSContex
         let context = Context::borrow_raw(raw_context);
         let _ = context.with_host(|host| {
             host.track_conversion(&context.borrow(promise));
+            Ok(())
+        });
+    }
+}
+
+pub(super) unsafe extern "C" fn track_constant_comparison(
+    raw_context: *mut qjs::JSContext,
+    constant: qjs::JSValue,
+    copy: qjs::JSValue,
+) {
+    // SAFETY: see the module.
+    unsafe {
+        let context = Context::borrow_raw(raw_context);
+        let _ = context.with_host(|host| {
+            host.track_constant_comparison(&context.borrow(constant), &context.borrow(copy));
             Ok(())
         });
     }

@@ -34,8 +34,12 @@ const STACK_RESERVE_BYTES: usize = 512 << 10;
 /// Garbage cycles accumulate up to this size, which bounds the duration of a collection between executions.
 const MAX_GARBAGE_BYTES: usize = 512 << 10;
 
-// Defined by `patches/promise-use.patch`.
+// Defined by `patches/promise-use.patch` and `patches/stored-constants.patch`.
 unsafe extern "C" {
+    fn JS_SetConstantComparisonHook(
+        runtime: *mut qjs::JSRuntime,
+        hook: unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSValue),
+    );
     fn JS_SetPromiseConversionHook(
         runtime: *mut qjs::JSRuntime,
         hook: unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue),
@@ -127,9 +131,12 @@ impl Context {
             qjs::JS_SetInterruptHandler(raw_runtime, Some(callbacks::poll_interrupt), ptr::null_mut());
             qjs::JS_SetHostPromiseRejectionTracker(raw_runtime, Some(callbacks::track_rejection), ptr::null_mut());
             JS_SetPromiseConversionHook(raw_runtime, callbacks::track_conversion);
+            JS_SetConstantComparisonHook(raw_runtime, callbacks::track_constant_comparison);
             let (normalize, load) = (callbacks::normalize_module_name, callbacks::load_module);
             qjs::JS_SetModuleLoaderFunc(raw_runtime, Some(normalize), Some(load), ptr::null_mut());
-            Self(runtime)
+            let context = Self(runtime);
+            context.set_access_reports(false);
+            context
         }
     }
 

@@ -16,12 +16,14 @@ mod callbacks;
 mod context;
 pub mod heap_account;
 pub mod loader;
+mod race_hooks;
 mod snapshot;
 mod value;
 
 pub use budget::{Budget, Resource};
 pub use callbacks::Host;
 pub use context::{Context, Snapshot};
+pub use race_hooks::StrandEvent;
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};
 
 /// JavaScript is unwinding.

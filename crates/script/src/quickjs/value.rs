@@ -181,12 +181,6 @@ impl Value {
         unsafe { qjs::JS_IsError(self.raw) }
     }
 
-    /// Returns whether properties can be added to an object.
-    pub fn is_extensible(&self) -> JsResult<bool> {
-        // SAFETY: the value is live.
-        check_status(unsafe { qjs::JS_IsExtensible(self.context.as_raw(), self.raw) })
-    }
-
     /// Requires an ordinary object.
     pub fn has_prototype(&self) -> bool {
         // SAFETY: the value is live, and the result is owned.
@@ -201,6 +195,27 @@ impl Value {
         }
         // SAFETY: the value is live, and the result is owned.
         unsafe { self.context.adopt(JS_FreezePrivateMembers(self.context.as_raw(), self.raw)) }
+    }
+
+    /// Returns whether it is an object that the sandbox has frozen, as part of a module or of the built-ins.
+    pub fn is_constant(&self) -> bool {
+        // Added by `patches/stored-constants.patch`.
+        unsafe extern "C" {
+            fn JS_IsConstantObject(value: qjs::JSValue) -> bool;
+        }
+        // SAFETY: the value is live.
+        unsafe { JS_IsConstantObject(self.raw) }
+    }
+
+    /// Marks an object as decoded.
+    pub fn mark_copy(self) -> Self {
+        // Added by `patches/stored-constants.patch`.
+        unsafe extern "C" {
+            fn JS_MarkCopiedObject(value: qjs::JSValue);
+        }
+        // SAFETY: the value is live.
+        unsafe { JS_MarkCopiedObject(self.raw) };
+        self
     }
 
     pub fn remove_prototype(&self) -> JsResult<()> {

@@ -169,7 +169,7 @@ fn inspect_describes_stored_fields_and_root_is_created_once() {
     expect_json(
         decode_execution(harness.execute(InvocationKind::Inspect, harness.root, "", &[])),
         r#"{"class": "Root", "version": 1, "deploy": 1, "fields": {"counter": {"type": "Counter", "value": 3, "min": 0},
-            "map": {"type": "PersistentMap", "size": 1}, "name": "b"}}"#,
+            "map": {"type": "PersistentMap", "size": 1}, "name": "b"}, "attachments": ["counter", "map"]}"#,
     );
 }
 

@@ -1,6 +1,6 @@
 //! Stored values keep their shared objects and their missing prototypes.
 
-use vatline_model::InvocationKind;
+use vatline_model::{ErrorCode, InvocationKind};
 
 use crate::harness::*;
 
@@ -16,6 +16,10 @@ export default class Root extends Persistent {
   tag() { this.latest.tags.push(1); }
   read() { return [this.list.at(-1), this.index.get('a').sold, this.latest === this.list.at(-1)]; }
   shareConstant() { this.first = this.second = DEFAULTS; }
+  shareFrozen() { this.list.push(this.latest = Object.freeze({ sold: 1 })); }
+  findLatest() { return [this.list.indexOf(this.latest), this.latest === DEFAULTS, { ...DEFAULTS } === DEFAULTS]; }
+  compareField() { return this.first === DEFAULTS; }
+  async compareResult() { return [DEFAULTS].includes(await getRef(this).echo(DEFAULTS)); }
   changeFirst() { this.first.sold++; return this.second.sold; }
   async storeEverywhere() {
     const shared = [new Date(0), new Uint8Array(1), new Set()];
@@ -52,6 +56,17 @@ fn copies_of_a_frozen_constant_are_independent() {
     let mut harness = Harness::new(APPLICATION);
     harness.expect_success("shareConstant");
     harness.expect_result("changeFirst", "0");
+}
+
+#[test]
+fn frozen_object_keeps_its_identity_or_its_comparison_aborts() {
+    let mut harness = Harness::new(APPLICATION);
+    harness.expect_success("shareFrozen");
+    harness.expect_result("findLatest", "[0, false, false]");
+    harness.expect_success("shareConstant");
+    for method in ["compareField", "compareResult"] {
+        harness.expect_failure(method, ErrorCode::InvalidValue, "constant is compared by identity");
+    }
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod limits;
 mod misuse;
 mod model;
 mod modules;
+mod races;
 mod revisions;
 mod sandbox;
 mod try_call;

@@ -2,6 +2,7 @@
 
 mod interpreter;
 mod program;
+mod strands;
 
 use std::{cell::RefCell, collections::BTreeMap};
 

@@ -133,14 +133,20 @@ impl Statement {
         };
         let source = match self {
             Self::Calls(style, calls) => {
-                let calls = Vec::from_iter(calls.iter().map(|call| format_call(call.target.format(), call)));
+                let calls = Vec::from_iter(calls.iter().map(|call| match style {
+                    // A callback that read its target from a field could race with the preceding call.
+                    CallStyle::Callbacks => {
+                        format!("((target) => () => {})({})", format_call("target".into(), call), call.target.format())
+                    }
+                    _ => format_call(call.target.format(), call),
+                }));
                 let results = match style {
                     CallStyle::InSequence => format!("[await {}]", calls.join(", await ")),
                     CallStyle::PromiseAll => format!("await Promise.all([{}])", calls.join(", ")),
                     CallStyle::AwaitedInReverse => format!("await awaitInReverse([{}])", calls.join(", ")),
                     CallStyle::Callbacks => format!(
-                        "await Promise.all([() => {}].map(async (call) => this.total = mix(await call(), this.total)))",
-                        calls.join(", () => ")
+                        "await Promise.all([{}].map(async (call) => this.total = mix(await call(), this.total)))",
+                        calls.join(", ")
                     ),
                 };
                 return format!("this.total = state = mix(this.total, ...{results});");

@@ -1,0 +1,256 @@
+//! Aborts a call whose concurrent async functions race on persistent state.
+//!
+//! Within one call, the order of execution is JavaScript's. A **strand** is a call of an async function that is not
+//! awaited at once, or a callback of a promise, with all calls that it makes. A **segment** is code that runs without
+//! a switch to concurrent code; a call through a reference is always within one. A segment that reads and writes a
+//! location **updates** it, and one that only reads it **observes** it.
+//!
+//! # Invariants
+//! - In a call that returns, each observation has seen exactly the writes that precede it in [serial order](order).
+//! - Writes depart from that order only if no update is lost. So `this.paid += amount` can run in any order.
+//! - A call without strands records nothing, unless it is nested in a call that has some.
+
+mod detector;
+mod order;
+
+use std::cell::{Cell, RefCell};
+
+use vatline_model::{ErrorCode, FacetId, Reference};
+
+pub use self::{
+    detector::{Access, Location},
+    order::Position,
+};
+use self::{
+    detector::{Detector, History, Member},
+    order::{Strand, Strands},
+};
+use super::{Runner, scheduler::Frame};
+use crate::quickjs::{Atom, JsResult, OwnedAtom, StrandEvent, Value};
+
+#[derive(Default)]
+pub struct Races {
+    /// Whether a call of this execution has started a strand. From then on, the objects in fields are watched.
+    has_strands: Cell<bool>,
+    /// Whether a detector needs the accesses of the running code.
+    is_recording: Cell<bool>,
+    /// The identity of a method that the scheduler is about to call, and which is therefore no strand.
+    pub starting_method: Cell<Option<usize>>,
+    state: RefCell<Option<Box<State>>>,
+}
+
+#[derive(Default)]
+struct State {
+    strands: Strands,
+    time: u32,
+    /// One for each frame that has started a strand, the innermost last.
+    detectors: Vec<Detector>,
+    /// Prevents the reuse of the identities and atoms in locations.
+    retained_keys: Vec<(Value, Option<OwnedAtom>)>,
+}
+
+impl State {
+    /// Moves the innermost detector to a new position in `strand`.
+    fn enter_strand(&mut self, strand: u32) -> &mut Detector {
+        self.time += 1;
+        let detector = self.detectors.last_mut().expect("the current frame has a detector");
+        detector.position = Position { strand, time: self.time };
+        detector
+    }
+}
+
+impl Runner<'_> {
+    /// Runs `action` on the state, which is created if necessary.
+    fn change_race_state<T>(&self, action: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.races.state.borrow_mut();
+        let state = state.get_or_insert_default();
+        let result = action(state);
+        let is_recording = state.detectors.iter().any(Detector::is_recording);
+        if self.races.is_recording.replace(is_recording) != is_recording {
+            self.context.set_access_reports(is_recording);
+        }
+        self.races.has_strands.set(!state.strands.is_empty());
+        result
+    }
+
+    /// Runs `action` if the current frame has a detector.
+    #[inline]
+    fn with_detector<T>(&self, action: impl FnOnce(&mut State) -> T) -> Option<T> {
+        if !self.races.has_strands.get() {
+            return None;
+        }
+        let depth = self.current_frame.borrow().as_ref()?.depth;
+        self.change_race_state(|state| (state.detectors.last()?.frame_depth == depth).then(|| action(state)))
+    }
+
+    /// Returns the id of a new strand within `parent`, or 0 if `function` needs none.
+    pub(super) fn fork_strand(&self, parent: u32, function: &Value) -> u32 {
+        let is_method = self.races.starting_method.take().is_some_and(|method| function.get_identity() == Some(method));
+        if is_method || self.is_query() || self.is_speculative() {
+            return 0;
+        }
+        let Some(depth) = self.current_frame.borrow().as_ref().map(|frame| frame.depth) else { return 0 };
+        if !self.races.has_strands.get() {
+            for instance in self.tables.instances.borrow().iter() {
+                instance.list_touched_fields().iter().flat_map(|(_, value)| value).for_each(Value::watch);
+            }
+        }
+        self.context.budget().charge_heap(size_of::<Strand>());
+        self.change_race_state(|state| {
+            if state.detectors.last().is_none_or(|detector| detector.frame_depth != depth) {
+                state.detectors.push(Detector::new(depth, self.context.has_pending_job()));
+            }
+            let start = state.enter_strand(parent).position;
+            state.enter_strand(parent).running_strand_count += 1;
+            state.strands.add(start, depth)
+        })
+    }
+
+    /// Returns the strand that runs next. A job that a nested call runs for its caller is part of that nested call.
+    pub(super) fn handle_strand_event(&self, event: StrandEvent, strand: u32) -> u32 {
+        let next_strand = self.with_detector(|state| {
+            let depth = state.detectors.last()?.frame_depth;
+            let strand = state.strands.get(strand).filter(|other| other.frame_depth == depth).map_or(0, |_| strand);
+            let detector = state.enter_strand(strand);
+            match event {
+                StrandEvent::Call => {}
+                StrandEvent::Return => {
+                    detector.end_segment();
+                    detector.has_competing_job |= self.context.has_pending_job();
+                }
+                StrandEvent::Job => {
+                    let has_other_job = self.context.has_pending_job();
+                    if std::mem::replace(&mut detector.has_competing_job, has_other_job) || has_other_job {
+                        detector.end_segment();
+                    }
+                }
+                StrandEvent::End => detector.running_strand_count -= usize::from(strand != 0),
+            }
+            Some(strand)
+        });
+        next_strand.flatten().unwrap_or(0)
+    }
+
+    /// Returns the position of an operation that the running code submits.
+    #[inline]
+    pub(super) fn reserve_position(&self) -> Position {
+        let position = self.with_detector(|state| {
+            let position = state.detectors.last()?.position;
+            state.enter_strand(position.strand);
+            Some(position)
+        });
+        position.flatten().unwrap_or_default()
+    }
+
+    /// Starts the segment of an operation that was submitted at `position`.
+    #[inline]
+    pub(super) fn enter_operation(&self, position: Position) {
+        self.with_detector(|state| {
+            let detector = state.enter_strand(position.strand);
+            (detector.position, detector.has_competing_job) = (position, false);
+            detector.end_segment();
+        });
+    }
+
+    /// Must be called for each value that enters a field.
+    #[inline]
+    pub(super) fn watch_value(&self, value: &Value) {
+        if self.races.has_strands.get() {
+            value.watch();
+        }
+    }
+
+    #[inline]
+    pub(super) fn record_access(&self, access: Access, get_location: impl FnOnce() -> Location) {
+        if self.races.is_recording.get() {
+            self.add_access(&get_location(), access);
+        }
+    }
+
+    /// Records an access of the existence of the object of `target`, or of its `facet`.
+    #[inline]
+    pub(super) fn record_status_access(&self, access: Access, target: &Reference, facet: Option<FacetId>) {
+        self.record_access(access, || Location::Status(Reference { facet, ..*target }));
+    }
+
+    /// Returns whether `location` is new to a detector.
+    fn add_access(&self, location: &Location, access: Access) -> bool {
+        let (mut state, frame) = (self.races.state.borrow_mut(), self.current_frame.borrow());
+        let Some((state, frame)) = state.as_deref_mut().zip(frame.as_deref()) else { return false };
+        // An upgrade precedes each use of its object, whichever strand causes it.
+        let upgrade = frame.iter_stack().take_while(|frame| frame.is_within_upgrade).find(|frame| frame.is_upgrade());
+        let (min_depth, mut is_new) = (upgrade.map_or(0, |frame| frame.depth), false);
+        for detector in state.detectors.iter_mut().filter(|detector| detector.frame_depth >= min_depth) {
+            if detector.is_recording() && detector.add_access(&state.strands, location, access) {
+                self.context.budget().charge_heap(2 * size_of::<(Location, History)>());
+                is_new = true;
+            }
+        }
+        is_new
+    }
+
+    pub(super) fn record_nested_access(&self, object: &Value, atom: Option<Atom>, key: Option<usize>, is_write: bool) {
+        let Some(identity) = object.get_identity() else { return };
+        let member = atom.map(|atom| Member::Atom(atom.get_id())).or(key.map(Member::Object));
+        let add_access = |member, access| self.add_access(&Location::Nested(identity, member), access);
+        let is_new = match is_write {
+            true => {
+                member.is_some_and(|member| add_access(member, Access::Write)) | add_access(Member::All, Access::Update)
+            }
+            false => add_access(member.unwrap_or(Member::All), Access::Read),
+        };
+        if is_new && let Some(state) = &mut *self.races.state.borrow_mut() {
+            state.retained_keys.push((object.clone(), atom.map(|atom| self.context.share_atom(atom))));
+        }
+    }
+
+    /// Drops the detectors of the calls that a failure has ended.
+    pub(super) fn drop_inner_detectors(&self, caller: &Frame) {
+        if self.races.has_strands.get() {
+            self.change_race_state(|state| state.detectors.retain(|detector| detector.frame_depth <= caller.depth));
+        }
+    }
+
+    /// Fails if the strands of `frame`, which is the current one and has returned, have raced.
+    #[inline]
+    pub(super) fn check_races(&self, frame: &Frame) -> JsResult<()> {
+        let race = self.with_detector(|state| state.detectors.pop()?.find_race(&state.strands));
+        race.flatten().map_or(Ok(()), |location| self.fail_on_race(frame, &location))
+    }
+
+    #[cold]
+    fn fail_on_race(&self, frame: &Frame, location: &Location) -> JsResult<()> {
+        let message = format!(
+            "concurrent async functions in {} race on {}: one changed it, and another read it out of order; await each \
+             function before calling the next, as in a for...of loop, or call them through getRef(this)",
+            self.describe_frame(frame),
+            self.describe_location(location)?.unwrap_or_else(|| "a value that was in a field".into())
+        );
+        Err(self.fail(ErrorCode::UnawaitedCall, message))
+    }
+
+    fn describe_location(&self, location: &Location) -> JsResult<Option<String>> {
+        let get_attachment = |index: usize| self.tables.attachments.borrow()[index].clone();
+        let instances = self.tables.instances.borrow().clone();
+        let mut fields = instances.iter().flat_map(|instance| {
+            instance.list_touched_fields().into_iter().map(move |(name, value)| (instance, name, value))
+        });
+        Ok(match location {
+            Location::Field(object, key_id) => fields
+                .find(|(owner, name, _)| owner.reference.object == *object && name.atom.as_atom().get_id() == *key_id)
+                .map(|(owner, name, _)| self.describe_field(owner, &name)),
+            Location::Nested(identity, member) => {
+                let state = self.races.state.take().unwrap_or_default();
+                let mut atoms = state.retained_keys.iter().flat_map(|(_, atom)| atom).map(OwnedAtom::as_atom);
+                let part = (atoms.find(|atom| *member == Member::Atom(atom.get_id())))
+                    .map_or("the contents of".into(), |atom| format!("{:?} in", self.describe_key(atom)));
+                fields
+                    .find(|(_, _, value)| value.as_ref().is_some_and(|value| self.contains_object(value, *identity)))
+                    .map(|(owner, name, _)| format!("{part} {}", self.describe_field(owner, &name)))
+            }
+            Location::Attachment(index) => Some(self.describe_attachment(&get_attachment(*index))),
+            Location::Entry(index, key) => Some(self.describe_entry(&get_attachment(*index), key)?),
+            Location::Status(reference) => Some(format!("the status of {}", self.describe_reference(reference))),
+        })
+    }
+}

@@ -1,0 +1,63 @@
+//! The serial order: that in which code would run if each async function were awaited where it is called.
+
+use std::cmp::Ordering;
+
+/// A point in the code of a strand. Strand 0 is the method of a call, and `time` counts events of the execution.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Position {
+    pub strand: u32,
+    pub time: u32,
+}
+
+#[derive(Clone, Copy)]
+pub struct Strand {
+    start: Position,
+    ancestor_count: u32,
+    pub frame_depth: u32,
+}
+
+/// The tree of strands, without its root.
+#[derive(Default)]
+pub struct Strands(Vec<Strand>);
+
+impl Strands {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get(&self, id: u32) -> Option<&Strand> {
+        self.0.get((id as usize).checked_sub(1)?)
+    }
+
+    fn count_ancestors(&self, position: Position) -> u32 {
+        self.get(position.strand).map_or(0, |strand| strand.ancestor_count)
+    }
+
+    /// Returns the id of a new strand. No other position may have the time of `start`.
+    pub fn add(&mut self, start: Position, frame_depth: u32) -> u32 {
+        self.0.push(Strand { start, ancestor_count: self.count_ancestors(start) + 1, frame_depth });
+        self.0.len() as u32
+    }
+
+    /// Replaces each position with the start of its branch in the closest strand that contains both.
+    pub fn find_branches(&self, mut positions: [Position; 2]) -> [Position; 2] {
+        while positions[0].strand != positions[1].strand {
+            let deeper = usize::from(self.count_ancestors(positions[1]) > self.count_ancestors(positions[0]));
+            positions[deeper] = self.0[positions[deeper].strand as usize - 1].start;
+        }
+        positions
+    }
+
+    /// The start of a strand is equal to each position in it.
+    pub fn compare(&self, first: Position, second: Position) -> Ordering {
+        let [first, second] = self.find_branches([first, second]);
+        first.time.cmp(&second.time)
+    }
+
+    /// Sets `latest` to `position`, unless it is later already. Returns it in that case.
+    pub fn advance(&self, latest: &mut Option<Position>, position: Position) -> Option<Position> {
+        let later = latest.filter(|&latest| self.compare(latest, position).is_gt());
+        *latest = later.or(Some(position));
+        later
+    }
+}

@@ -1,0 +1,174 @@
+//! Concurrent async functions within one call.
+
+use vatline_model::ErrorCode;
+use vatline_script::memory::FetchMode;
+
+use crate::harness::*;
+
+/// Each way to run `this.step` for 1, 2 and 3.
+const SCHEDULES: [&str; 6] = [
+    "await Promise.all([this.step(1), this.step(2), this.step(3)]);",
+    "await Promise.all([1, 2, 3].map(async (n) => { await this.step(n); }));",
+    "await Promise.allSettled([1, 2, 3].map((n) => Promise.resolve(n).then((n) => this.step(n))));",
+    "const started = [this.step(1), this.step(2)]; await this.step(3); await Promise.all(started);",
+    "await Promise.all([getRef(this).step(1), this.step(2), this.step(3)]);",
+    "const helper = { run: (n) => this.step(n) }; await Promise.all([1, 2, 3].map((n) => helper.run(n)));",
+];
+/// The replacements of `WAIT`. With the last two, the steps end in reverse order.
+const WAITS: [&str; 4] = [
+    "await this.peer.touch()",
+    "await null; await this.peer.touch()",
+    "for (let i = n; i < 4; i++) await this.peer.touch()",
+    "await this.peer.touch(); await this.pause(n)",
+];
+
+fn format_source(step: &str) -> String {
+    let schedules = SCHEDULES.iter().enumerate().map(|(index, body)| format!("async run{index}() {{ {body} }}\n"));
+    format!(
+        "class Peer extends Persistent {{
+           balance = 1; isSold = false; log = new PersistentList<number>();
+           touch() {{}} getBalance() {{ return this.balance; }} setBalance(n) {{ this.balance = n; }}
+           check() {{ if (this.isSold) throw new Error('sold'); }} sell() {{ this.isSold = true; }}
+           async add(n) {{ const old = this.balance; await this.log.append(0); this.balance = old + n; return this.balance; }}
+           close() {{ destroy(this); }}
+         }}
+         export default class Root extends Persistent {{
+           peer; voucher; total = 0; #other = 0; isSold = false; nested = {{ inner: {{ count: 0 }}, byKey: {{}} }};
+           items = [0, 1, 2, 3].map(() => ({{ isSold: false }})); numbers = [0, 0, 0, 0]; map = new Map([[0, 0]]); set = new Set();
+           date = new Date(0); bytes = new Uint8Array(1);
+           counter = new Counter(); entries = new PersistentMap<any, any>(); list = new PersistentList<number>();
+           async link() {{ this.peer = await create(Peer, [], {{ newVat: true }}); this.voucher = await facet(this.peer, []); }}
+           async pause(n) {{ for (let i = n; i < 3; i++) await this.entries.has('absent'); }}
+           async load(key) {{ return await this.entries.get(key) ?? 0; }}
+           async step(n) {{ {step} }}
+           async runInSequence() {{ for (const n of [1, 2, 3]) await this.step(n); }}
+           async dump() {{
+             const {{ peer, voucher, counter, entries, list, ...values }} = this;
+             return [values, await peer.getBalance(), await counter.get(), await entries.scan(), await list.slice()];
+           }}
+           {} }}",
+        String::from_iter(schedules)
+    )
+}
+
+/// Returns an application whose `run` and `dump` start from the same state each time.
+fn create_runner(step: &str) -> impl FnMut(&str) -> Result<vatline_value::Value, vatline_model::Failure> + use<> {
+    let mut harness = Harness::new(&format_source(step));
+    harness.expect_success("link");
+    harness.store.fetch_mode = FetchMode::Blocking;
+    let rows = harness.store.rows.clone();
+    move |method| {
+        harness.store.rows = rows.clone();
+        harness.call(method, &[]).and_then(|_| harness.call("dump", &[]))
+    }
+}
+
+#[test]
+fn race_aborts_and_names_its_location() {
+    for (step, location) in [
+        ("if (this.isSold) return; WAIT; this.isSold = true;", "Root.isSold"),
+        ("this.total += await (async () => { WAIT; return n; })();", "Root.total"),
+        ("if (this.total >= 1) return; WAIT; this.total++;", "Root.total"),
+        ("if (n === 1 ? this.#other : this.total) return; WAIT; n === 1 ? this.total++ : this.#other++;", "Root."),
+        ("const { inner } = this.nested, old = inner.count; WAIT; inner.count = old + n;", "\"count\" in Root.nested"),
+        ("if ('k' in this.nested.byKey) return; WAIT; this.nested.byKey.k = n;", "\"k\" in Root.nested"),
+        ("if (Object.keys(this.nested.byKey).length) return; WAIT; this.nested.byKey[n] = n;", "of Root.nested"),
+        ("const item = this.items.find((item) => !item.isSold); WAIT; item.isSold = true;", "\"isSold\" in Root.items"),
+        ("const old = this.numbers[0]; WAIT; this.numbers[0] = old + n;", "\"0\" in Root.numbers"),
+        ("if (this.numbers.includes(9)) return; WAIT; this.numbers.push(9);", "Root.numbers"),
+        ("if (this.numbers.indexOf(9) >= 0) return; WAIT; this.numbers.fill(9);", "Root.numbers"),
+        ("const [next] = this.items; WAIT; this.items.shift();", "Root.items"),
+        ("const last = this.items.at(-1); WAIT; this.items.pop();", "Root.items"),
+        ("const copy = [...this.numbers]; WAIT; this.numbers = [...copy, n];", "Root.numbers"),
+        ("const old = this.map.get(0); WAIT; this.map.set(0, old + n);", "\"0\" in Root.map"),
+        ("if (!this.map.size) return; WAIT; this.map.clear();", "of Root.map"),
+        ("if (this.set.has(this.peer)) return; WAIT; this.set.add(this.peer);", "Root.set"),
+        ("const time = this.date.getTime(); WAIT; this.date.setTime(time + n);", "Root.date"),
+        ("if (this.bytes[0]) return; WAIT; this.bytes[0] = 1;", "Root.bytes"),
+        ("const old = await this.counter.get(); WAIT; await this.counter.set(old + n);", "Root.counter"),
+        ("if (await this.counter.get()) return; WAIT; this.counter.add(1);", "Root.counter"),
+        ("const old = await this.load('k'); WAIT; this.entries.set('k', old + n);", "Root.entries[\"k\"]"),
+        ("const id = await this.entries.getSize(); WAIT; this.entries.set(id, n);", "Root.entries"),
+        ("const all = await this.entries.scan(); WAIT; this.entries.set(all.length, n);", "Root.entries"),
+        ("const id = await this.list.getLength(); WAIT; await this.list.append(id);", "Root.list"),
+        ("const old = await this.peer.getBalance(); WAIT; await this.peer.setBalance(old + n);", "Peer.balance"),
+        ("if (n > 1) { await this.peer.check(); WAIT; return this.peer.sell(); }", "Peer.isSold"),
+        (
+            "if (n > 1 && await getRefStatus(this.voucher) === 'active') { WAIT; await revoke(this.voucher); }",
+            "of Peer",
+        ),
+    ] {
+        for wait in WAITS {
+            let mut run = create_runner(&step.replace("WAIT", wait));
+            for (index, schedule) in SCHEDULES.iter().enumerate() {
+                let result = run(&format!("run{index}"));
+                let is_race = |message: &str| message.contains("race on") && message.contains(location);
+                assert!(
+                    result
+                        .as_ref()
+                        .is_err_and(|error| error.code == ErrorCode::UnawaitedCall && is_race(&error.message)),
+                    "step={step}, wait={wait}, schedule={schedule}, result={result:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn independent_functions_and_atomic_updates_give_the_sequential_result() {
+    for step in [
+        "WAIT; this.total += n;",
+        "for (const amount of [n, 10]) { WAIT; this.total += amount; this.nested.inner.count++; }",
+        "for (const amount of [n, 10]) { await this.peer.add(amount); WAIT; }",
+        "if (this.isSold) return; this.isSold = true; WAIT; this.total++;",
+        "WAIT; this.isSold = true; this.date = new Date();",
+        "const item = this.items[n]; if (item.isSold) return; WAIT; item.isSold = true;",
+        "const old = this.numbers[n]; WAIT; this.numbers[n] = old + n;",
+        "if (this.nested.byKey[n]) return; WAIT; this.nested.byKey[n] = n;",
+        "WAIT; this.numbers.push(7); this.map.set(0, this.map.get(0) + n); this.set.add(1);",
+        "this.counter.add(n); WAIT; this.counter.add(n); await this.list.append(0);",
+        "const old = await this.load(n); WAIT; this.entries.set(n, old + n);",
+        "WAIT; this.entries.set('k', await this.load('k') + n);",
+    ] {
+        for wait in WAITS {
+            let mut run = create_runner(&step.replace("WAIT", wait));
+            let expected = run("runInSequence").unwrap();
+            // In the excluded schedule, the first step starts after the others have read `isSold`.
+            for index in (0..SCHEDULES.len()).filter(|&index| index != 4 || !step.starts_with("if (this.isSold)")) {
+                assert_eq!(
+                    run(&format!("run{index}")).as_ref(),
+                    Ok(&expected),
+                    "step={step}, wait={wait}, index={index}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn race_without_a_call_or_an_async_function_aborts() {
+    for body in [
+        "await Promise.all([1, 2].map(async (n) => { this.total += await n; }));",
+        "await Promise.all([1, 2].map(() => this.isSold || this.peer.touch().then(() => { this.isSold = true; })));",
+        "await Promise.all([1, 2].map(() => this.isSold || this.peer.touch().finally(() => { this.isSold = true; })));",
+        "const { inner } = this.nested; await Promise.all([1, 2].map(async (n) => { const { count } = inner; inner.count = await n + count; }));",
+        "await Promise.all([this.pause(3)]); const item = { count: 0 }; this.items.push(item);
+         await Promise.all([1, 2].map(async (n) => { const { count } = item; item.count = await n + count; }));",
+        "const move = async () => { this.total--; await null; this.#other++; };
+         await Promise.all([move(), (async () => this.total + this.#other)()]);",
+    ] {
+        expect_failure(create_runner(body)("runInSequence"), ErrorCode::UnawaitedCall, "race on");
+    }
+}
+
+#[test]
+fn upgrade_and_failed_tried_call_are_not_races() {
+    let source = format_source(
+        "if (n > 3) { await Promise.all([this.pause(1), Promise.reject(new Error())]); }
+         await this.pause(n); await tryCall(getRef(this)).step(4); await this.peer.getBalance();",
+    );
+    let mut harness = Harness::new(&source);
+    harness.expect_success("link");
+    harness.deploy(&source.replace("touch() {}", "static version = 2; migrate() { this.balance *= 10; }"));
+    harness.expect_success("run0");
+}
