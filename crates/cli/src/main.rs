@@ -49,6 +49,8 @@ enum Command {
     Outcome(commands::request::OutcomeArguments),
     /// Show the class and the fields of an object.
     Inspect(commands::inspect::Arguments),
+    /// Show past transactions, by the id of their call or by object and time.
+    Record(commands::record::Arguments),
     /// Show the timeline of an object, and its replicas.
     Locate(commands::locate::Arguments),
     /// Show the health of the nodes and the timelines.
@@ -84,6 +86,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Query(arguments) => block_on(commands::request::run_query(arguments)),
         Command::Outcome(arguments) => block_on(commands::request::run_outcome(arguments)),
         Command::Inspect(arguments) => block_on(commands::inspect::run(arguments)),
+        Command::Record(arguments) => block_on(commands::record::run(arguments)),
         Command::Locate(arguments) => block_on(commands::locate::run(arguments)),
         Command::Status(arguments) => block_on(commands::status::run(arguments)),
         Command::Logs(arguments) => block_on(commands::logs::run(arguments)),

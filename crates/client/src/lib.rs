@@ -30,6 +30,7 @@ mod config;
 mod connection;
 mod delivery;
 mod error;
+mod record;
 mod retry_budget;
 mod router;
 mod session;
@@ -39,10 +40,15 @@ pub use call::{CallOptions, PreparedCall};
 pub use client::{Client, DEFAULT_TIMEOUT, Outcome};
 pub use config::{CLIENT_CONFIG_FILE, ClientConfig, ConfigError, OPERATOR_CREDENTIAL_FILE, Seed};
 pub use error::Error;
+pub use record::{CallMatches, RecordCursor, RecordFollower, TimelineScan};
 /// For the simulator's client.
 #[doc(hidden)]
 pub use retry_budget::RetryBudget;
-pub use vatline_model::{ErrorCode, Failure, NodeId, ThrownError, TimelineId, Token, TransactionId, client::CallKind};
+pub use vatline_model::{
+    ErrorCode, Failure, NodeId, ThrownError, TimelineId, Token, TransactionId,
+    admin::record::{Change, ChangeAction, RecordedTurn, TurnFilter, TurnKind},
+    client::CallKind,
+};
 pub use vatline_value::{
     Value, decode_error_data, format_token, format_transaction_id, parse_token, parse_transaction_id,
 };

@@ -9,6 +9,7 @@ import { renderDeadLetters } from "./pages/dead-letters.js";
 import { renderNodes } from "./pages/nodes.js";
 import { renderObjects } from "./pages/objects.js";
 import { renderOverview } from "./pages/overview.js";
+import { renderRecord } from "./pages/record.js";
 import { renderTimelines } from "./pages/timelines.js";
 import { renderTransactions } from "./pages/transactions.js";
 import { renderBanner } from "./widgets.js";
@@ -19,6 +20,7 @@ const PAGES = [
   ["nodes", "Nodes", renderNodes],
   ["timelines", "Timelines", renderTimelines],
   ["transactions", "Transactions", renderTransactions],
+  ["record", "Record", renderRecord],
   ["dead-letters", "Dead letters", renderDeadLetters],
   ["objects", "Objects", renderObjects],
 ];

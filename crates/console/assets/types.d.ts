@@ -62,6 +62,7 @@ export interface Overview {
 }
 
 export interface Turn {
+  timeline: number;
   index: number;
   digest: string;
   /** Nanoseconds since the Unix epoch. */
@@ -70,6 +71,35 @@ export interface Turn {
   object: string;
   method: string;
   error: string | null;
+}
+
+export interface Change extends ObjectName {
+  action: "create" | "destroy" | "set" | "delete" | "new_map" | "new_list" | "create_facet" | "revoke_facet";
+  field?: string;
+  key?: Json;
+  value?: Json;
+  previous?: Json;
+}
+
+/** The turn of the root, with the changes of all participants. */
+export interface RecordedTransaction extends Turn {
+  kind?: string;
+  id?: string;
+  source?: number;
+  arguments?: Json;
+  result?: Json;
+  failure?: Json;
+  participants?: number[];
+  changes: Change[];
+  is_truncated?: true;
+  missing_timelines?: number[];
+}
+
+export interface RecordPage {
+  transactions: RecordedTransaction[];
+  next: number | null;
+  gaps: [firstIndex: number, lastIndex: number][];
+  unreachable_nodes: number[];
 }
 
 export interface Replica {
@@ -81,7 +111,7 @@ export interface Replica {
 export interface Timeline {
   location: { leader: number | null; moving_to?: number[] };
   replicas: Replica[];
-  page: { turns: Turn[]; first_retained_index: number; turn_count: number } | null;
+  page: { turns: Turn[]; turn_count: number; error: string | null } | null;
 }
 
 export interface List<Item> {

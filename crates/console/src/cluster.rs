@@ -32,6 +32,10 @@ impl Cluster {
         Self { client: client.with_timeout(REQUEST_TIMEOUT), node }
     }
 
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
     pub async fn ask_directory<Reply: DeserializeOwned>(&self, request: DirectoryRequest) -> Result<Reply, Error> {
         self.ask_node(self.node, &AdminRequest::Directory(request)).await
     }
@@ -73,11 +77,14 @@ impl Cluster {
         object: &str,
         entries: Option<EntryPage>,
     ) -> Result<Json, Error> {
-        let object = hex::FromHex::from_hex(object).map(ObjectId).map_err(|_| {
-            Error::Refused(Failure::new(ErrorCode::InvalidRequest, "object must be 24 hexadecimal digits"))
-        })?;
+        let object = parse_object_id(object)?;
         // An inspection reads the class from the object.
         let target = Reference { timeline, object, class: ClassId::default(), facet: None };
         self.ask_leader(timeline, TransactionRequest::Inspect { target, entries }).await
     }
+}
+
+pub fn parse_object_id(text: &str) -> Result<ObjectId, Error> {
+    let failure = || Failure::new(ErrorCode::InvalidRequest, "object must be 24 hexadecimal digits");
+    hex::FromHex::from_hex(text).map(ObjectId).map_err(|_| Error::Refused(failure()))
 }

@@ -15,7 +15,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, Location, MemberState, Membership},
-        replication::{ReplicaDescription, ReplicationRequest, TurnPage},
+        replication::{ReplicaDescription, ReplicationRequest},
         transaction::{DeadLetter, EntryPage, PreparedAttempt, TransactionRequest},
     },
 };
@@ -23,13 +23,13 @@ use vatline_value::Value;
 
 use crate::{
     cluster::Cluster,
+    record,
     response::{ApiError, ApiResult, Document, describe_reference, describe_tokens},
     session::Session,
 };
 
 /// The maximum length of the lists of prepared transactions and of dead letters.
 const MAX_LIST_LENGTH: u32 = 100;
-const PAGE_TURN_COUNT: u32 = 25;
 
 type SharedSession = Extension<Arc<Session>>;
 
@@ -38,6 +38,7 @@ pub fn build_router() -> Router {
         .route("/overview", get(async |session: SharedSession| session.get_overview().await))
         .route("/nodes/{node}", get(get_node_report))
         .route("/timelines/{timeline}", get(describe_timeline))
+        .route("/record", get(record::find_transactions))
         .route("/prepared", get(list_prepared))
         .route("/dead-letters", get(list_dead_letters))
         .route("/dead-letters/{timeline}/{id}/{action}", post(resolve_dead_letter))
@@ -68,25 +69,17 @@ async fn describe_timeline(
     let descriptions = cluster.ask_nodes::<ReplicaDescription>(hosts.clone(), &request).await;
 
     // Any replica has the same turns, so they can be read even while the timeline is unavailable.
-    let page =
-        match descriptions.values().max_by_key(|replica| (location.leader == Some(replica.node), replica.turn_count)) {
-            Some(replica) => Some(read_turns(cluster, replica, selection.until).await?),
-            None => None,
-        };
+    let turn_count = descriptions.values().map(|replica| replica.turn_count).max();
+    let turns = match turn_count {
+        Some(count) => {
+            record::list_turns(cluster.get_client(), timeline, selection.until.unwrap_or(count).min(count)).await
+        }
+        None => Ok(Vec::new()),
+    };
+    let error = turns.as_ref().err().map(ToString::to_string);
+    let page = turn_count.map(|count| json!({"turns": turns.unwrap_or_default(), "turn_count": count, "error": error}));
     let replicas: Json = hosts.iter().map(|node| json!({"node": node, "state": descriptions.get(node)})).collect();
     Ok(Document::new(&json!({"location": location, "replicas": replicas, "page": page})))
-}
-
-async fn read_turns(cluster: &Cluster, replica: &ReplicaDescription, until: Option<u64>) -> Result<TurnPage, Error> {
-    let ReplicaDescription { timeline, node, turn_count, .. } = *replica;
-    let read_page = |from_index, limit| async move {
-        let request = AdminRequest::Replication(ReplicationRequest::ReadTurns { timeline, from_index, limit });
-        cluster.ask_node::<TurnPage>(node, &request).await
-    };
-    let first_retained_index = read_page(None, 0).await?.first_retained_index;
-    let end_index = until.map_or(turn_count, |index| index.min(turn_count)) + 1;
-    let from_index = end_index.saturating_sub(PAGE_TURN_COUNT.into()).max(first_retained_index);
-    read_page(Some(from_index), end_index.saturating_sub(from_index) as u32).await
 }
 
 /// Concatenates the lists of all nodes, and returns the nodes that did not answer.

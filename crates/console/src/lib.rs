@@ -13,6 +13,7 @@ mod assets;
 mod cluster;
 mod endpoints;
 mod overview;
+mod record;
 mod response;
 mod session;
 

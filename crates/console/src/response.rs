@@ -10,11 +10,7 @@ use serde::Serialize;
 use serde_json::{Value as Json, json};
 use vatline_client::Error;
 use vatline_model::{ClassId, ErrorCode, Failure, Reference};
-use vatline_value::parse_token;
-
-const TOKEN_PREFIX: &str = "vt1_";
-/// No token has fewer characters after its prefix.
-const MIN_TOKEN_LENGTH: usize = 40;
+use vatline_value::{parse_token, redact_tokens};
 
 pub type ApiResult = Result<Document, ApiError>;
 
@@ -81,18 +77,6 @@ pub fn describe_tokens(value: &mut Json, class_names: &HashMap<ClassId, String>)
         },
         _ => {}
     }
-}
-
-/// JSON never escapes the characters of a token, so they are contiguous in `json`.
-fn redact_tokens(json: &str) -> String {
-    let mut redacted = String::with_capacity(json.len());
-    let mut rest = json;
-    while let Some((before, after)) = rest.split_once(TOKEN_PREFIX) {
-        let length = after.bytes().take_while(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(byte)).count();
-        redacted.extend([before, TOKEN_PREFIX, if length < MIN_TOKEN_LENGTH { &after[..length] } else { "(hidden)" }]);
-        rest = &after[length..];
-    }
-    redacted + rest
 }
 
 #[cfg(test)]

@@ -140,7 +140,7 @@ test("references lead from the root to an object and its turns", async () => {
   await followLink("PersistentMap(1)");
   await followLink(/^Account /);
   await waitForText(/name"ada"/, "tr");
-  await page.locator(".heading a").click();
+  await page.locator(".heading a").first().click();
   await waitForText(/Target.*paycommitted/);
   const getTopIndex = async () =>
     Number((await page.locator("td.numeric:first-child").first().innerText()).replaceAll(",", ""));
@@ -148,6 +148,22 @@ test("references lead from the root to an object and its turns", async () => {
   await followLink("Older");
   await page.getByRole("link", { name: "Latest" }).waitFor();
   assert.equal(await getTopIndex(), latestIndex - 25);
+});
+
+test("the record shows a transaction by its turn, its id and its object", async () => {
+  await page.locator("td.numeric:first-child a").first().click();
+  await waitForText(/pay committed.*Arguments.*Participants.*Account /);
+  const id = await page.locator("dd", { hasText: "vts1_" }).innerText();
+  await page.getByLabel("Call id").fill(id);
+  await page.getByRole("button", { name: "Search" }).click();
+  await page.waitForURL(/id=vts1_/);
+  await waitForText(id, "dd");
+  await followLink(/^Account /);
+  await followLink("History");
+  await waitForText("created", "td");
+  await followLink("Later");
+  await page.locator("td", { hasText: "created" }).waitFor({ state: "detached" });
+  await waitForText(/pay committed/);
 });
 
 test("dead letters are retried and discarded", async () => {

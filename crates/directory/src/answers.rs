@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatline_model::{
     DeployNumber, Failure, Key, KeySpace, LeaderStatus, NodeId, TimelineId, Timelines,
-    admin::transaction::TransactionReport, decode_counter,
+    admin::{record::RecordReport, transaction::TransactionReport},
+    decode_counter,
 };
 
 use vatline_replication::Replicator;
@@ -28,6 +29,7 @@ pub struct Answerer {
     /// The node is still loading the latest deploy, so no installation is confirmed.
     pub is_installing: bool,
     pub retirement: Retirement,
+    pub record: RecordReport,
 }
 
 impl Answerer {
@@ -63,7 +65,8 @@ impl Answerer {
             let answer = match question {
                 Question::Status => {
                     if let Some(get_transaction_report) = get_transaction_report.take() {
-                        status = Some(describe_node(context, replicator, hosting, get_transaction_report()));
+                        status =
+                            Some(describe_node(context, replicator, hosting, get_transaction_report(), self.record));
                     }
                     Answer::Status(Box::new(status.clone().expect("the first question set it")))
                 }
@@ -95,6 +98,7 @@ fn describe_node(
     replicator: &Replicator,
     hosting: &Hosting,
     transactions: TransactionReport,
+    record: RecordReport,
 ) -> StatusAnswer {
     let voting = replicator.replicas().filter(|status| status.is_voter).map(|status| status.timeline);
     let has_quorum = |&timeline: &TimelineId| replicator.get_leader_status(timeline) != LeaderStatus::NoQuorum;
@@ -109,6 +113,7 @@ fn describe_node(
         missing_timelines: hosting.list_missing_timelines(context, replicator),
         deploy: context.map.deploy_number(),
         transactions,
+        record,
     }
 }
 

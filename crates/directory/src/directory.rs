@@ -262,6 +262,11 @@ impl Directory {
         self.context.wake_now();
     }
 
+    /// Sets what the cluster's status says of this node's record.
+    pub fn set_record_report(&mut self, report: vatline_model::admin::record::RecordReport) {
+        self.answerer.record = report;
+    }
+
     /// Reports that [`Event::InstallDeploy`] failed, so that the deploy's reply says so.
     pub fn handle_install_failure(&mut self, deploy: DeployNumber, failure: Failure) {
         self.answerer.set_install_failure(deploy, failure);

@@ -189,4 +189,5 @@ pub struct StatusAnswer {
     pub degradation: Option<Degradation>,
     pub deploy: DeployNumber,
     pub transactions: TransactionReport,
+    pub record: vatline_model::admin::record::RecordReport,
 }

@@ -1,7 +1,7 @@
-//! Appends postcard encodings to a reused buffer.
+//! Appends postcard encodings to a reused buffer, and reads them back.
 
 use postcard::ser_flavors::Flavor;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Postcard's own outputs call `memcpy` for every tag and integer, most of which take one to three bytes.
 struct Appender<'a>(&'a mut Vec<u8>);
@@ -37,6 +37,19 @@ impl Flavor for Appender<'_> {
 #[inline]
 pub fn append_encoded(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
     postcard::serialize_with_flavor(value, Appender(output)).expect("the value is serializable in postcard");
+}
+
+/// Iterates over the values that [`append_encoded`] has appended.
+///
+/// # Panics
+/// If `encoded` is malformed, so it must have passed a checksum.
+pub fn decode_sequence<'a, T: Deserialize<'a>>(mut encoded: &'a [u8]) -> impl Iterator<Item = T> + use<'a, T> {
+    std::iter::from_fn(move || {
+        encoded.first()?;
+        let (value, remaining) = postcard::take_from_bytes(encoded).expect("a stored sequence is well-formed");
+        encoded = remaining;
+        Some(value)
+    })
 }
 
 #[cfg(test)]

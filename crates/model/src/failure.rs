@@ -34,6 +34,8 @@ pub enum ErrorCode {
     Timeout,
     /// The transaction aborted, and its original error is no longer retained.
     ErrorExpired,
+    /// A cursor is older than the record.
+    RecordExpired,
 }
 
 /// Prints the name that the HTTP API uses, such as `counter_out_of_bounds`.

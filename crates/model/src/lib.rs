@@ -20,6 +20,7 @@ mod row_update;
 mod small_bytes;
 mod time;
 mod timelines;
+mod turn;
 
 pub use encoding::*;
 pub use execution::*;
@@ -33,3 +34,4 @@ pub use row_update::*;
 pub use small_bytes::*;
 pub use time::*;
 pub use timelines::*;
+pub use turn::*;

@@ -7,7 +7,7 @@ use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorCode, Key, NodeId, Now, ObjectId, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp};
+use crate::{Key, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp, TurnRecord};
 
 /// Why a node that is alive is so much worse than its peers that they do its work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,19 +45,6 @@ pub enum Urgency {
     Immediate,
     /// Nobody waits for the open entry, so it stays open for a bounded time, to share an entry with later writes.
     Deferred,
-}
-
-/// Describes a turn for observers. It has no effect on the rows.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TurnRecord {
-    pub timestamp: Timestamp,
-    /// The timeline of `object`. It differs from the recording timeline when that is only a participant.
-    pub root: TimelineId,
-    pub object: ObjectId,
-    /// The name of the method, in UTF-8.
-    pub method: Key,
-    /// `None` if the turn committed.
-    pub error: Option<ErrorCode>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -18,5 +18,5 @@ mod request;
 
 pub use api::*;
 pub use node::Node;
-pub use vatline_replication::{CheckpointJob, ExportJob};
+pub use vatline_replication::{CheckpointJob, ExportJob, HistoryRun, Replicator};
 pub use vatline_transaction::{BackgroundJob, Fetched, JobId, JobResult, Needs};

@@ -262,6 +262,16 @@ impl Node {
         self.directory.find_peer_archive()
     }
 
+    /// Sets what the cluster's status says of this node's record.
+    pub fn set_record_report(&mut self, report: vatline_model::admin::record::RecordReport) {
+        self.directory.set_record_report(report);
+    }
+
+    /// For reading the turns that are in memory.
+    pub fn replicator(&self) -> &Replicator {
+        &self.replicator
+    }
+
     /// Begins to hand over this node's leaderships. The node keeps working.
     pub fn begin_shutdown(&mut self, now: Now) {
         self.directory.begin_shutdown();

@@ -67,7 +67,9 @@ pub(crate) fn authorize_request(
                 AdminRequest::Directory(request) => return Ok(AuthorizedRequest::Directory(request)),
                 AdminRequest::Replication(request) => return Ok(AuthorizedRequest::Replication(request)),
                 AdminRequest::GetNodeReport => return Ok(AuthorizedRequest::NodeReport),
-                AdminRequest::Server(_) => return Err(create_failure("this node has no server".to_owned())),
+                AdminRequest::Server(_) | AdminRequest::Record(_) => {
+                    return Err(create_failure("this node has no server".to_owned()));
+                }
             }
         }
     };

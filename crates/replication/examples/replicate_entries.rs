@@ -94,7 +94,14 @@ fn run_turn(leader: &mut Replicator, timeline: TimelineId, object: ObjectId, tim
     }
     leader.record_turn(
         timeline,
-        TurnRecord { timestamp, root: timeline, object, method: b"recordPlay"[..].into(), error: None },
+        TurnRecord {
+            timestamp,
+            root: timeline,
+            object,
+            method: b"recordPlay"[..].into(),
+            error: None,
+            details: Default::default(),
+        },
     );
     leader.request_commit(timeline, timestamp, Urgency::Immediate);
 }

@@ -14,8 +14,7 @@
 //! violated invariant.
 
 use bytes::Bytes;
-use serde::Deserialize;
-use vatline_model::{Key, Row, RowUpdate, Timestamp, TurnRecord, append_encoded, prefetch::prefetch_value};
+use vatline_model::{Key, Row, RowUpdate, Timestamp, TurnRecord, TurnView, append_encoded, prefetch::prefetch_value};
 
 use crate::Membership;
 
@@ -69,6 +68,11 @@ pub(crate) fn decode_extent(data: &[u8]) -> (u64, usize) {
         Some((header @ [FRAGMENTS_TAG, count @ ..], _)) => (u32::from_le_bytes(*count).into(), header.len()),
         _ => (1, 0),
     }
+}
+
+/// Returns the number of turns in the payload `data`, whatever its type.
+pub(crate) fn count_turns(data: &[u8]) -> u64 {
+    if let Payload::Batch(batch) = Payload::decode(data) { batch.get_turn_count() } else { 0 }
 }
 
 pub(crate) fn encode_membership(membership: &Membership) -> Vec<u8> {
@@ -146,9 +150,12 @@ impl<'a> WriteBatchView<'a> {
         split_length(&mut self.content) as u64
     }
 
-    pub fn turns(self) -> impl Iterator<Item = TurnRecord> + 'a {
-        let mut deserializer = postcard::Deserializer::from_bytes(self.split_sections().0);
-        (0..self.get_turn_count()).map(move |_| TurnRecord::deserialize(&mut deserializer).expect(WELL_FORMED))
+    pub fn get_encoded_turns(self) -> &'a [u8] {
+        self.split_sections().0
+    }
+
+    pub fn turns(self) -> impl Iterator<Item = TurnView<'a>> {
+        TurnView::decode_all(self.get_encoded_turns())
     }
 
     /// Returns the encoded turns and the encoded writes.

@@ -21,13 +21,15 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     Membership,
-    entry::{Payload, decode_extent, is_batch},
+    entry::{Payload, count_turns, decode_extent, is_batch},
 };
 
 const TYPICAL_ENTRY_BYTES: usize = 224;
 /// A sealed run that is mostly unused gives up its capacity beyond this.
 const MAX_SPARE_BYTES: usize = 64 << 10;
 const MIN_EXTRAPOLATED_RUN_BYTES: usize = 4 << 20;
+/// The number of entries between those at which a reader can start.
+const SEEK_INTERVAL: u64 = 64;
 
 /// Everything except the rows that the entries up to `index` determine.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,7 +53,7 @@ impl AppliedState {
     }
 
     /// Returns true if the payload changed the membership.
-    fn apply_payload(&mut self, LoggedPayload { last_index, term, data }: LoggedPayload) -> bool {
+    pub fn apply_payload(&mut self, LoggedPayload { last_index, term, data }: LoggedPayload) -> bool {
         let payload = Payload::decode(data);
         self.apply_summary(EntrySummary::new(term, &payload));
         self.index = last_index;
@@ -93,7 +95,7 @@ fn summarize_batch(term: u64, data: &[u8]) -> Option<EntrySummary> {
     is_batch(data).then(|| EntrySummary::new(term, &Payload::decode(data)))
 }
 
-fn chain_digest(digest: u128, value: u128) -> u128 {
+pub(crate) fn chain_digest(digest: u128, value: u128) -> u128 {
     xxh3_128([digest.to_le_bytes(), value.to_le_bytes()].as_flattened())
 }
 
@@ -132,6 +134,10 @@ impl EntryRun {
 
     pub fn last_index(&self) -> u64 {
         self.base.index + self.headers.len() as u64
+    }
+
+    pub fn get_data_bytes(&self) -> usize {
+        self.data.len()
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -229,12 +235,12 @@ impl EntryRun {
             let turns = (first_turn_index..).zip(batch.turns()).filter(move |turn| turn.0 >= from_turn_index);
             turns.map(move |(index, turn)| TurnDescription {
                 index,
-                digest: format_digest(chain_digest(digest, index.into())),
+                digest: crate::compute_turn_digest(digest, index),
                 timestamp: turn.timestamp,
                 root: turn.root,
                 object: turn.object.to_string(),
-                method: String::from_utf8_lossy(&turn.method).into_owned(),
-                error: turn.error,
+                method: String::from_utf8_lossy(turn.method).into_owned(),
+                error: turn.get_error(),
             })
         })
     }
@@ -252,6 +258,8 @@ pub(crate) struct EntryLog {
     last_term: u64,
     /// Of the entry after `applied.index`, if that is a batch and was summarized while it was in the CPU cache.
     next_summary: Option<EntrySummary>,
+    /// The states after some applied entries of `open`, so that a reader need not hash it from its start.
+    seek_points: Vec<AppliedState>,
 }
 
 impl EntryLog {
@@ -263,6 +271,7 @@ impl EntryLog {
             first_index: run.base.index + 1,
             last_term: run.headers.last().map_or(run.base.term, |header| header.term),
             next_summary: None,
+            seek_points: Vec::new(),
             open: run,
             sealed: VecDeque::new(),
             capacity_hint: (0, 0),
@@ -361,6 +370,9 @@ impl EntryLog {
             has_new_membership =
                 self.applied.apply_payload(payload.filter(|payload| payload.last_index <= commit_index)?);
         }
+        if (self.applied.index - self.open.base.index).is_multiple_of(SEEK_INTERVAL) {
+            self.seek_points.push(self.applied.clone());
+        }
         // A follower learns of a commit with the next entry, which it has then just stored.
         if self.applied.index + 1 == self.last_index() {
             let (term, data) = self.open.get_entry(self.last_index());
@@ -380,6 +392,7 @@ impl EntryLog {
         }
         let mut run = mem::replace(&mut self.open, unapplied);
         run.truncate_after(self.applied.index);
+        self.seek_points = Vec::new();
         if run.data.capacity() - run.data.len() > MAX_SPARE_BYTES.max(run.data.len()) {
             run.data.shrink_to_fit();
         }
@@ -402,8 +415,40 @@ impl EntryLog {
     }
 
     /// Iterates over the retained runs that checkpoints have taken, oldest first.
-    pub fn sealed_runs(&self) -> impl Iterator<Item = &Arc<EntryRun>> {
+    pub fn sealed_runs(&self) -> impl DoubleEndedIterator<Item = &Arc<EntryRun>> {
         self.sealed.iter()
+    }
+
+    pub fn count_unapplied_turns(&self) -> u64 {
+        self.unapplied_payloads().map(|payload| count_turns(payload.data)).sum()
+    }
+
+    /// Copies applied entries of the open run until they have `max_bytes` and a turn. It omits the first entries if all
+    /// their turns are before `from_turn_index` or before `since`.
+    pub fn copy_open_entries(&self, from_turn_index: u64, since: Timestamp, max_bytes: usize) -> EntryRun {
+        let is_omitted = |state: &AppliedState| state.turn_count < from_turn_index || state.clock < since;
+        if is_omitted(&self.applied) {
+            return EntryRun::new(self.applied.clone());
+        }
+        let earlier_points = &self.seek_points[..self.seek_points.partition_point(is_omitted)];
+        let mut run = EntryRun::new(earlier_points.last().unwrap_or(&self.open.base).clone());
+        let mut state = run.base.clone();
+        for payload in
+            self.open.payloads_after(state.index).take_while(|payload| payload.last_index <= self.applied.index)
+        {
+            state.apply_payload(payload);
+            if is_omitted(&state) {
+                run.base = state.clone();
+                continue;
+            }
+            for (term, data) in self.entries(run.last_index() + 1..=state.index) {
+                run.put_entry(run.last_index() + 1, term, data);
+            }
+            if run.data.len() >= max_bytes && state.turn_count > run.base.turn_count {
+                break;
+            }
+        }
+        run
     }
 
     /// Returns the position before the first retained entry.

@@ -1,17 +1,70 @@
-//! Committed entries on their way to and from an archive.
+//! Committed entries on their way to and from the record and the archive.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vatline_model::admin::replication::{ChainPosition, TurnDescription};
+use vatline_model::{
+    Timestamp, TurnRecord,
+    admin::{record::ReplicaProgress, replication::ChainPosition},
+};
 
-use crate::{StartError, entry::Payload, entry_log::EntryRun, record::encode_metadata, replicator::decode_metadata};
+use crate::{
+    Membership, StartError,
+    entry::{Payload, WriteBatch, count_turns},
+    entry_log::{AppliedState, EntryRun, chain_digest, format_digest},
+    record::encode_metadata,
+    replicator::decode_metadata,
+};
 
 /// Consecutive committed entries of one timeline, with their turns and row writes.
 #[derive(Clone, Debug)]
 pub struct HistoryRun(pub(crate) Arc<EntryRun>);
 
+/// The turns of one entry, and the state after it.
+#[derive(Clone, Copy, Debug)]
+pub struct TurnBatch<'a> {
+    /// For [`vatline_model::TurnView::decode_all`].
+    pub turns: &'a [u8],
+    pub end: ChainPosition,
+    pub end_clock: Timestamp,
+}
+
+/// A part of what one replica has in memory.
+#[derive(Clone, Debug)]
+pub struct RecentHistory {
+    pub progress: ReplicaProgress,
+    /// The checkpoints of the entries up to here have finished.
+    pub checkpointed_index: u64,
+    /// Runs that checkpoints have taken, oldest first.
+    pub sealed_runs: Vec<HistoryRun>,
+    /// A copy of some later entries.
+    pub open_run: HistoryRun,
+}
+
+/// `entry_digest` is that of the chain after the turn's entry.
+pub fn compute_turn_digest(entry_digest: u128, turn_index: u64) -> String {
+    format_digest(chain_digest(entry_digest, turn_index.into()))
+}
+
 impl HistoryRun {
+    /// Returns a run with one entry for each of `turns`, for the tests of its readers.
+    #[doc(hidden)]
+    pub fn from_turns(start: ChainPosition, clock: Timestamp, turns: impl Iterator<Item = TurnRecord>) -> Self {
+        let membership =
+            Membership { version: 0, term: 0, members: Default::default(), target: Default::default(), generation: 0 };
+        let ChainPosition { entry_index: index, turn_count, digest } = start;
+        let mut run =
+            EntryRun::new(AppliedState { index, turn_count, digest, clock, ..AppliedState::new(membership.into()) });
+        for turn in turns {
+            let (mut batch, mut data) = (WriteBatch::default(), Vec::new());
+            batch.clock = turn.timestamp;
+            batch.push_turn(&turn);
+            batch.encode_and_clear(&mut data);
+            run.put_entry(run.last_index() + 1, 1, &data);
+        }
+        Self(run.into())
+    }
+
     pub fn encode(&self) -> Bytes {
         encode_metadata(&self.0)
     }
@@ -30,21 +83,32 @@ impl HistoryRun {
         self.0.last_index()
     }
 
+    /// Returns a timestamp that no turn before the first entry exceeds.
+    pub fn get_start_clock(&self) -> Timestamp {
+        self.0.base.clock
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.0.get_data_bytes()
+    }
+
     pub fn count_turns(&self) -> u64 {
-        let count_entry_turns = |data| match Payload::decode(data) {
-            Payload::Batch(batch) => batch.get_turn_count(),
-            _ => 0,
-        };
-        self.0.payloads().map(|payload| count_entry_turns(payload.data)).sum()
+        self.0.payloads().map(|payload| count_turns(payload.data)).sum()
+    }
+
+    /// Iterates over the entries that have turns. It hashes all entries.
+    pub fn turn_batches(&self) -> impl Iterator<Item = TurnBatch<'_>> {
+        let mut state = self.0.base.clone();
+        self.0.payloads().filter_map(move |payload| {
+            state.apply_payload(payload);
+            let Payload::Batch(batch) = Payload::decode(payload.data) else { return None };
+            let turns = batch.get_encoded_turns();
+            (!turns.is_empty()).then(|| TurnBatch { turns, end: state.get_position(), end_clock: state.clock })
+        })
     }
 
     /// Hashes the entries up to `entry_index`, which is that of the start or of an entry of the run.
     pub fn compute_position(&self, entry_index: u64) -> ChainPosition {
         self.0.compute_position(entry_index)
-    }
-
-    /// Iterates over the turns of the entries up to `last_entry_index`, starting with the turn `from_turn_index`.
-    pub fn turns(&self, from_turn_index: u64, last_entry_index: u64) -> impl Iterator<Item = TurnDescription> {
-        self.0.turns(from_turn_index, last_entry_index)
     }
 }

@@ -41,7 +41,7 @@ mod row_cache;
 pub use checkpoint_job::CheckpointJob;
 pub use config::Config;
 pub use export::ExportJob;
-pub use history::HistoryRun;
+pub use history::{HistoryRun, RecentHistory, TurnBatch, compute_turn_digest};
 pub use membership::{GroupMember, Incarnation, Membership, ReplicaId};
 pub use message::Message;
 pub use replica::ReplicaStatus;

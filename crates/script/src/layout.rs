@@ -205,6 +205,11 @@ pub fn get_counter_column(field_column: &Key) -> Key {
     field_column.clone().with_suffix(&[COUNTER_SUFFIX])
 }
 
+/// Reverses [`get_counter_column`].
+pub fn get_counter_field(column: &[u8]) -> Option<&[u8]> {
+    column.strip_suffix(&[COUNTER_SUFFIX])
+}
+
 /// Returns whether `column` has the form `#C.x`, under which the field `#x` of class `C` is stored.
 pub fn is_private_column(column: &[u8]) -> bool {
     column.starts_with(b"#") && column.contains(&b'.')

@@ -5,7 +5,7 @@
 //! | `engine` | The entry point |
 //! | `application` | Loads a bundle into a frozen sandbox (`js/`) and indexes its classes |
 //! | `execution` | One run of one invocation: calls, awaits, fields, collections, facets, fetches |
-//! | `layout` | The rows and cells in which objects are stored |
+//! | [`layout`] | The rows and cells in which objects are stored |
 //! | [`memory`] | An in-memory turn for tests and benchmarks |
 //! | `quickjs` | The safe interface to QuickJS, and the enforcement of [`Limits`] |
 //!
@@ -19,7 +19,7 @@ mod application;
 mod console;
 mod engine;
 mod execution;
-mod layout;
+pub mod layout;
 mod limits;
 pub mod memory;
 mod migrations;

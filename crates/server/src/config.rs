@@ -49,6 +49,8 @@ pub struct Config {
     pub placement: PlacementConfig,
     #[serde(default)]
     pub logging: LoggingConfig,
+    #[serde(default)]
+    pub record: RecordConfig,
     pub archive: Option<ArchiveConfig>,
 }
 
@@ -227,6 +229,18 @@ impl Default for PlacementConfig {
     }
 }
 
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RecordConfig {
+    pub max_bytes: u64,
+}
+
+impl Default for RecordConfig {
+    fn default() -> Self {
+        Self { max_bytes: 1 << 30 }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ArchiveConfig {
@@ -335,6 +349,9 @@ impl Config {
         check_range("placement.max_concurrent_moves", placement.max_concurrent_moves, 1..=100_000)?;
         if let Some(limit_bytes) = self.memory_limit_bytes {
             check_range("memory_limit_bytes", limit_bytes, 256 << 20..=1 << 50)?;
+        }
+        if self.record.max_bytes > 0 {
+            check_range("record.max_bytes", self.record.max_bytes, 1 << 20..=1 << 40)?;
         }
         if let Some(archive) = &self.archive {
             check_range("archive.upload_interval", archive.upload_interval, second / 10..=hour * 24)?;

@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::Context;
 use vatline_node::CheckpointJob;
+use vatline_record::RecordWriter;
 use vatline_storage::{DataDirectory, LogBatch, LogHandle, LogWriter, StateStore};
 
 use crate::{
@@ -38,7 +39,13 @@ pub struct DiskThreads {
 }
 
 impl DiskThreads {
-    pub fn start(config: &Config, log: LogWriter, store: Arc<dyn StateStore>, inbox: &Inbox) -> anyhow::Result<Self> {
+    pub fn start(
+        config: &Config,
+        log: LogWriter,
+        store: Arc<dyn StateStore>,
+        record: RecordWriter,
+        inbox: &Inbox,
+    ) -> anyhow::Result<Self> {
         let path = config.data_directory.clone();
         let archive = Arc::new(NodeArchive::start(config)?);
         let store_archive = archive.clone();
@@ -48,7 +55,7 @@ impl DiskThreads {
         let threads = vec![
             spawn_thread("log-sync", inbox, move |inbox| commit_log(log, &batches, inbox))?,
             spawn_thread("checkpoint", inbox, move |inbox| {
-                update_store(&path, &*store, &log_handle, &store_archive, tasks, inbox)
+                update_store(&path, &*store, &log_handle, record, &store_archive, tasks, inbox)
             })?,
         ];
         Ok(Self { log_sender, store_sender, archive, threads })
@@ -121,6 +128,7 @@ fn update_store(
     path: &Path,
     store: &dyn StateStore,
     log: &LogHandle,
+    mut record: RecordWriter,
     archive: &NodeArchive,
     tasks: mpsc::Receiver<StoreTask>,
     inbox: &Inbox,
@@ -130,6 +138,7 @@ fn update_store(
         match task {
             StoreTask::ApplyCheckpoint(checkpoint) => {
                 let started_at = Instant::now();
+                record.append_history(checkpoint.history_runs()).context("cannot write the record")?;
                 if let Some(archiver) = archive.get_archiver()
                     && !archiver.spool_runs(checkpoint.history_runs())?
                 {

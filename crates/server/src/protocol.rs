@@ -21,12 +21,13 @@ use crate::{
     clock::Clock,
     console_log::ConsoleLog,
     disk_threads::DiskThreads,
-    export_thread::ExportThread,
     founding_permit::FoundingPermit,
     inbox::{Inbox, Input},
     known_members::KnownMembers,
     pacing::{Flush, Pacer},
     process,
+    record::{RecordService, Sources},
+    reply_thread::ReplyThread,
     request_sampler::RequestSampler,
     sealed_id::IdKey,
     step_meter::StepMeter,
@@ -37,6 +38,8 @@ use crate::{
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// An operator request that the server answers is at most this long, so that it need not parse a deploy.
 const MAX_SERVER_REQUEST_BYTES: usize = 256;
+/// Starts a request that can be longer, because it lists timelines.
+const RECORD_REQUEST_PREFIX: &str = r#"{"record":"#;
 
 /// Passes the transport's events to the node.
 pub struct Dispatcher {
@@ -65,8 +68,8 @@ impl Handler for Dispatcher {
     fn handle_request(&mut self, now: Instant, connection: ConnectionId, is_operator: bool, mut request: Request) {
         if let RequestBody::Admin(json) = &request.body
             && is_operator
-            && json.len() <= MAX_SERVER_REQUEST_BYTES
-            && let Ok(admin_request @ (AdminRequest::GetNodeReport | AdminRequest::Server(_))) =
+            && (json.len() <= MAX_SERVER_REQUEST_BYTES || json.starts_with(RECORD_REQUEST_PREFIX))
+            && let Ok(admin_request @ (AdminRequest::GetNodeReport | AdminRequest::Server(_) | AdminRequest::Record(_))) =
                 serde_json::from_str(json)
         {
             return self.server_requests.push((connection, request.request_id, admin_request));
@@ -98,7 +101,8 @@ pub struct ProtocolThread {
     pub founding_permit: Option<FoundingPermit>,
     pub inbox: Inbox,
     pub disk: DiskThreads,
-    pub export: ExportThread,
+    pub export: ReplyThread,
+    pub record: RecordService,
     pub log: LogHandle,
     pub background: BackgroundPool,
     pub console: ConsoleLog,
@@ -115,6 +119,7 @@ impl ProtocolThread {
         // The sockets close first, so that peers elect new leaders even if the disk does not respond.
         drop((self.transport, self.dispatcher, self.background, self.log));
         self.export.join();
+        self.record.join();
         self.disk.join();
         result
     }
@@ -167,11 +172,16 @@ impl ProtocolThread {
             Effect::AppendLog(batch) => batches.push(batch),
             Effect::ApplyCheckpoint(checkpoint) => self.disk.apply_checkpoint(checkpoint),
             Effect::ExportRows { connection, request_id, job } => {
-                self.export.start_job(&self.inbox, (connection, request_id, job))
+                self.export.start_job(&self.inbox, connection, request_id, move || {
+                    ResponseBody::Admin(serde_json::to_string(&job.execute()).expect("a page is serializable"))
+                })
             }
             Effect::StartJob(job) => self.background.start_job(job),
             Effect::ResumeJob { job, fetched } => self.background.resume_job(job, fetched),
-            Effect::InstallDeploy { deploy, bundle } => self.background.set_deploy(deploy, bundle),
+            Effect::InstallDeploy { deploy, bundle } => {
+                self.record.set_deploy(bundle.clone());
+                self.background.set_deploy(deploy, bundle);
+            }
             Effect::UpdateMembers { members, .. } => {
                 self.transport.send_new_addresses(self.known_members.update(members));
                 self.transport.set_peers(self.known_members.list_peer_addresses());
@@ -212,6 +222,7 @@ impl ProtocolThread {
             Input::CheckpointApplied { duration } => {
                 self.report.checkpoints_total += 1;
                 self.report.checkpoint_seconds_total += duration.as_secs_f64();
+                node.set_record_report(self.record.get_report());
                 node.handle_checkpoint_done(now);
             }
             Input::JobFetch(job, needs) if self.background.record_fetch(job) => node.handle_job_fetch(now, job, needs),
@@ -258,6 +269,15 @@ impl ProtocolThread {
                 AdminRequest::Server(ServerRequest::GetArchiveConfig) => {
                     serde_json::json!(self.disk.archive.get_config())
                 }
+                AdminRequest::Record(request) => {
+                    let sources = Sources {
+                        replicator: self.dispatcher.node.replicator(),
+                        archiver: self.disk.archive.get_archiver(),
+                        resolve_id: &|text| self.dispatcher.id_key.select_calls(text),
+                    };
+                    self.record.handle_request(connection, request_id, request, sources);
+                    continue;
+                }
                 _ => self.build_report(),
             };
             let body = ResponseBody::Admin(document.to_string());
@@ -273,6 +293,7 @@ impl ProtocolThread {
         if let Some(archiver) = self.disk.archive.get_archiver() {
             document["archive"] = serde_json::json!(archiver.get_report());
         }
+        document["record"] = serde_json::json!(self.record.get_report());
         document["server"] = serde_json::json!(ServerReport {
             is_ready: node.is_ready() && self.shutdown.deadline.is_none(),
             uptime_seconds: now.monotonic.as_secs_f64(),

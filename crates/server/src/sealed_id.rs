@@ -11,6 +11,7 @@ use vatline_model::{
     Reference, SessionId, TransactionId,
     client::{CallKind, RequestBody},
 };
+use vatline_record::CallSelector;
 
 const PREFIX: &str = "vth1_";
 const TAG_BYTES: usize = 16;
@@ -41,13 +42,23 @@ impl IdKey {
     }
 
     fn unseal_id(&self, target: &Reference, text: &str) -> Option<TransactionId> {
+        let (tag, bytes) = self.decrypt_text(text)?;
+        constant_time_eq::constant_time_eq_16(&tag, &self.compute_tag(target, &bytes)).then(|| decode_id(&bytes))?
+    }
+
+    pub fn select_calls(&self, text: &str) -> Box<dyn CallSelector> {
+        let decrypted = self.decrypt_text(text).and_then(|(_, bytes)| decode_id(&bytes));
+        let ids = vatline_value::parse_transaction_id(text).into_iter().chain(decrypted).collect();
+        Box::new(IdText { key: self.clone(), text: text.into(), ids })
+    }
+
+    /// Returns the tag and the plaintext, without authenticating them.
+    fn decrypt_text(&self, text: &str) -> Option<([u8; TAG_BYTES], [u8; PLAINTEXT_BYTES])> {
         let sealed = hex::decode(text.strip_prefix(PREFIX)?).ok()?;
         let (tag, ciphertext) = sealed.split_first_chunk::<TAG_BYTES>()?;
         let mut bytes: [u8; PLAINTEXT_BYTES] = ciphertext.try_into().ok()?;
         self.apply_keystream(tag, &mut bytes);
-        let (session, number) = (SessionId(*bytes.first_chunk()?), u64::from_le_bytes(*bytes.last_chunk()?));
-        let is_authentic = constant_time_eq::constant_time_eq_16(tag, &self.compute_tag(target, &bytes));
-        is_authentic.then_some(TransactionId::Numbered { session, number })
+        Some((*tag, bytes))
     }
 
     /// Replaces a sealed id in `request` with the numbered id.
@@ -78,6 +89,29 @@ impl IdKey {
         let keystream = blake3::keyed_hash(&self.encryption_key, tag);
         bytes.iter_mut().zip(keystream.as_bytes()).for_each(|(byte, key_byte)| *byte ^= key_byte);
     }
+}
+
+/// An id that a reader of the record searches for, without the reference that would unseal it.
+struct IdText {
+    key: IdKey,
+    text: String,
+    /// The text as an ordinary id, and then what it is if it is sealed.
+    ids: Vec<TransactionId>,
+}
+
+impl CallSelector for IdText {
+    fn get_ids(&self) -> &[TransactionId] {
+        &self.ids
+    }
+
+    fn allows_target(&self, id: &TransactionId, target: &Reference) -> bool {
+        self.key.unseal_id(target, &self.text).as_ref().or(self.ids.first()) == Some(id)
+    }
+}
+
+fn decode_id(bytes: &[u8; PLAINTEXT_BYTES]) -> Option<TransactionId> {
+    let (session, number) = (SessionId(*bytes.first_chunk()?), u64::from_le_bytes(*bytes.last_chunk()?));
+    Some(TransactionId::Numbered { session, number })
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@ use vatline_client::{Client, ClientConfig, Seed};
 use vatline_directory::NodeProfile;
 use vatline_model::{Engine, Lane, MemoryBudget, admin::server::ServerReport};
 use vatline_node::{Node, Storage};
+use vatline_record::RecordWriter;
 use vatline_script::{ConsoleSink, Limits, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
 use vatline_storage::{DataDirectory, DataDirectoryOptions, StorageError};
 use vatline_value::ClusterKey;
@@ -29,15 +30,18 @@ use crate::{
     credential::{generate_random_bytes, read_cluster_key},
     disk_threads::DiskThreads,
     founding_permit::FoundingPermit,
-    http::{Gateway, build_router, serve_http},
+    http::{Gateway, OperatorClient, build_router, serve_http},
     inbox::{Inbox, Input},
     known_members::KnownMembers,
     process,
     protocol::{Dispatcher, ProtocolThread, Shutdown},
+    record::RecordService,
+    reply_thread::ReplyThread,
     sealed_id::IdKey,
     transport::Transport,
 };
 
+const RECORD_DIRECTORY: &str = "record";
 const LISTEN_BACKLOG: i32 = 4096;
 const MAX_HTTP_THREAD_COUNT: usize = 2;
 
@@ -167,13 +171,16 @@ impl Server {
         };
         let scheme = if https.is_some() { "https" } else { "http" };
         let operator_digest = security.operator_credential_digest;
+        let operator =
+            OperatorClient::new(client_config.clone(), move |credential| operator_digest.is_digest_of(credential));
         let web_console = vatline_console::build_router(vatline_console::ConsoleConfig {
             node: config.node_id,
             client: client_config,
             is_operator_credential: Box::new(move |credential| operator_digest.is_digest_of(credential)),
         });
-        let router = build_router(Gateway::new(client, IdKey::new(&cluster_key), inbox.clone(), memory.clone()))
-            .merge(web_console);
+        let router =
+            build_router(Gateway::new(client, operator, IdKey::new(&cluster_key), inbox.clone(), memory.clone()))
+                .merge(web_console);
         runtime.spawn(async move {
             serve_http(listener, https, router, memory, stop_receiver).await;
             inbox.send_input(Input::HttpStopped);
@@ -264,6 +271,9 @@ impl Startup {
         let mut node = Node::recover(clock.read_now(), node_config, storage, create_engine(Lane::Inline))?;
         let archive = config.archive.as_ref().map(serde_json::to_string).transpose()?;
         node.announce_profile(NodeProfile { address: config.address.to_string(), archive });
+        let record_directory = config.data_directory.join(RECORD_DIRECTORY).join(&config.cluster_id);
+        let record = RecordWriter::open(record_directory, config.record.max_bytes)?;
+        node.set_record_report(record.get_store().get_report());
         let (data_directory, duration) = (config.data_directory.display(), clock.read_now().monotonic);
         tracing::info!(%data_directory, ?condition, ?duration, version = env!("CARGO_PKG_VERSION"), "recovered");
 
@@ -277,8 +287,9 @@ impl Startup {
             known_members,
             founding_permit,
             log: log.get_handle(),
-            disk: DiskThreads::start(&config, log, store, &inbox)?,
-            export: Default::default(),
+            record: RecordService::new(config.cluster_id.clone(), inbox.clone(), record.get_store()),
+            disk: DiskThreads::start(&config, log, store, record, &inbox)?,
+            export: ReplyThread::new("backup"),
             background: BackgroundPool::new(
                 config.execution.background_thread_count,
                 options.stuck_timeout,

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    DeployNumber, ENCODED_UNDEFINED, Engine, Execution, Invocation, Key, KeySpace, Message, RowAddress, TimelineId,
-    Timestamp, Turn, TurnRecord,
+    Caller, DeployNumber, ENCODED_UNDEFINED, Engine, Execution, Invocation, Key, KeySpace, Message, RowAddress,
+    TimelineId, Timestamp, Turn, TurnRecord,
 };
 
 use crate::{
@@ -11,6 +11,7 @@ use crate::{
     codec::{decode_cell, encode_cell},
     leader::StoredDeadLetter,
     outcomes::{Outcome, OutcomeId, OutcomeWrite, StoredResult, Verdict},
+    record::encode_origins,
     wire::Position,
 };
 
@@ -68,7 +69,13 @@ impl Claim {
     }
 
     /// Adds the writes that record `verdict`. If it is a failure, they replace the execution's own.
-    pub fn record_verdict(&self, workspace: &mut Workspace, invocation: &Invocation, verdict: &Verdict) {
+    pub fn record_verdict(
+        &self,
+        workspace: &mut Workspace,
+        invocation: &Invocation,
+        idempotency_key: &str,
+        verdict: &Verdict,
+    ) {
         if verdict.is_err() {
             workspace.discard_writes();
         }
@@ -100,16 +107,23 @@ impl Claim {
                 }
             }
         }
-        let turn = TurnRecord {
-            timestamp: Timestamp::default(),
-            root,
-            object: invocation.target.object,
-            method: Key::from(invocation.method.as_bytes()),
-            error: verdict.as_ref().err().map(|failure| failure.code),
+        let caller = match *self {
+            Self::Outcome { id: OutcomeId::Numbered { session, number }, .. } => Caller::Numbered { session, number },
+            Self::Outcome { id: OutcomeId::Keyed(_), .. } => Caller::Keyed(idempotency_key),
+            Self::Inbox { source, .. } => Caller::Outbox(source),
         };
-        for timeline in workspace.list_timelines() {
+        let participants = workspace.list_timelines();
+        let [mut root_origin, origin] = encode_origins(invocation, caller, &participants);
+        for timeline in participants {
             let footprint = workspace.get_footprint(timeline);
-            footprint.turns.push(turn.clone());
+            footprint.turns.push(TurnRecord {
+                timestamp: Timestamp::default(),
+                root,
+                object: invocation.target.object,
+                method: Key::from(invocation.method.as_bytes()),
+                error: verdict.as_ref().err().map(|failure| failure.code),
+                details: if timeline == root { std::mem::take(&mut root_origin) } else { origin.clone() },
+            });
             footprint.sends.iter_mut().for_each(|sending| sending.is_from_call = matches!(self, Self::Outcome { .. }));
         }
     }

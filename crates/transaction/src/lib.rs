@@ -26,6 +26,7 @@ mod expiry;
 mod leader;
 mod outcomes;
 mod prefetch;
+mod record;
 mod relay;
 mod reversals;
 mod router;

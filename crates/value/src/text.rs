@@ -11,6 +11,11 @@ impl Text {
         Self(bytes.to_vec())
     }
 
+    /// Joins the surrogate pairs, which CESU-8 encodes as two characters.
+    pub fn from_cesu8(bytes: &[u8]) -> Self {
+        Self::from_utf16(&Self::from_valid_wtf8(bytes).to_utf16())
+    }
+
     pub fn from_utf16(units: &[u16]) -> Self {
         let mut bytes = Vec::with_capacity(units.len());
         for decoded in char::decode_utf16(units.iter().copied()) {

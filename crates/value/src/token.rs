@@ -9,6 +9,8 @@ use vatline_model::{Reference, Token};
 use crate::{Item, MAX_VALUE_BYTES, Reader, ValueError, Writer};
 
 const TOKEN_PREFIX: &str = "vt1_";
+/// No token has fewer characters after its prefix.
+const MIN_TOKEN_LENGTH: usize = 40;
 
 /// Returns the text of a token: `vt1_` and the unpadded base64url of its encoding as a value. It is a credential.
 pub fn format_token(token: &Token) -> String {
@@ -28,6 +30,18 @@ pub fn parse_token(text: &str) -> Result<Token, ValueError> {
         (Ok(Item::Token(token)), Ok(())) => Ok(token),
         _ => Err(ValueError::MalformedToken),
     }
+}
+
+/// Hides the tokens in `text`, which may be JSON: that never escapes the characters of a token.
+pub fn redact_tokens(text: &str) -> String {
+    let mut redacted = String::with_capacity(text.len());
+    let mut rest = text;
+    while let Some((before, after)) = rest.split_once(TOKEN_PREFIX) {
+        let length = after.bytes().take_while(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(byte)).count();
+        redacted.extend([before, TOKEN_PREFIX, if length < MIN_TOKEN_LENGTH { &after[..length] } else { "(hidden)" }]);
+        rest = &after[length..];
+    }
+    redacted + rest
 }
 
 /// The secret that all nodes share. A token's code is the first 128 bits of the keyed BLAKE3 of its reference.

@@ -12,6 +12,7 @@ import {
   encodeQuery,
   type Invocation,
 } from "./protocol.js";
+import { RecordFollower, type FollowOptions, type RecordBatch, type RecordCursor } from "./record.js";
 import { createStub, requireToken } from "./reference.js";
 import { RetryBudget } from "./retry-budget.js";
 import { Router } from "./router.js";
@@ -35,6 +36,11 @@ const MAX_INVOCATION_BYTES = MAX_FRAME_BYTES - (1 << 20);
 export interface ClientOptions {
   /** The limit of a request, including its repeats. The default is 10,000. */
   timeoutMs?: number;
+}
+
+export interface SessionOptions extends ClientOptions {
+  /** The contents of `operator.credential`. Only the record needs it. */
+  operatorCredential?: string;
 }
 
 export interface CallOptions extends ClientOptions {
@@ -63,9 +69,9 @@ export class Client {
   readonly #timeoutMs: number;
   readonly #acknowledgementTimer: NodeJS.Timeout;
 
-  constructor(config: ClientConfig, { timeoutMs = DEFAULT_TIMEOUT_MS }: ClientOptions = {}) {
+  constructor(config: ClientConfig, { timeoutMs = DEFAULT_TIMEOUT_MS, operatorCredential }: SessionOptions = {}) {
     const session = new Session();
-    const router = new Router(validateClientConfig(config), session.id);
+    const router = new Router(validateClientConfig(config), session.id, operatorCredential);
     const decodeResult = (encoded: Buffer) => decodeValue(encoded, (token) => this.#createReference(token));
     this.#context = { session, router, retryBudget: new RetryBudget(), decodeResult };
     this.#timeoutMs = validateTimeout(timeoutMs);
@@ -114,6 +120,19 @@ export class Client {
     const response = await deliverRequest(this.#context.router, request, validateTimeout(timeoutMs));
     if (response.type !== "outcome") throw convertFailedResponse(response);
     return response.isCommitted ? "committed" : "aborted";
+  }
+
+  /**
+   * Yields every turn after the cursor exactly once, in order per timeline, and waits for new ones. It throws
+   * `record_expired` if the cursor is older than the record.
+   */
+  followRecord(options: FollowOptions = {}): AsyncGenerator<RecordBatch, void> {
+    return new RecordFollower(this.#context.router, options).readBatches(this.#timeoutMs, options.signal);
+  }
+
+  /** Returns a cursor after the turns that exist now. */
+  findRecordEnd(): Promise<RecordCursor> {
+    return new RecordFollower(this.#context.router, {}).findEnd();
   }
 
   /** Sends the pending acknowledgements and disconnects. Without it, the last results are stored for 24 hours. */

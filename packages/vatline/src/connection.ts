@@ -7,7 +7,7 @@ import { connect, type SecureContext, type TLSSocket } from "node:tls";
 
 import { ByteWriter } from "./bytes.js";
 import type { Failure } from "./errors.js";
-import { HELLO, MAX_FRAME_BYTES, PING, decodeResponse, decodeWelcome, type Response, type Topology } from "./protocol.js";
+import { MAX_FRAME_BYTES, PING, decodeResponse, decodeWelcome, type Response, type Topology } from "./protocol.js";
 
 const CONNECT_TIMEOUT_MS = 5000;
 /** The minimum time between a failure and the next attempt to connect. */
@@ -34,6 +34,12 @@ export interface ConnectionObserver {
   handleDisconnect(): void;
 }
 
+/** What the client trusts and presents when it connects. */
+export interface HandshakeSettings {
+  secureContext: SecureContext;
+  hello: Buffer;
+}
+
 export class Connection {
   readonly node: number;
   /** Takes effect at the next attempt to connect. */
@@ -46,7 +52,7 @@ export class Connection {
   rejection: Failure | undefined;
   lastCommitTime = -Infinity;
 
-  readonly #secureContext: SecureContext;
+  readonly #settings: HandshakeSettings;
   readonly #observer: ConnectionObserver;
   #status: "disconnected" | "connecting" | "ready" | "suspected" | "closed" = "disconnected";
   #socket: TLSSocket | undefined;
@@ -65,10 +71,10 @@ export class Connection {
   #isMonitoring = false;
   #silentCheckCount = 0;
 
-  constructor(node: number, address: string, secureContext: SecureContext, observer: ConnectionObserver) {
+  constructor(node: number, address: string, settings: HandshakeSettings, observer: ConnectionObserver) {
     this.node = node;
     this.address = address;
-    this.#secureContext = secureContext;
+    this.#settings = settings;
     this.#observer = observer;
   }
 
@@ -111,7 +117,7 @@ export class Connection {
       host: this.address.slice(0, separator).replace(/^\[|\]$/g, ""),
       port: Number(this.address.slice(separator + 1)),
       servername: `node-${this.node}.vatline`,
-      secureContext: this.#secureContext,
+      secureContext: this.#settings.secureContext,
       rejectUnauthorized: true,
     });
     this.#socket = socket;
@@ -121,7 +127,7 @@ export class Connection {
     const disconnect = (cause: string) => socket === this.#socket && this.#disconnect(cause);
     // Only the timers of requests keep the process alive.
     socket.unref().setNoDelay(true);
-    socket.on("secureConnect", () => this.#queueFrame([HELLO]));
+    socket.on("secureConnect", () => this.#queueFrame([this.#settings.hello]));
     socket.on("error", (error) => disconnect(error.message));
     socket.on("close", () => disconnect("the node closed the connection"));
     socket.on("data", (chunk: Buffer) => {

@@ -31,6 +31,7 @@ export const ERROR_CODES: readonly ErrorCode[] = [
   "overloaded",
   "timeout",
   "error_expired",
+  "record_expired",
 ];
 
 const enum RequestType {
@@ -39,7 +40,8 @@ const enum RequestType {
   Acknowledge,
   Topology,
   Ping,
-  TimedCall = 7,
+  Admin,
+  TimedCall,
 }
 
 export interface Invocation {
@@ -63,10 +65,19 @@ export type Response =
   | { type: "refused"; failure: Failure }
   | { type: "not_leader" | "interrupted"; leader: number | undefined }
   | { type: "topology"; topology: Topology }
-  | { type: "done" };
+  | { type: "done" }
+  | { type: "admin"; json: string };
 
-export const HELLO = new ByteWriter().writeVarint(PROTOCOL_VERSION).writeByte(0).finish();
 export const PING = Buffer.of(RequestType.Ping);
+
+export function encodeHello(operatorCredential: string | undefined): Buffer {
+  const writer = new ByteWriter().writeVarint(PROTOCOL_VERSION);
+  return (operatorCredential ? writer.writeByte(1).writeString(operatorCredential.trim()) : writer.writeByte(0)).finish();
+}
+
+export function encodeAdminRequest(request: object): Buffer {
+  return new ByteWriter().writeByte(RequestType.Admin).writeString(JSON.stringify(request)).finish();
+}
 
 export function encodeCall(
   invocation: Invocation,
@@ -164,6 +175,8 @@ function readResponseBody(reader: ByteReader): Response {
     }
     case 8:
       return { type: "done" };
+    case 9:
+      return { type: "admin", json: reader.readString() };
     default:
       throw new RangeError(`response has the unknown variant=${variant}`);
   }

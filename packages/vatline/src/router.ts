@@ -7,12 +7,12 @@
 // Nodes notify their clients of new addresses, and after the loss of a connection the client fetches the nodes through
 // another. So even an idle client stays connected, and knows the successors of the nodes that it has used.
 
-import { createSecureContext, type SecureContext } from "node:tls";
+import { createSecureContext } from "node:tls";
 
 import type { ClientConfig } from "./config.js";
-import { Connection } from "./connection.js";
+import { Connection, type HandshakeSettings } from "./connection.js";
 import type { Failure } from "./errors.js";
-import { encodeAcknowledgement, encodeTopologyRequest, type Topology } from "./protocol.js";
+import { encodeAcknowledgement, encodeHello, encodeTopologyRequest, type Topology } from "./protocol.js";
 import { sleep, waitAtMost } from "./timing.js";
 
 const TOPOLOGY_PAGE_SIZE = 1024;
@@ -74,7 +74,7 @@ export class Route {
 }
 
 export class Router {
-  readonly #secureContext: SecureContext;
+  readonly #handshakeSettings: HandshakeSettings;
   readonly #session: Buffer;
   readonly #connections = new Map<number, Connection>();
   readonly #routes = new Map<number, Route>();
@@ -85,8 +85,9 @@ export class Router {
   #isFetchingNodes = false;
   isClosed = false;
 
-  constructor(config: ClientConfig, session: Buffer) {
-    this.#secureContext = createSecureContext({ ca: config.ca_certificate, minVersion: "TLSv1.3" });
+  constructor(config: ClientConfig, session: Buffer, operatorCredential: string | undefined) {
+    const secureContext = createSecureContext({ ca: config.ca_certificate, minVersion: "TLSv1.3" });
+    this.#handshakeSettings = { secureContext, hello: encodeHello(operatorCredential) };
     this.#session = session;
     // Clients start at different seeds.
     this.#nextNodeIndex = session.readUInt16LE();
@@ -96,6 +97,23 @@ export class Router {
   getRoute(timeline: number): Route {
     if (!this.#routes.has(timeline)) this.#routes.set(timeline, new Route(timeline));
     return this.#routes.get(timeline)!;
+  }
+
+  getConnection(node: number): Connection | undefined {
+    return this.#connections.get(node);
+  }
+
+  /** Returns a ready node, or else each node in turn. */
+  chooseConnection(): Connection {
+    const connections = [...this.#connections.values()];
+    const ready = connections.filter(({ isReady }) => isReady);
+    const candidates = ready.length > 0 ? ready : connections;
+    return candidates[this.#nextNodeIndex++ % candidates.length]!;
+  }
+
+  /** Tries once to learn the addresses of all nodes. */
+  fetchNodes(): Promise<void> {
+    return this.#fetchPage(0, 0);
   }
 
   /** Drops the route of a timeline that does not exist, so that invalid tokens do not accumulate state. */
@@ -132,7 +150,7 @@ export class Router {
   #getOrCreateConnection(node: number, address: string): Connection {
     const connection =
       this.#connections.get(node) ??
-      new Connection(node, address, this.#secureContext, {
+      new Connection(node, address, this.#handshakeSettings, {
         handleNodes: (nodes) => this.#applyNodes(nodes),
         handleDisconnect: () => void this.#refreshNodes(),
       });
@@ -156,7 +174,7 @@ export class Router {
     if (this.#isFetchingNodes) return;
     this.#isFetchingNodes = true;
     for (let delayMs = MIN_RECONNECT_DELAY_MS; this.#needsNodes && !this.isClosed; delayMs *= 1.5) {
-      await this.#fetchPage(0, 0);
+      await this.fetchNodes();
       await sleep(Math.min(delayMs, MAX_RECONNECT_DELAY_MS), undefined, { ref: false });
     }
     this.#isFetchingNodes = false;
@@ -199,12 +217,9 @@ export class Router {
     if (route.replicas.length === 0) route.leader = [...this.#connections.values()].find(({ isReady }) => isReady);
   }
 
-  /** Asks a ready node, or else each node in turn. After a failure, the next search repeats the request. */
+  /** After a failure, the next search repeats the request. */
   async #fetchPage(firstTimeline: number, timelineCount = TOPOLOGY_PAGE_SIZE): Promise<void> {
-    const connections = [...this.#connections.values()];
-    const ready = connections.filter(({ isReady }) => isReady);
-    const candidates = ready.length > 0 ? ready : connections;
-    const connection = candidates[this.#nextNodeIndex++ % candidates.length]!;
+    const connection = this.chooseConnection();
     const fetchTopology = async () => {
       await connection.connect();
       const requestTime = performance.now();

@@ -172,7 +172,8 @@ export type ErrorCode =
   | "invalid_reference"
   | "overloaded"
   | "timeout"
-  | "error_expired";
+  | "error_expired"
+  | "record_expired";
 
 declare global {
   /** Merges with the declarations of Node.js and browsers. `vatline dev` and `vatline logs` show the output. */

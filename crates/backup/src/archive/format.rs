@@ -4,13 +4,16 @@
 //! block      = length:u32le blake3:32 payload       the hash covers the payload, which is LZ4 after its size as a u32le
 //! object     = "VLARCH01" block*                    each block is a `HistoryRun`, and none leaves a gap
 //! spool file = "VLSPOOL1" block block*              the first block is a `Vec<BlockRecord>` in postcard
-//! name       = <timeline>/<last entry>-<first entry>-<last turn>      20 decimal digits each, except the timeline
+//! name       = <timeline>/<last entry>-<first entry>-<last turn>[-<earliest>-<latest>]
 //! ```
+//!
+//! The numbers after the timeline have 20 decimal digits. Release 0.1.0 did not name the timestamps of the turns.
 
 use anyhow::{Context, Result, ensure};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use vatline_model::TimelineId;
+use vatline_model::{TimelineId, Timestamp};
+use vatline_replication::HistoryRun;
 
 pub const OBJECT_MAGIC: &[u8; 8] = b"VLARCH01";
 pub const SPOOL_MAGIC: &[u8; 8] = b"VLSPOOL1";
@@ -34,17 +37,39 @@ pub struct BlockRecord {
     pub byte_count: usize,
 }
 
-impl Extent {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ObjectName {
+    pub extent: Extent,
+    /// The bounds of the timestamps of the turns.
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+}
+
+impl ObjectName {
+    /// Returns the name of an object whose turns can have any timestamp.
+    pub fn from_extent(extent: Extent) -> Self {
+        Self { extent, earliest: Timestamp(0), latest: Timestamp(u64::MAX) }
+    }
+
     /// Names sort by their last entry, so that a listing can start at the objects that reach a given entry.
     pub fn to_path(self, timeline: TimelineId) -> Path {
-        let Self { first_entry_index, last_entry_index, last_turn_index } = self;
-        format!("{timeline}/{last_entry_index:020}-{first_entry_index:020}-{last_turn_index:020}").into()
+        let Extent { first_entry_index, last_entry_index, last_turn_index } = self.extent;
+        let mut path = format!("{timeline}/{last_entry_index:020}-{first_entry_index:020}-{last_turn_index:020}");
+        if self != Self::from_extent(self.extent) {
+            path += &format!("-{:020}-{:020}", self.earliest.0, self.latest.0);
+        }
+        path.into()
     }
 
     pub fn from_path(path: &Path) -> Option<Self> {
         let numbers: Vec<u64> = path.filename()?.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
-        let [last_entry_index, first_entry_index, last_turn_index] = numbers.try_into().ok()?;
-        Some(Self { first_entry_index, last_entry_index, last_turn_index })
+        let (&[last_entry_index, first_entry_index, last_turn_index], period) = numbers.split_first_chunk()?;
+        let extent = Extent { first_entry_index, last_entry_index, last_turn_index };
+        match *period {
+            [] => Some(Self::from_extent(extent)),
+            [earliest, latest] => Some(Self { extent, earliest: Timestamp(earliest), latest: Timestamp(latest) }),
+            _ => None,
+        }
     }
 }
 
@@ -68,6 +93,11 @@ pub fn split_block<'a>(remaining: &mut &'a [u8]) -> Result<&'a [u8]> {
     let (header, payload) = block.split_at(BLOCK_HEADER_BYTES);
     ensure!(blake3::hash(payload) == header[4..], "a block does not match its checksum");
     Ok(payload)
+}
+
+/// Removes the block of a run from the start of `remaining`.
+pub fn split_run(remaining: &mut &[u8]) -> Result<HistoryRun> {
+    Ok(HistoryRun::decode(&decompress_payload(split_block(remaining)?)?)?)
 }
 
 pub fn decompress_payload(payload: &[u8]) -> Result<Vec<u8>> {

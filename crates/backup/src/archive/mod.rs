@@ -4,12 +4,14 @@
 //! 2. A thread regroups the spooled runs by timeline, uploads those that no other replica has, and deletes the files
 //!    (`upload`). So commits do not wait for the archive until the spool is full.
 //! 3. [`TurnReader`] reads one timeline, and recomputes its digest chain (`reader`).
+//! 4. [`ArchiveLookup`] finds the runs that a page of the record needs (`lookup`).
 //!
 //! # Invariants
 //! - Every replica spools, so until its upload an entry has as many copies as it had in the logs.
 //! - A spool file is deleted only when the archive has all of its runs. Objects are never changed, and may overlap.
 
 mod format;
+mod lookup;
 mod reader;
 mod spool;
 #[cfg(test)]
@@ -24,6 +26,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+pub use format::{BLOCK_HEADER_BYTES, append_block, decompress_payload, get_block_bytes, split_block};
+pub use lookup::{ArchiveLookup, ArchivedRuns};
 pub use reader::TurnReader;
 use serde::{Deserialize, Serialize};
 use spool::Spool;

@@ -3,19 +3,16 @@
 //! A turn's digest is never read from the archive. It is recomputed from the entries, and each run must continue the
 //! digest of the one before. So if the last digest equals that of a live replica, no entry in between differs.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use object_store::ObjectStore;
-use vatline_model::{
-    TimelineId,
-    admin::replication::{ChainPosition, TurnDescription},
-};
+use vatline_model::{TimelineId, admin::replication::ChainPosition};
 use vatline_replication::HistoryRun;
 
 use super::{
-    format::{OBJECT_MAGIC, decompress_payload, split_block, strip_magic},
-    upload::list_extents,
+    format::{OBJECT_MAGIC, ObjectName, split_run, strip_magic},
+    upload::list_objects,
 };
 use crate::{Location, location::read_object};
 
@@ -45,16 +42,17 @@ impl TurnReader {
         self.position
     }
 
-    /// Passes the next turns to `visit`, as far as the archive has them or up to `end`, where the chain must match.
+    /// Passes the next turns to `visit`, as runs with the indexes of their new turns, as far as the archive has them or
+    /// up to `end`, where the chain must match.
     /// Stops at a gap, which a later upload may fill, and then returns the index of the first turn after it.
     pub async fn read_turns(
         &mut self,
         end: Option<ChainPosition>,
-        mut visit: impl FnMut(TurnDescription) -> Result<()>,
+        mut visit: impl FnMut(&HistoryRun, RangeInclusive<u64>) -> Result<()>,
     ) -> Result<Option<u64>> {
         let next_entry_index = self.position.map_or(0, |position| position.entry_index + 1);
-        let extents = list_extents(&*self.store, self.timeline, next_entry_index).await;
-        for extent in extents.with_context(|| format!("cannot list {}", self.location))? {
+        let names = list_objects(&*self.store, self.timeline, next_entry_index).await;
+        for name @ ObjectName { extent, .. } in names.with_context(|| format!("cannot list {}", self.location))? {
             let is_skipped = match self.position {
                 Some(position) => extent.last_entry_index <= position.entry_index || Some(position) == end,
                 None => Some(extent.last_turn_index) < self.from_turn_index,
@@ -62,7 +60,7 @@ impl TurnReader {
             if is_skipped {
                 continue;
             }
-            let path = extent.to_path(self.timeline);
+            let path = name.to_path(self.timeline);
             let describe_object = |location: &Location| format!("cannot use {location}/{path}");
             let object = read_object(&*self.store, &path).await.with_context(|| describe_object(&self.location))?;
             let mut remaining = strip_magic(&object, OBJECT_MAGIC).with_context(|| describe_object(&self.location))?;
@@ -76,20 +74,16 @@ impl TurnReader {
                 if !is_continuous {
                     return Ok(Some(start.turn_count + 1));
                 }
-                if let Some(turns) = self.verify_run(&run, end).with_context(|| describe_object(&self.location))? {
-                    turns.into_iter().try_for_each(&mut visit)?;
+                if let Some(indexes) = self.verify_run(&run, end).with_context(|| describe_object(&self.location))? {
+                    visit(&run, indexes)?;
                 }
             }
         }
         Ok(None)
     }
 
-    /// Advances the position through `run`, and returns its new turns, if it has any new entries.
-    fn verify_run<'a>(
-        &mut self,
-        run: &'a HistoryRun,
-        end: Option<ChainPosition>,
-    ) -> Result<Option<impl Iterator<Item = TurnDescription> + use<'a>>> {
+    /// Advances the position through `run`, and returns the indexes of its new turns, if it has any new entries.
+    fn verify_run(&mut self, run: &HistoryRun, end: Option<ChainPosition>) -> Result<Option<RangeInclusive<u64>>> {
         let position = self.position.unwrap_or(run.get_start());
         let last_entry_index = run.get_last_entry_index().min(end.map_or(u64::MAX, |end| end.entry_index));
         if last_entry_index <= position.entry_index {
@@ -101,12 +95,8 @@ impl TurnReader {
             check_position(end, last_position, "the live replica")?;
         }
         self.position = Some(last_position);
-        Ok(Some(run.turns(self.from_turn_index.unwrap_or(0).max(position.turn_count + 1), last_entry_index)))
+        Ok(Some(self.from_turn_index.unwrap_or(0).max(position.turn_count + 1)..=last_position.turn_count))
     }
-}
-
-fn split_run(remaining: &mut &[u8]) -> Result<HistoryRun> {
-    Ok(HistoryRun::decode(&decompress_payload(split_block(remaining)?)?)?)
 }
 
 fn check_position(expected: ChainPosition, actual: ChainPosition, source: &str) -> Result<()> {

@@ -129,11 +129,9 @@ pub fn list_blocks(file: File, byte_count: u64) -> Result<Vec<SpooledBlock>> {
 }
 
 impl SpooledBlock {
-    /// Returns the whole block, verified.
+    /// Returns the whole block, unverified.
     pub fn read(&self) -> Result<Vec<u8>> {
-        let block = read_bytes(&self.file, self.offset, self.record.byte_count)?;
-        split_block(&mut &block[..])?;
-        Ok(block)
+        read_bytes(&self.file, self.offset, self.record.byte_count)
     }
 }
 

@@ -2,10 +2,7 @@
 
 use object_store::ObjectStoreExt;
 use tempfile::TempDir;
-use vatline_model::{
-    Key, ObjectId, Timestamp, TurnRecord,
-    admin::replication::{ChainPosition, TurnDescription},
-};
+use vatline_model::{Key, ObjectId, Timestamp, TurnRecord, TurnView, admin::replication::ChainPosition};
 
 use super::{format::*, *};
 
@@ -13,17 +10,11 @@ const TIMELINE: TimelineId = TimelineId(7);
 
 /// Encodes a run with one entry for each of `methods`, which has one turn and no write.
 fn encode_run(start: ChainPosition, methods: &[&str]) -> Vec<u8> {
-    let (mut headers, mut data) = (Vec::new(), Vec::<u8>::new());
-    for method in methods {
+    let create_turn = |method: &&str| {
         let (object, method) = (ObjectId([0; 12]), Key::from(method.as_bytes()));
-        let turn = TurnRecord { timestamp: Timestamp(1), root: TIMELINE, object, method, error: None };
-        let entry = (1u8, [0u8; 8], 1u8, postcard::to_stdvec(&turn).unwrap());
-        data.extend(postcard::to_stdvec(&entry).unwrap());
-        headers.push((1u64, data.len()));
-    }
-    let (term, clock, empty_membership) = (1u64, 0u64, [0u8; 5]);
-    let base = (start.entry_index, term, start.turn_count, start.digest, clock, empty_membership);
-    postcard::to_stdvec(&(1u8, base, headers, data)).unwrap()
+        TurnRecord { timestamp: Timestamp(1), root: TIMELINE, object, method, error: None, details: Default::default() }
+    };
+    HistoryRun::from_turns(start, Timestamp(0), methods.iter().map(create_turn)).encode().into()
 }
 
 fn compute_position(methods: &[&str]) -> ChainPosition {
@@ -43,12 +34,14 @@ async fn read_objects(
         append_block(&mut object, &encode_run(compute_position(earlier), methods));
         let (first, last) = (earlier.len() as u64 + 1, (earlier.len() + methods.len()) as u64);
         let extent = Extent { first_entry_index: first, last_entry_index: last, last_turn_index: last };
-        location.open_store()?.put(&extent.to_path(TIMELINE), object.into()).await?;
+        location.open_store()?.put(&ObjectName::from_extent(extent).to_path(TIMELINE), object.into()).await?;
     }
     let mut methods = String::new();
     let mut reader = TurnReader::new(&location, TIMELINE, from_turn_index)?;
-    let append_method = |turn: TurnDescription| {
-        methods.push_str(&turn.method);
+    let append_method = |run: &HistoryRun, indexes: std::ops::RangeInclusive<u64>| {
+        let batches = run.turn_batches().filter(|batch| indexes.contains(&batch.end.turn_count));
+        let turns = batches.flat_map(|batch| TurnView::decode_all(batch.turns));
+        methods.extend(turns.map(|turn| String::from_utf8_lossy(turn.method)));
         Ok(())
     };
     let gap = reader.read_turns(end, append_method).await?;

@@ -11,11 +11,11 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tokio::time::{sleep, timeout};
-use vatline_model::TimelineId;
+use vatline_model::{TimelineId, Timestamp, TurnView};
 
 use super::{
     Shared,
-    format::{Extent, OBJECT_MAGIC},
+    format::{Extent, OBJECT_MAGIC, ObjectName, split_run},
     spool::{SpooledBlock, list_blocks},
 };
 use crate::location::convert_error;
@@ -84,26 +84,26 @@ async fn upload_spool(shared: &Shared, store: &mut Option<Arc<dyn ObjectStore>>)
 }
 
 /// Returns the objects of `timeline` that end at or after `entry_index`, in order of their first entry.
-pub(super) async fn list_extents(
+pub(super) async fn list_objects(
     store: &dyn ObjectStore,
     timeline: TimelineId,
     entry_index: u64,
-) -> Result<Vec<Extent>> {
+) -> Result<Vec<ObjectName>> {
     let (prefix, offset) = (Path::from(timeline.to_string()), Path::from(format!("{timeline}/{entry_index:020}")));
     let objects = store.list_with_offset(Some(&prefix), &offset);
-    let mut extents: Vec<_> = objects
-        .try_filter_map(async |object| Ok(Extent::from_path(&object.location)))
+    let mut names: Vec<_> = objects
+        .try_filter_map(async |object| Ok(ObjectName::from_path(&object.location)))
         .try_collect()
         .await
         .map_err(convert_error)?;
-    extents.sort_unstable();
-    Ok(extents)
+    names.sort_unstable();
+    Ok(names)
 }
 
-/// Returns true if the sorted `extents` together have every entry of `extent`.
-fn is_covered(extent: Extent, extents: &[Extent]) -> bool {
+/// Returns true if the sorted `objects` together have every entry of `extent`.
+fn is_covered(extent: Extent, objects: &[ObjectName]) -> bool {
     let mut next_index = extent.first_entry_index;
-    for other in extents {
+    for ObjectName { extent: other, .. } in objects {
         if other.first_entry_index <= next_index {
             next_index = next_index.max(other.last_entry_index + 1);
         }
@@ -119,31 +119,36 @@ async fn upload_timeline(
 ) -> Result<()> {
     // Runs overlap after a restart, and leave a gap after a snapshot.
     blocks.sort_by_key(|block| block.record.extent);
-    let archived = list_extents(store, timeline, blocks[0].record.extent.first_entry_index).await?;
-    let put_object = async |(extent, object): (Extent, Vec<u8>)| {
+    let archived = list_objects(store, timeline, blocks[0].record.extent.first_entry_index).await?;
+    let put_object = async |(name, object): (ObjectName, Vec<u8>)| {
         let byte_count = object.len() as u64;
-        store.put(&extent.to_path(timeline), object.into()).await.map_err(convert_error)?;
+        store.put(&name.to_path(timeline), object.into()).await.map_err(convert_error)?;
         shared.lock_state().report.uploaded_bytes_total += byte_count;
         anyhow::Ok(())
     };
-    let mut pending: Option<(Extent, Vec<u8>)> = None;
+    let mut pending: Option<(ObjectName, Vec<u8>)> = None;
     for block in blocks.iter().filter(|block| !is_covered(block.record.extent, &archived)) {
         let next = block.record.extent;
-        let bytes = match block.read() {
-            Ok(bytes) => bytes,
+        let (run, bytes) = match block.read().and_then(|bytes| Ok((split_run(&mut &bytes[..])?, bytes))) {
+            Ok(contents) => contents,
             Err(error) => {
                 tracing::error!(%timeline, ?next, "a spooled run is damaged; only other replicas can archive it: {error:#}");
                 shared.lock_state().report.discarded_turns_total += block.record.turn_count;
                 continue;
             }
         };
-        let is_finished = |(extent, object): &mut (Extent, Vec<u8>)| {
-            object.len() >= OBJECT_BYTES || next.first_entry_index > extent.last_entry_index + 1
+        let is_finished = |(name, object): &mut (ObjectName, Vec<u8>)| {
+            object.len() >= OBJECT_BYTES || next.first_entry_index > name.extent.last_entry_index + 1
         };
         if let Some(finished) = pending.take_if(is_finished) {
             put_object(finished).await?;
         }
-        let (extent, object) = pending.get_or_insert_with(|| (next, OBJECT_MAGIC.to_vec()));
+        let name = ObjectName { extent: next, earliest: Timestamp(u64::MAX), latest: Timestamp(0) };
+        let (ObjectName { extent, earliest, latest }, object) =
+            pending.get_or_insert_with(|| (name, OBJECT_MAGIC.to_vec()));
+        for turn in run.turn_batches().flat_map(|batch| TurnView::decode_all(batch.turns)) {
+            (*earliest, *latest) = (turn.timestamp.min(*earliest), turn.timestamp.max(*latest));
+        }
         extent.last_entry_index = extent.last_entry_index.max(next.last_entry_index);
         extent.last_turn_index = extent.last_turn_index.max(next.last_turn_index);
         object.extend_from_slice(&bytes);

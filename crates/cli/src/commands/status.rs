@@ -6,7 +6,7 @@ use vatline_model::admin::directory::{
 
 use crate::{
     options::{ClusterOptions, ask_directory},
-    output::{format_list, print_json, print_line, print_table},
+    output::{format_list, format_wall_time, print_json, print_line, print_table},
 };
 
 /// In a larger cluster, the table lists only the nodes that need attention.
@@ -32,6 +32,7 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
          Unavailable       {}\n\
          Under-replicated  {}\n\
          Prepared          {}, the oldest for {} ms\n\
+         Record            {}\n\
          Deploy            {}",
         status.nodes.iter().filter(|node| node.is_reachable).count(),
         status.nodes.len(),
@@ -42,6 +43,7 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         format_list(&status.under_replicated_timelines, 12),
         status.prepared_count,
         status.oldest_prepare_age_ms,
+        describe_record(status.record),
         status.deploy,
     ))?;
 
@@ -64,6 +66,16 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         print_table(&["TIMELINE", "OBJECT", "FIELD", "TRANSACTIONS"], rows)?;
     }
     loss_description.map_or(Ok(()), |description| print_line(format!("\n{description}")))
+}
+
+fn describe_record(record: vatline_model::admin::record::RecordReport) -> String {
+    let [stored_mib, max_mib] = [record.stored_bytes, record.max_bytes].map(|byte_count| byte_count.div_ceil(1 << 20));
+    let expiry = if record.has_expired_turns { "older turns have expired" } else { "no turn has expired" };
+    match record.start_time_ms {
+        _ if record.max_bytes == 0 => "only in memory".into(),
+        Some(time_ms) => format!("since {}, {stored_mib} of {max_mib} MiB, {expiry}", format_wall_time(time_ms)),
+        None => format!("only in the log so far, 0 of {max_mib} MiB"),
+    }
 }
 
 pub fn describe_lost_timelines(ClusterStatus { lost_timelines, .. }: &ClusterStatus) -> Option<String> {

@@ -2,24 +2,23 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use vatline_client::{Client, Destination};
+use anyhow::bail;
+use vatline_client::{Client, Destination, Error};
 use vatline_model::{
-    NodeId, TimelineId,
+    ErrorCode, Failure, NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, Location},
-        replication::{ReplicationRequest, TurnPage},
+        record::{PageRequest, RecordPage, RecordRequest},
     },
 };
 
 use super::timeline_archive::{print_archive, print_dropped_turns};
 use crate::{
-    options::{ClusterOptions, ask_directory, explain_error},
+    options::{ClusterOptions, explain_error},
     output::print_line,
 };
 
-const PAGE_TURN_COUNT: u32 = 1000;
+const PAGE_TURN_COUNT: usize = 1000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -35,16 +34,16 @@ pub enum Command {
 pub struct TurnsArguments {
     #[arg(value_name = "ID")]
     timeline: u32,
-    /// Start at this turn, counting from 1. Dropped turns are read from the archive [default: the oldest retained turn].
+    /// Start at this turn, counting from 1 [default: the oldest turn on any node].
     #[arg(long = "from", value_name = "INDEX")]
     from_index: Option<u64>,
     /// Keep printing new turns, through failovers.
     #[arg(short = 'f', long = "follow")]
     is_following: bool,
-    /// Read the replica on this node [default: the leader].
+    /// Read only this node [default: any node that has the turns].
     #[arg(long, value_name = "ID")]
     node: Option<u32>,
-    /// Read only this archive, without a cluster: a node's archive.location, followed by /CLUSTER_ID.
+    /// Read and verify only this archive, without a cluster: a node's archive.location, followed by /CLUSTER_ID.
     #[arg(long, value_name = "LOCATION", conflicts_with_all = ["is_following", "node"])]
     archive: Option<vatline_backup::Location>,
     #[command(flatten)]
@@ -64,42 +63,46 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
         return print_archive(&location, TimelineId(timeline), from_index.map(|index| index.max(1))).await;
     }
     let client = cluster.create_operator_client()?.with_timeout(PAGE_TIMEOUT);
-    let mut reader = TurnReader { client, timeline: TimelineId(timeline), fixed_node: node.map(NodeId), node: None };
-    let mut next_index = from_index.map(|index| index.max(1));
-    let mut page = reader.read_page_after_archive(&mut next_index).await?;
-    let last_index = if is_following { u64::MAX } else { page.turn_count };
+    let (timeline, mut has_start) = (TimelineId(timeline), from_index.is_some());
+    let mut reader = PageReader { client, timeline, fixed_node: node.map(NodeId), node: None };
+    let (mut next_index, mut last_index) = (from_index.unwrap_or(1).max(1), is_following.then_some(u64::MAX));
     let mut is_failing = false;
-    loop {
-        let first_retained_index = page.first_retained_index;
-        if let Some(index) = next_index {
-            ensure!(
-                index >= first_retained_index,
-                "turn index={index} is no longer retained: the oldest is first_retained_index={first_retained_index}"
-            );
-        }
-        for turn in page.turns.iter().take_while(|turn| turn.index <= last_index) {
-            print_line(serde_json::to_string(turn)?)?;
-            next_index = Some(turn.index + 1);
-        }
-        if *next_index.get_or_insert(first_retained_index) > last_index {
-            return Ok(());
-        }
-        if page.turns.is_empty() {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        page = loop {
-            match reader.read_page_after_archive(&mut next_index).await {
-                Ok(page) => break page,
-                Err(error) if !is_following || error.is::<ArchiveFailure>() => return Err(error),
-                Err(error) if !std::mem::replace(&mut is_failing, true) => eprintln!("warning: retrying: {error}"),
-                Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
+    while last_index.is_none_or(|last_index| next_index <= last_index) {
+        let page = match reader.read_page(next_index).await {
+            Ok(page) => page,
+            Err(error) if !is_following || !error.is_retryable() => return Err(explain_error(error)),
+            Err(error) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    eprintln!("warning: retrying: {error}");
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
             }
         };
         is_failing = false;
+        last_index = last_index.or(page.replica.map(|replica| replica.turn_count));
+        for turn in page.turns.iter().take_while(|turn| last_index.is_none_or(|last_index| turn.index <= last_index)) {
+            print_line(serde_json::to_string(turn)?)?;
+            has_start = true;
+        }
+        match page.resumes_after {
+            _ if page.next_index > next_index => next_index = page.next_index,
+            // The command reads the archive itself, in order to verify its digests.
+            Some(end) if !has_start || print_dropped_turns(&reader.client, timeline, next_index, end).await? => {
+                next_index = end.turn_count + 1
+            }
+            Some(end) => bail!(
+                "turn index={next_index} of timeline={timeline} is no longer retained: continue with --from {}",
+                end.turn_count + 1
+            ),
+            None if is_following => tokio::time::sleep(POLL_INTERVAL).await,
+            None => break,
+        }
     }
+    Ok(())
 }
 
-struct TurnReader {
+struct PageReader {
     client: Client,
     timeline: TimelineId,
     fixed_node: Option<NodeId>,
@@ -107,50 +110,28 @@ struct TurnReader {
     node: Option<NodeId>,
 }
 
-/// Some turns may have been printed, so the request is not repeated.
-#[derive(Debug, thiserror::Error)]
-#[error("cannot read the archive")]
-struct ArchiveFailure;
-
-impl TurnReader {
-    /// First prints the turns from `next_index` on that only the archive has, and advances `next_index` past them.
-    async fn read_page_after_archive(&mut self, next_index: &mut Option<u64>) -> anyhow::Result<TurnPage> {
-        loop {
-            let (error, index) = match (self.read_page(*next_index).await, *next_index) {
-                (Err(error), Some(index)) => (error, index),
-                (result, _) => return result,
-            };
-            let oldest_page = self.read_page(None).await.ok();
-            let Some(page) = oldest_page.filter(|page| index < page.first_retained_index) else { return Err(error) };
-            let result = print_dropped_turns(&self.client, self.timeline, index, page.retained_after).await;
-            if !result.context(ArchiveFailure)? {
-                return Err(error);
-            }
-            *next_index = Some(page.first_retained_index);
-            // A busy timeline may have dropped more since, so this page is worth more than a new one.
-            if !page.turns.is_empty() {
-                return Ok(page);
-            }
-        }
-    }
-
-    async fn read_page(&mut self, from_index: Option<u64>) -> anyhow::Result<TurnPage> {
+impl PageReader {
+    async fn read_page(&mut self, from_index: u64) -> Result<RecordPage, Error> {
         let timeline = self.timeline;
-        let node = match self.fixed_node.or(self.node.take()) {
+        let request = PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, ..PageRequest::default() };
+        if let Some(node) = self.fixed_node {
+            let request = AdminRequest::Record(RecordRequest::Read(request));
+            let page: RecordPage = self.client.send_admin_request(Destination::Node(node), &request).await?;
+            let message = format!("node={node} has no replica of timeline={timeline}");
+            let is_known = page.replica.is_some() || page.resumes_after.is_some() || !page.turns.is_empty();
+            return if is_known {
+                Ok(page)
+            } else {
+                Err(Error::Refused(Failure::new(ErrorCode::InvalidRequest, message)))
+            };
+        }
+        let node = match self.node.take() {
             Some(node) => node,
-            None => {
-                let location: Location = ask_directory(&self.client, DirectoryRequest::Locate { timeline }).await?;
-                location.leader.with_context(|| {
-                    format!("timeline={timeline} has no leader: try again, or read one replica with --node")
-                })?
-            }
+            None => self.client.list_replica_nodes(timeline).await?[0],
         };
-        let request = ReplicationRequest::ReadTurns { timeline, from_index, limit: PAGE_TURN_COUNT };
-        let page: TurnPage =
-            (self.client.send_admin_request(Destination::Node(node), &AdminRequest::Replication(request)))
-                .await
-                .map_err(explain_error)?;
-        self.node = Some(node);
+        let (node, page) = self.client.read_record_page(node, &request).await?;
+        // A replica without new turns may be cut off, so the leader is looked up again.
+        self.node = (!page.turns.is_empty()).then_some(node);
         Ok(page)
     }
 }

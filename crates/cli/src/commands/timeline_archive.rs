@@ -1,6 +1,9 @@
 //! The part of `vatline timeline turns` that reads the archive.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail};
 use vatline_backup::{Location, archive::TurnReader};
@@ -10,13 +13,15 @@ use vatline_model::{
     admin::{
         AdminRequest,
         backup::ArchiveReport,
-        replication::{ChainPosition, TurnDescription},
+        directory::{DeployDescription, DirectoryRequest},
+        replication::ChainPosition,
         server::ServerRequest,
     },
 };
+use vatline_record::{ClassNames, HistoryRun, describe_history};
 
 use crate::{
-    options::{ask_nodes, list_node_ids},
+    options::{ask_directory, ask_nodes, list_node_ids},
     output::print_line,
 };
 
@@ -24,14 +29,20 @@ use crate::{
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-fn print_turn(turn: TurnDescription) -> anyhow::Result<()> {
-    print_line(serde_json::to_string(&turn)?)
+fn create_printer(
+    timeline: TimelineId,
+    class_names: &ClassNames,
+) -> impl FnMut(&HistoryRun, RangeInclusive<u64>) -> anyhow::Result<()> {
+    move |run, indexes| {
+        describe_history(timeline, run, indexes, class_names)
+            .try_for_each(|turn| print_line(serde_json::to_string(&turn)?))
+    }
 }
 
 /// Prints what the archive has, without a cluster.
 pub async fn print_archive(location: &Location, timeline: TimelineId, from_index: Option<u64>) -> anyhow::Result<()> {
     let mut reader = TurnReader::new(location, timeline, from_index)?;
-    if let Some(index) = reader.read_turns(None, print_turn).await? {
+    if let Some(index) = reader.read_turns(None, create_printer(timeline, &ClassNames::default())).await? {
         bail!("{location} has a gap before turn index={index}; continue with --from {index}");
     }
     reader.position().map(drop).with_context(|| {
@@ -39,7 +50,7 @@ pub async fn print_archive(location: &Location, timeline: TimelineId, from_index
     })
 }
 
-/// Prints the turns from `from_index` up to `end`, where a replica's retained entries start. Returns false if the
+/// Prints the turns from `from_index` up to `end`, where the nodes' record starts. Returns false if the
 /// cluster has no archive.
 pub async fn print_dropped_turns(
     client: &Client,
@@ -49,10 +60,13 @@ pub async fn print_dropped_turns(
 ) -> anyhow::Result<bool> {
     let Some(location) = find_archive(client).await? else { return Ok(false) };
     let mut reader = TurnReader::new(&location, timeline, Some(from_index))?;
+    let deploy: Option<DeployDescription> = ask_directory(client, DirectoryRequest::DescribeDeploy).await?;
+    let class_names =
+        deploy.into_iter().flat_map(|deploy| deploy.classes).map(|class| (class.id, class.name)).collect();
     let mut deadline = Instant::now() + UPLOAD_TIMEOUT;
     loop {
         let previous_position = reader.position();
-        let index_after_gap = reader.read_turns(Some(end), print_turn).await?;
+        let index_after_gap = reader.read_turns(Some(end), create_printer(timeline, &class_names)).await?;
         if reader.position() == Some(end) {
             return Ok(true);
         } else if reader.position() != previous_position {

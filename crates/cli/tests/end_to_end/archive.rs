@@ -9,6 +9,9 @@ use crate::{
     harness::{TestCluster, reserve_ports, wait_until},
 };
 
+/// Makes a restart drop the turns that a checkpoint covers.
+const NO_RECORD: &str = "[record]\nmax_bytes = 0\n";
+
 /// Returns a cluster that checkpoints often, and the directory of its archive, whose parent is `archive`.
 fn start_archiving_cluster(node_count: u16, settings: &str) -> (TestCluster, PathBuf) {
     configure_archive(TestCluster::start(node_count), node_count, settings)
@@ -19,8 +22,9 @@ fn configure_archive(cluster: TestCluster, node_count: u16, settings: &str) -> (
     cluster.run(&["cluster", "stop"]);
     for node in 1..=node_count {
         let path = cluster.path.join(format!("nodes/{node}/node.toml"));
-        let lines =
-            format!("[storage]\ncheckpoint_interval = '100ms'\n[archive]\nlocation = '../../archive'\n{settings}");
+        let lines = format!(
+            "[storage]\ncheckpoint_interval = '100ms'\n{NO_RECORD}[archive]\nlocation = '../../archive'\n{settings}"
+        );
         fs::OpenOptions::new().append(true).open(path).unwrap().write_all(lines.as_bytes()).unwrap();
     }
     cluster.run(&["cluster", "start"]);
@@ -71,7 +75,8 @@ fn dropped_turns_are_read_from_the_archive_and_verified() {
 
     cluster.run(&["cluster", "stop"]);
     let read_archive = ["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()];
-    assert!(cluster.run(&read_archive).starts_with(&expected.join("\n")));
+    // Only a cluster knows the names of the classes.
+    assert!(cluster.run(&read_archive).starts_with(&expected.join("\n").replace("\"Account\"", "null")));
     for entry in fs::read_dir(archive_path.join(&timeline)).unwrap() {
         let path = entry.unwrap().path();
         let mut bytes = fs::read(&path).unwrap();

@@ -12,5 +12,6 @@ mod lifecycle;
 mod membership;
 #[cfg(target_os = "linux")]
 mod memory;
+mod record;
 mod undecided;
 mod upgrades;

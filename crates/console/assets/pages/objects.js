@@ -29,7 +29,8 @@ export async function renderObjects({ path, query }) {
     h("code", {}, name.object),
     " in timeline ",
     linkTimeline(name.timeline),
-    `, stored at version ${object.version} by deploy ${object.deploy}.`,
+    `, stored at version ${object.version} by deploy ${object.deploy}. `,
+    h("a", { href: `#/record?object=${name.timeline}/${name.object}` }, "History"),
   ];
   const title =
     field === null

@@ -23,13 +23,18 @@ const MAX_LISTED_TIMELINES = 200;
 
 /** @type {Column<Turn>[]} */
 const TURN_COLUMNS = [
-  { title: "Turn", render: (turn) => formatNumber(turn.index), isNumeric: true },
+  { title: "Turn", render: linkTurn, isNumeric: true },
   { title: "Commit time, UTC", render: (turn) => formatDateTime(turn.timestamp / 1e6) },
   { title: "Target", render: (turn) => linkObject({ timeline: turn.root, object: turn.object }) },
   { title: "Method", render: (turn) => (turn.method ? h("code", {}, turn.method) : "–") },
   { title: "Outcome", render: (turn) => (turn.error ? renderBadge("warning", turn.error) : "committed") },
   { title: "Digest", render: (turn) => renderDigest(turn.digest) },
 ];
+
+/** @param {Turn} turn */
+function linkTurn({ timeline, index }) {
+  return h("a", { href: `#/record?timeline=${timeline}&from=${index}&limit=1` }, formatNumber(index));
+}
 
 /** @param {string} digest */
 function renderDigest(digest) {
@@ -113,7 +118,7 @@ async function renderTimeline({ overview, path, query }) {
 
   const turns = page?.turns ?? [];
   const firstIndex = turns[0]?.index ?? 0;
-  const hasOlder = page !== null && firstIndex > page.first_retained_index;
+  const hasOlder = firstIndex > 1;
   const pager = [
     renderPageLink("Older", hasOlder && `#/timelines/${timeline}?until=${firstIndex - 1}`),
     renderPageLink("Latest", until !== undefined && `#/timelines/${timeline}`),
@@ -122,7 +127,7 @@ async function renderTimeline({ overview, path, query }) {
     ? "No replica answers."
     : page.turn_count === 0
       ? "This timeline has had no turn."
-      : "These turns are no longer retained.";
+      : (page.error ?? "The record no longer has these turns.");
   const role = timeline === DIRECTORY_TIMELINE ? "The directory: members, placement and code. " : "";
   return [
     renderHeading(

@@ -81,6 +81,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             degradation: answer.and_then(|answer| answer.degradation),
             deploy: answer.map(|answer| answer.deploy),
             transactions: answer.map(|answer| answer.transactions.clone()),
+            record: answer.map(|answer| answer.record),
         }
     });
     ClusterStatus {
@@ -95,5 +96,8 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         moving_timeline_count: map.moving_timelines().len() as u32,
         deploy: map.deploy_number(),
         contended_cells,
+        record: vatline_model::admin::record::RecordReport::combine(
+            &answers.values().map(|answer| answer.record).collect::<Vec<_>>(),
+        ),
     }
 }

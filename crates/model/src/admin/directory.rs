@@ -153,6 +153,9 @@ pub struct ClusterStatus {
     pub deploy: DeployNumber,
     /// The most contended cells of the cluster, in descending order.
     pub contended_cells: Vec<ContendedCell>,
+    /// Of all reachable nodes together.
+    #[serde(default)]
+    pub record: super::record::RecordReport,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,6 +171,7 @@ pub struct NodeStatus {
     pub degradation: Option<Degradation>,
     pub deploy: Option<DeployNumber>,
     pub transactions: Option<TransactionReport>,
+    pub record: Option<super::record::RecordReport>,
 }
 
 /// What a backup needs from the directory.

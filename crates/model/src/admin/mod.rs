@@ -3,6 +3,7 @@
 pub mod backup;
 mod base64_encoding;
 pub mod directory;
+pub mod record;
 pub mod replication;
 pub mod server;
 pub mod transaction;
@@ -20,4 +21,6 @@ pub enum AdminRequest {
     GetNodeReport,
     /// Answered by the server, which does not pass it to the node.
     Server(server::ServerRequest),
+    /// Also answered by the server.
+    Record(record::RecordRequest),
 }

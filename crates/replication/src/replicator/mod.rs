@@ -4,6 +4,7 @@ mod admin;
 mod backup;
 mod checkpoint;
 mod creation;
+mod history;
 mod liveness;
 mod recovery;
 mod rows;

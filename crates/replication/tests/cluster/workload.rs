@@ -76,7 +76,14 @@ impl Model {
         let (timestamp, object) = (Timestamp(self.step_count), ObjectId([7; 12]));
         timelines.record_turn(
             timeline,
-            TurnRecord { timestamp, root: timeline, object, method: b"step"[..].into(), error: None },
+            TurnRecord {
+                timestamp,
+                root: timeline,
+                object,
+                method: b"step"[..].into(),
+                error: None,
+                details: Default::default(),
+            },
         );
 
         let range = KeyRange { start: get_key(rng.random_range(0..24)), end: get_key(rng.random_range(0..24)) };

@@ -67,6 +67,7 @@ impl From<Failure> for ApiError {
         let status = match failure.code {
             ErrorCode::InvalidReference | ErrorCode::PermissionDenied => StatusCode::FORBIDDEN,
             ErrorCode::LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
+            ErrorCode::RecordExpired => StatusCode::GONE,
             ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             ErrorCode::TimelineUnavailable => StatusCode::SERVICE_UNAVAILABLE,
             ErrorCode::Timeout => StatusCode::GATEWAY_TIMEOUT,

@@ -43,21 +43,23 @@ pub fn refuse_request(message: impl Into<String>) -> Failure {
 }
 
 /// Returns the request with its share of the body budget, which the caller holds until it has answered.
-pub async fn read_request(mut body: Body, gateway: &Gateway) -> Result<(ApiRequest, SemaphorePermit<'_>), Failure> {
-    let (bytes, permit) = match timeout(BODY_TIMEOUT, read_bytes(&mut body, gateway)).await {
-        Ok(Ok(read)) => read,
-        Ok(Err(failure)) => {
-            let _ = timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
-            return Err(failure);
-        }
-        Err(_) => return Err(refuse_request(format!("the body did not arrive within timeout={BODY_TIMEOUT:?}"))),
-    };
+pub async fn read_request(body: Body, gateway: &Gateway) -> Result<(ApiRequest, SemaphorePermit<'_>), Failure> {
+    let (bytes, permit) = read_body(body, gateway).await?;
     let request = if bytes.len() > MAX_INLINE_PARSE_BYTES {
         block_in_place(|| parse_request(&bytes))
     } else {
         parse_request(&bytes)
     };
     Ok((request?, permit))
+}
+
+/// Like [`read_request`], without parsing.
+pub async fn read_body(mut body: Body, gateway: &Gateway) -> Result<(Vec<u8>, SemaphorePermit<'_>), Failure> {
+    let result = timeout(BODY_TIMEOUT, read_bytes(&mut body, gateway)).await;
+    if let Ok(Err(_)) = result {
+        let _ = timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+    }
+    result.map_err(|_| refuse_request(format!("the body did not arrive within timeout={BODY_TIMEOUT:?}")))?
 }
 
 async fn read_bytes<'a>(body: &mut Body, gateway: &'a Gateway) -> Result<(Vec<u8>, SemaphorePermit<'a>), Failure> {

@@ -8,6 +8,7 @@ mod body;
 mod json;
 mod listener;
 mod monitoring;
+mod record;
 mod write_timeout;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use axum::{
     routing::{get, post},
 };
 pub use listener::serve_http;
+pub use record::OperatorClient;
 use tokio::sync::Semaphore;
 use vatline_client::Client;
 use vatline_model::{ErrorCode, Failure, MemoryBudget};
@@ -30,6 +32,7 @@ use crate::{inbox::Inbox, sealed_id::IdKey};
 pub struct Gateway {
     /// A session without the operator's credential.
     client: Client,
+    operator: OperatorClient,
     id_key: IdKey,
     inbox: Inbox,
     /// One permit per byte of the bodies of running requests.
@@ -39,9 +42,9 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn new(client: Client, id_key: IdKey, inbox: Inbox, memory: MemoryBudget) -> Self {
+    pub fn new(client: Client, operator: OperatorClient, id_key: IdKey, inbox: Inbox, memory: MemoryBudget) -> Self {
         let body_budget = Semaphore::new(body::MAX_TOTAL_BODY_BYTES);
-        Self { client, id_key, inbox, body_budget, memory, response_counts: ResponseCounts::default() }
+        Self { client, operator, id_key, inbox, body_budget, memory, response_counts: ResponseCounts::default() }
     }
 }
 
@@ -53,6 +56,7 @@ pub fn build_router(gateway: Gateway) -> Router {
         .route("/v1/call", post(api::handle_call))
         .route("/v1/query", post(api::handle_query))
         .route("/v1/outcome", post(api::handle_outcome))
+        .route("/v1/record", post(record::handle_read))
         .layer(axum::middleware::map_response_with_state(gateway.clone(), monitoring::count_response))
         .route("/openapi.json", get(openapi_document))
         .route("/health", get(monitoring::handle_health))

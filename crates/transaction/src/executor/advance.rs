@@ -170,7 +170,7 @@ impl Executor {
             return self.finish(context, transaction, body, Durability::Durable);
         };
         let root = transaction.get_root();
-        claim.record_verdict(&mut workspace, &transaction.invocation, &verdict);
+        claim.record_verdict(&mut workspace, &transaction.invocation, &transaction.idempotency_key, &verdict);
         let Some(leader) = context.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch) else {
             return self.interrupt(context, transaction);
         };

@@ -124,6 +124,8 @@ struct Transaction {
     /// The leadership of the root under which it started.
     epoch: Epoch,
     invocation: Invocation,
+    /// Empty unless the caller chose the id. The claim has only its digest.
+    idempotency_key: String,
     origin: Origin,
     phase: Phase,
     cache: Fetched,

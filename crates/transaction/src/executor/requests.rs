@@ -30,6 +30,10 @@ pub(crate) fn describe_unavailable(timeline: TimelineId) -> Failure {
     Failure::new(ErrorCode::TimelineUnavailable, format!("timeline {timeline} has no reachable majority of replicas"))
 }
 
+fn take_key(id: TransactionId) -> String {
+    if let TransactionId::Keyed(key) = id { key } else { String::new() }
+}
+
 impl Executor {
     pub(crate) fn handle_request(&mut self, context: &mut Context, requester: Requester, request: ClientRequest) {
         match request {
@@ -46,7 +50,8 @@ impl Executor {
                 let origin =
                     Origin::Call { requester, claim: Claim::Outcome { id: OutcomeId::new(&id, &target), retention } };
                 let target = Target { kind, reference: target, method, arguments };
-                let transaction = self.create_transaction(context, epoch, target, origin, timeout);
+                let mut transaction = self.create_transaction(context, epoch, target, origin, timeout);
+                transaction.idempotency_key = take_key(id);
                 if self.admit_transaction(context, transaction)
                     && let Some(session) = session
                 {
@@ -68,6 +73,7 @@ impl Executor {
                 };
                 let origin = Origin::Outcome { requester, claim };
                 let mut transaction = self.create_transaction(context, epoch, target, origin, Duration::MAX);
+                transaction.idempotency_key = take_key(id);
                 transaction.forced_failure =
                     Some(Failure::new(ErrorCode::Cancelled, "an outcome request for this id arrived before the call"));
                 // It runs no application code and ends a client's uncertainty, so it neither waits nor is refused.
@@ -159,6 +165,7 @@ impl Executor {
             priority: context.services.create_attempt_id(context.host.now),
             epoch,
             invocation: Invocation { kind, target: reference, method, arguments, wall_time_ms, seed },
+            idempotency_key: String::new(),
             origin,
             phase: Phase::Ready,
             cache: Fetched::default(),

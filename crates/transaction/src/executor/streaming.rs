@@ -195,7 +195,16 @@ impl Executor {
         let claim = transaction.get_claim().expect("a query does not commit");
         let mut streamed = Box::new(StreamedAttempt {
             learner: Learner::new(attempt, stream.clone(), branches.iter().map(|branch| branch.timeline)),
-            submission: Arc::new(Submission { attempt, stream, priority, invocation, claim, branches, vats }),
+            submission: Arc::new(Submission {
+                attempt,
+                stream,
+                priority,
+                invocation,
+                idempotency_key: transaction.idempotency_key.clone(),
+                claim,
+                branches,
+                vats,
+            }),
             footprints,
             hot_rows,
             routes,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vatline_commit::AttemptId;
-use vatline_model::{KeySpace, Row, Timestamp, TurnRecord, Urgency};
+use vatline_model::{KeySpace, Row, Timestamp, Urgency};
 
 use super::{
     Leader,
@@ -13,6 +13,7 @@ use super::{
 use crate::{
     Host,
     cells::{Footprint, RowBase},
+    record::TurnRecorder,
     services::Services,
     wire::Position,
 };
@@ -65,10 +66,12 @@ impl Leader {
         services.clock.observe(host.now, committed_at);
         let logged_at = grant.map_or(committed_at, |grant| grant.timestamp);
         let sequencer = grant.and_then(LockGrant::get_sequencer);
+        let mut recorder = TurnRecorder::new(host.timelines, self.timeline, footprint, committed_at);
         for (key, row) in footprint.rows.iter().filter(|(_, row)| row.is_changed()) {
             let is_new = row.base == RowBase::New;
             let before = if is_new { Row::default() } else { host.timelines.read_row(self.timeline, key) };
             let after = row.apply(&before);
+            recorder.add_row(host.timelines, key, row, [&before, &after]);
             if key[0] >= KeySpace::Object as u8 {
                 let added_columns = row.iter_additions().map(|(column, _)| column.clone()).collect();
                 let difference = Difference::new(before, &after, added_columns);
@@ -94,8 +97,6 @@ impl Leader {
                 send_position.unwrap_or(Position { timestamp: logged_at, index: 0 }),
             );
         }
-        for turn in &footprint.turns {
-            host.timelines.record_turn(self.timeline, TurnRecord { timestamp: committed_at, ..turn.clone() });
-        }
+        recorder.finish_turn(host.timelines);
     }
 }

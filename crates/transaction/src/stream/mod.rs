@@ -96,6 +96,7 @@ pub(crate) struct Submission {
     pub stream: Arc<Stream>,
     pub priority: Priority,
     pub invocation: Invocation,
+    pub idempotency_key: String,
     pub claim: Claim,
     /// In ascending order of timelines.
     pub branches: Vec<PreparedBranch>,

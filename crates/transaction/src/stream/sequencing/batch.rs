@@ -79,7 +79,7 @@ impl FormingBatch {
                 return Err(Refusal::Unready.into());
             }
         };
-        claim.record_verdict(&mut workspace, invocation, &verdict);
+        claim.record_verdict(&mut workspace, invocation, &submission.idempotency_key, &verdict);
         let written_bytes = workspace.get_written_byte_count();
         let mut footprints: BTreeMap<TimelineId, Footprint> = workspace.into_unversioned_footprints().collect();
         let own_footprint = footprints.remove(&leader.timeline).unwrap_or_default();
@@ -164,7 +164,9 @@ impl FormingBatch {
         Ok(is_contended)
     }
 
-    fn add_own_footprint(&mut self, Footprint { rows, scans, sends, outcomes, turns }: Footprint) {
+    fn add_own_footprint(&mut self, mut footprint: Footprint) {
+        crate::record::attach_member_rows(&mut footprint);
+        let Footprint { rows, scans, sends, outcomes, turns } = footprint;
         rows.into_iter().for_each(|(key, row)| self.predicted.add_footprint(key, row));
         self.footprint.scans.extend(scans);
         self.footprint.sends.extend(sends);

@@ -1,0 +1,112 @@
+//! Finds the runs with a given turn, in the spool and in the archive. A run moves only from the first to the second.
+
+use std::{fs::File, sync::Arc};
+
+use anyhow::{Context, Result};
+use object_store::ObjectStore;
+use tokio::runtime::Runtime;
+use vatline_model::{TimelineId, admin::record::PageRequest};
+use vatline_replication::HistoryRun;
+
+use super::{
+    Archiver,
+    format::{OBJECT_MAGIC, ObjectName, split_run, strip_magic},
+    spool::list_blocks,
+    upload::list_objects,
+};
+use crate::{Location, location::read_object};
+
+impl Archiver {
+    pub fn get_location(&self) -> &Location {
+        &self.shared.options.location
+    }
+
+    /// Returns the first spooled run of `timeline` that has the turn `turn_index` or a later one.
+    pub fn find_spooled_run(&self, timeline: TimelineId, turn_index: u64) -> Result<Option<HistoryRun>> {
+        // A file that cannot be opened has been uploaded, and the upload thread reports a damaged one.
+        let files = self.shared.spool.list_files()?.into_iter();
+        let blocks = files.filter_map(|(path, byte_count)| list_blocks(File::open(path).ok()?, byte_count).ok());
+        let block = blocks.flatten().find(|block| {
+            let record = block.record;
+            record.timeline == timeline && record.turn_count > 0 && record.extent.last_turn_index >= turn_index
+        });
+        block.map(|block| split_run(&mut &block.read()?[..])).transpose()
+    }
+}
+
+pub struct ArchivedRuns {
+    /// The turns from the requested one to just before this one are outside the requested period.
+    pub from_index: u64,
+    /// Those of the first object that has the turn `from_index` or a later one.
+    pub runs: Vec<HistoryRun>,
+}
+
+/// Reads the archive from a thread that can block. It keeps the last listing and object, which the next page needs too.
+pub struct ArchiveLookup {
+    location: Location,
+    runtime: Runtime,
+    store: Arc<dyn ObjectStore>,
+    timeline: TimelineId,
+    names: Vec<ObjectName>,
+    last_object: Option<(ObjectName, Vec<HistoryRun>)>,
+}
+
+impl ArchiveLookup {
+    /// `location` is the archive of one cluster.
+    pub fn new(location: &Location) -> Result<Self> {
+        Ok(Self {
+            location: location.clone(),
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+            store: location.open_store()?,
+            timeline: TimelineId::DIRECTORY,
+            names: Vec::new(),
+            last_object: None,
+        })
+    }
+
+    pub fn get_location(&self) -> &Location {
+        &self.location
+    }
+
+    pub fn find_runs(&mut self, request: &PageRequest) -> Result<ArchivedRuns> {
+        if self.timeline == request.timeline {
+            let found = self.find_listed_runs(request)?;
+            if found.runs.first().is_some_and(|run| run.get_start().turn_count < found.from_index) {
+                return Ok(found);
+            }
+        }
+        let names = self.runtime.block_on(list_objects(&*self.store, request.timeline, 0));
+        self.names = names.with_context(|| format!("cannot list {}", self.location))?;
+        (self.timeline, self.last_object) = (request.timeline, None);
+        self.find_listed_runs(request)
+    }
+
+    fn find_listed_runs(&mut self, request: &PageRequest) -> Result<ArchivedRuns> {
+        let (mut from_index, mut last_entry_index) = (request.from_index, 0);
+        for &name @ ObjectName { extent, earliest, latest } in &self.names {
+            if extent.last_turn_index >= from_index {
+                // Only the object itself tells whether missing entries before it had turns.
+                if request.filter.overlaps_period(earliest, latest) || extent.first_entry_index > last_entry_index + 1 {
+                    return Ok(ArchivedRuns { from_index, runs: self.read_runs(name)? });
+                }
+                from_index = extent.last_turn_index + 1;
+            }
+            last_entry_index = last_entry_index.max(extent.last_entry_index);
+        }
+        Ok(ArchivedRuns { from_index, runs: Vec::new() })
+    }
+
+    fn read_runs(&mut self, name: ObjectName) -> Result<Vec<HistoryRun>> {
+        if let Some((_, runs)) = self.last_object.as_ref().filter(|(last_name, _)| *last_name == name) {
+            return Ok(runs.clone());
+        }
+        let path = name.to_path(self.timeline);
+        let runs = self.runtime.block_on(read_object(&*self.store, &path)).and_then(|object| {
+            let mut remaining = strip_magic(&object, OBJECT_MAGIC)?;
+            std::iter::from_fn(|| (!remaining.is_empty()).then(|| split_run(&mut remaining))).collect()
+        });
+        let runs: Vec<_> = runs.with_context(|| format!("cannot use {}/{path}", self.location))?;
+        self.last_object = Some((name, runs.clone()));
+        Ok(runs)
+    }
+}

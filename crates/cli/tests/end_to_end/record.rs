@@ -1,0 +1,353 @@
+//! The record of a running cluster.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures_util::future::join_all;
+use rustix::process::Signal;
+use serde_json::{Value as Json, json};
+use vatline_client::{
+    CallOptions, Client, ClientConfig, Error, RecordCursor, TransactionId, Value, format_transaction_id, parse_token,
+};
+
+use crate::harness::{TestCluster, wait_until};
+
+const APPLICATION_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/record.ts");
+
+fn start_cluster(node_count: u16, settings: &str) -> TestCluster {
+    let cluster = TestCluster::start(node_count);
+    for node in 1..=node_count {
+        let path = cluster.path.join(format!("nodes/{node}/node.toml"));
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("{config}\n[storage]\ncheckpoint_interval = '200ms'\n{settings}")).unwrap();
+    }
+    restart_cluster(&cluster);
+    cluster.run(&["deploy", APPLICATION_PATH]);
+    cluster
+}
+
+fn restart_cluster(cluster: &TestCluster) {
+    cluster.run(&["cluster", "stop"]);
+    cluster.run(&["cluster", "start"]);
+}
+
+/// Returns a reference as the record shows it.
+fn describe_token(token: &str) -> Json {
+    Value::Reference(parse_token(token).unwrap().reference).to_json()
+}
+
+fn get_timeline(token: &str) -> String {
+    describe_token(token)["$ref"]["timeline"].to_string()
+}
+
+/// Returns `[action, field, key, previous, value]` of each change of the object of `token`.
+fn list_changes(transaction: &Json, token: &str) -> Json {
+    let changes = transaction["changes"].as_array().unwrap().iter();
+    let changes = changes.filter(|change| change["object"] == describe_token(token)["$ref"]["object"]);
+    changes.map(|change| json!(["action", "field", "key", "previous", "value"].map(|name| &change[name]))).collect()
+}
+
+fn send_operator_request(cluster: &TestCluster, method_and_path: &str, body: &str) -> (u16, Json) {
+    let credential = ClientConfig::load(&cluster.path).unwrap().operator_credential.unwrap();
+    let mut stream = TcpStream::connect(cluster.read_node(1)["http_address"].as_str().unwrap()).unwrap();
+    let headers = format!("Authorization: Bearer {credential}\r\nContent-Length: {}", body.len());
+    stream.write_all(format!("{method_and_path} HTTP/1.0\r\n{headers}\r\n\r\n{body}").as_bytes()).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    (response[9..12].parse().unwrap(), serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap())
+}
+
+fn read_record(cluster: &TestCluster, request: Json) -> (u16, Json) {
+    send_operator_request(cluster, "POST /v1/record", &request.to_string())
+}
+
+#[test]
+fn a_transaction_is_found_by_id_object_and_time_after_a_restart() {
+    let cluster = start_cluster(3, "");
+    let [payer, payee] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
+    cluster.run(&["call", &payer, "transfer", &payee, "5", "--id", "order/1 é"]);
+    // The next call of this gateway has the same session and number, in another timeline.
+    cluster.call(2, fs::read_to_string(cluster.path.join("root.token")).unwrap().trim(), "openAccount", json!([]));
+    let sealed_id = cluster.call(2, &payer, "transfer", json!([{"$ref": payee}, 7])).1["id"].clone();
+    cluster.assert_failure(&["call", &payer, "transfer", &payee, "11", "--id", "refused"], "refused amount");
+    cluster.run(&["call", &payee, "setNote", "🎵", &json!({"link": format!("/?{payer}")}).to_string()]);
+    cluster.run(&["call", &payee, "setNote", "🎵", "undefined"]);
+    cluster.run(&["call", &payee, "reset"]);
+    cluster.run(&["call", &payee, "close"]);
+
+    let history = cluster.run_json(&["record", &payee]);
+    let changes: Json =
+        history.as_array().unwrap().iter().map(|transaction| list_changes(transaction, &payee)).collect();
+    let expected = json!([
+        [
+            ["create", null, null, null, null],
+            ["set", "balance", null, null, 0],
+            ["set", "creditCount", null, null, 0],
+            ["new_map", "notes", null, null, null]
+        ],
+        [["set", "balance", null, 0, 5], ["set", "creditCount", null, 0, 1]],
+        [["set", "balance", null, 5, 12], ["set", "creditCount", null, 1, 2]],
+        [["set", "notes", "🎵", null, {"link": "/?vt1_(hidden)"}]],
+        [["delete", "notes", "🎵", null, null]],
+        [["set", "creditCount", null, 2, 0]],
+        [["destroy", null, null, null, null]],
+    ]);
+    assert_eq!(changes, expected);
+    assert_eq!(
+        (&history[0]["result"], &history[6]["changes"][0]["class"]),
+        (&describe_token(&payee), &json!("Account"))
+    );
+    let participants = [&payer, &payee].map(|token| describe_token(token)["$ref"]["timeline"].clone());
+    let facts = json!(["id", "method", "arguments", "result", "error"].map(|name| &history[1][name]));
+    assert_eq!(facts, json!(["order/1 é", "transfer", [describe_token(&payee), 5], 5, null]));
+    assert!(participants.iter().all(|timeline| history[1]["participants"].as_array().unwrap().contains(timeline)));
+    assert_eq!(list_changes(&history[1], &payer), json!([["set", "balance", null, 0, -5]]));
+
+    wait_until(|| cluster.run(&["status"]).contains("no turn has expired"));
+    restart_cluster(&cluster);
+    assert_eq!(cluster.run_json(&["record", &payee]), history);
+    assert_eq!(cluster.run_json(&["record", "--id", "order/1 é"]), json!([history[1]]));
+    assert_eq!(cluster.run_json(&["record", "--id", sealed_id.as_str().unwrap()]), json!([history[2]]));
+    assert_eq!(cluster.run_json(&["record", &payer, "--id", history[2]["id"].as_str().unwrap()]), json!([history[2]]));
+    let [since, until] = [2, 3].map(|index| history[index]["time"].as_str().unwrap());
+    let name = format!("{}/{}", get_timeline(&payee), history[3]["object"].as_str().unwrap());
+    assert_eq!(
+        cluster.run_json(&["record", &name, "--since", since, "--until", until]),
+        json!([history[2], history[3]])
+    );
+    let refused = &cluster.run_json(&["record", "--id", "refused"])[0];
+    assert_eq!((&refused["failure"]["name"], &refused["changes"]), (&json!("RangeError"), &json!([])));
+    assert_eq!(
+        &send_operator_request(&cluster, "GET /console/api/record?id=refused", "").1["transactions"][0],
+        refused
+    );
+    assert!(cluster.run(&["record", &payer]).contains("balance = -12  (was -5)"));
+    cluster.assert_failure(&["record", "--id", "unknown"], "no call with this id");
+    assert_eq!(cluster.post(1, "/v1/record", json!({})).0, 403);
+    for request in [json!({"limit": 0}), json!({"cursor": 5}), json!({"cursor": {"cluster_id": "another"}})] {
+        assert_eq!(read_record(&cluster, request).0, 400);
+    }
+}
+
+/// Returns an account whose call with the id `first` has left a record of 1 MiB.
+fn expire_first_call(cluster: &TestCluster) -> String {
+    let [payer, payee] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
+    cluster.run(&["call", &payer, "transfer", &payee, "5", "--id", "first"]);
+    (0..40).for_each(|_| assert_eq!(cluster.call(1, &payer, "fillNotes", json!([1, 50_000])).0, 200));
+    wait_until(|| cluster.run_json(&["status"])["record"]["has_expired_turns"] == true);
+    let read_first_turn = ["timeline", "turns", &get_timeline(&payer)];
+    wait_until(|| {
+        restart_cluster(cluster);
+        !cluster.run(&read_first_turn).contains("transfer")
+    });
+    payer
+}
+
+#[test]
+fn the_record_stays_within_its_bound_and_refuses_an_older_cursor() {
+    let cluster = start_cluster(1, "[record]\nmax_bytes = 1048576");
+    let payer = expire_first_call(&cluster);
+    let directory = fs::read_dir(cluster.path.join("nodes/1/data/record")).unwrap().next().unwrap().unwrap().path();
+    let byte_count: u64 = fs::read_dir(directory).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    assert!((800_000..=1 << 20).contains(&byte_count), "byte_count={byte_count}");
+
+    let timeline = describe_token(&payer)["$ref"]["timeline"].clone();
+    let (status, reply) = read_record(&cluster, json!({"timelines": [timeline]}));
+    assert_eq!((status, &reply["error"]["code"]), (410, &json!("record_expired")));
+    let message = reply["error"]["message"].as_str().unwrap();
+    let last_missing_index: u64 =
+        message.split("last_missing_index=").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+    let cursor = json!({"positions": {timeline.to_string(): last_missing_index}});
+    let (_, reply) = read_record(&cluster, json!({"timelines": [timeline], "cursor": cursor, "limit": 2}));
+    assert_eq!(reply["turns"][0]["index"], last_missing_index + 1);
+    assert_eq!(reply["cursor"]["positions"][timeline.to_string()], last_missing_index + 2);
+
+    cluster.assert_failure(&["record", &payer, "--since", "1h"], "may be incomplete");
+    let since = reply["turns"][1]["time"].as_str().unwrap();
+    let recent = cluster.run_json(&["record", &payer, "--since", since]);
+    assert_eq!(recent.as_array().unwrap().len() as u64, 42 - last_missing_index - 1);
+    assert!(cluster.run(&["status"]).contains("older turns have expired"));
+
+    let cursor = read_record(&cluster, json!({"skip_to_end": true})).1["cursor"].clone();
+    cluster.run(&["call", &payer, "fillNotes", "3", "4000000"]);
+    let turn = &read_record(&cluster, json!({"cursor": cursor, "wait_ms": 60_000})).1["turns"][0];
+    assert_eq!((turn["changes"].as_array().unwrap().len(), &turn["is_truncated"]), (2, &json!(true)));
+}
+
+#[test]
+fn expired_turns_are_read_from_the_archive() {
+    let cluster = start_cluster(1, "[record]\nmax_bytes = 1048576\n[archive]\nlocation = '../../archive'");
+    let payer = expire_first_call(&cluster);
+    let transaction = &cluster.run_json(&["record", "--id", "first"])[0];
+    assert_eq!((&transaction["result"], transaction["changes"].as_array().unwrap().len()), (&json!(5), 3));
+    let time = transaction["time"].as_str().unwrap();
+    assert_eq!(cluster.run_json(&["record", &payer, "--since", time, "--until", time]), json!([transaction]));
+    assert_eq!(cluster.run_json(&["record", &payer]).as_array().unwrap().len(), 42);
+    let (_, reply) = read_record(&cluster, json!({"timelines": [transaction["root"]], "limit": 1}));
+    assert_eq!(reply["turns"][0]["method"], "openAccount");
+}
+
+/// Calls until `is_stopped`. Returns `[method, arguments, result, error]` by timeline and id, as the client was told.
+async fn run_caller(
+    client: &Client,
+    accounts: &[String],
+    call_count: &AtomicU64,
+    is_stopped: &AtomicBool,
+) -> Vec<(String, Json)> {
+    let mut answers = Vec::new();
+    while !is_stopped.load(Relaxed) {
+        let amount = call_count.fetch_add(1, Relaxed) + 1;
+        let (hot, other) = (&accounts[0], &accounts[1 + amount as usize % (accounts.len() - 1)]);
+        let (target, method, arguments) = match amount % 8 {
+            0 => (other, "credit", json!([amount])),
+            1 => (other, "sendAmount", json!([{"$ref": hot}, amount, amount % 3 * 20])),
+            2 => (hot, "transfer", json!([{"$ref": other}, amount])),
+            _ => (other, "transfer", json!([{"$ref": hot}, amount])),
+        };
+        let arguments = arguments.as_array().unwrap();
+        let values: Vec<_> = arguments.iter().map(|argument| Value::from_json(argument).unwrap()).collect();
+        let id = amount.is_multiple_of(3).then(|| TransactionId::Keyed(format!("key-{amount}")));
+        let options = CallOptions { id, ..CallOptions::default() };
+        let mut call = client.prepare_call(parse_token(target).unwrap(), method, &values, options).unwrap();
+        let (result, error) = loop {
+            match call.send().await {
+                Ok(result) => break (result.and_then(|result| result.as_i64()), None),
+                Err(Error::Aborted(failure)) => break (None, Some(failure.code)),
+                Err(error) => assert!(error.is_retryable(), "{error}"),
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        };
+        let recorded =
+            arguments.iter().map(|argument| argument["$ref"].as_str().map_or(argument.clone(), describe_token));
+        answers.push((
+            format!("{}/{}", get_timeline(target), format_transaction_id(call.id())),
+            json!([method, recorded.collect::<Json>(), result, error]),
+        ));
+    }
+    answers
+}
+
+/// Follows until it has seen the call with the id `last` and every turn that others announce. Each read
+/// is that of a new follower.
+async fn run_follower(client: &Client) -> Vec<Json> {
+    let (mut cursor, mut turns, mut pending_count, mut last_count) = (RecordCursor::default(), Vec::new(), 0, 0);
+    loop {
+        let mut follower = client.follow_record(cursor, None);
+        match follower.read_turns(50, Duration::from_secs(2)).await {
+            Ok(batch) if batch.is_empty() && last_count > 0 && pending_count == 0 => return turns,
+            Ok(batch) => {
+                for turn in batch {
+                    last_count += usize::from(turn.id.as_deref() == Some("last"));
+                    // Each turn accounts for itself, and announces the turns of its participants and of its message.
+                    pending_count += turn.participants.len() as i64 - 1 - i64::from(turn.source.is_some());
+                    pending_count +=
+                        i64::from(turn.method == "sendAmount" && turn.error.is_none() && turn.kind.is_some());
+                    turns.push(serde_json::from_str(&serde_json::to_string(&turn).unwrap()).unwrap());
+                }
+            }
+            Err(error) => assert!(error.is_retryable(), "{error}"),
+        }
+        cursor = follower.cursor().clone();
+    }
+}
+
+/// Checks that `turns` are each timeline's in order, that each change continues the last, and that each transaction is whole.
+fn check_turns(turns: &[Json]) -> BTreeMap<(String, String), Json> {
+    let (mut positions, mut fields, mut sums) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::<_, i64>::new());
+    for turn in turns {
+        let position = positions.entry(turn["timeline"].as_u64()).or_insert(0);
+        *position += 1;
+        assert_eq!(turn["index"], *position, "{turn}");
+        let sum = sums.entry(turn["transaction"].as_str()).or_default();
+        for change in turn["changes"].as_array().unwrap().iter().filter(|change| change["action"] == "set") {
+            assert!(turn["error"].is_null(), "{turn}");
+            let name = ["object", "field"].map(|name| change[name].as_str().unwrap().to_owned());
+            assert_eq!(
+                fields.insert(name.into(), change["value"].clone()).unwrap_or_default(),
+                change["previous"],
+                "{turn}"
+            );
+            if change["field"] == "balance" && turn["method"] == "transfer" {
+                let amount = change["value"].as_i64().unwrap() - change["previous"].as_i64().unwrap();
+                assert!(turn["kind"].is_null() || turn["arguments"][1] == -amount, "{turn}");
+                *sum += amount;
+            }
+        }
+    }
+    assert_eq!(sums.iter().find(|(_, sum)| **sum != 0), None);
+    fields
+}
+
+#[test]
+fn a_follower_sees_what_clients_were_told_through_kills_moves_and_restarts() {
+    let cluster = start_cluster(6, "");
+    let accounts: Vec<_> = (0..6).map(|_| cluster.run(&["call", "root", "openAccount"])).collect();
+    let (call_count, is_stopped) = (AtomicU64::new(0), AtomicBool::new(false));
+    let run_clients = async || {
+        let client = Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap();
+        let callers = async {
+            let answers = join_all((0..24).map(|_| run_caller(&client, &accounts, &call_count, &is_stopped))).await;
+            wait_until(|| cluster.run_json(&["status"])["prepared_count"] == 0);
+            cluster.run(&["call", &accounts[0], "credit", "1", "--id", "last"]);
+            answers
+        };
+        tokio::time::timeout(Duration::from_secs(240), async { tokio::join!(callers, run_follower(&client)) })
+            .await
+            .unwrap()
+    };
+    let mut batch_member_excess = 0;
+    let mut wait_for_calls = || {
+        let expected_count = call_count.load(Relaxed) + 600;
+        wait_until(|| call_count.load(Relaxed) >= expected_count);
+        for node in cluster.run_json(&["status"])["nodes"].as_array().unwrap() {
+            let get_counter = |name| node["transactions"][name].as_u64().unwrap_or(0);
+            batch_member_excess += get_counter("batch_members_total") - get_counter("batches_total");
+        }
+    };
+    let (answers, turns) = std::thread::scope(|scope| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let clients = scope.spawn(move || runtime.block_on(run_clients()));
+        for account in [&accounts[0], &accounts[1], &accounts[0]] {
+            wait_for_calls();
+            cluster.signal_node(cluster.find_leader(account), Signal::KILL);
+            wait_for_calls();
+            cluster.run(&["cluster", "start"]);
+        }
+        for nodes in ["1,2,3", "4,5,6"] {
+            cluster.run(&["timeline", "move", &get_timeline(&accounts[0]), "--to", nodes]);
+            wait_for_calls();
+        }
+        (1..=6).for_each(|node| cluster.signal_node(node, Signal::KILL));
+        restart_cluster(&cluster);
+        wait_for_calls();
+        is_stopped.store(true, Relaxed);
+        clients.join().unwrap()
+    });
+    assert!(batch_member_excess > 0, "no batch of a stream had several members");
+
+    let mut calls = BTreeMap::new();
+    for turn in turns.iter().filter(|turn| turn["kind"] == "call" && turn["method"] != "openAccount") {
+        let facts = json!(["method", "arguments", "result", "error"].map(|name| &turn[name]));
+        assert_eq!(calls.insert(format!("{}/{}", turn["root"], turn["id"].as_str().unwrap()), facts), None, "{turn}");
+    }
+    for (id, expected) in answers.into_iter().flatten() {
+        assert_eq!(calls.remove(&*id), Some(expected), "id={id}");
+    }
+    assert_eq!(calls.into_keys().collect::<Vec<_>>(), [format!("{}/last", get_timeline(&accounts[0]))]);
+    let fields = check_turns(&turns);
+    restart_cluster(&cluster);
+    for account in &accounts {
+        let object = describe_token(account)["$ref"]["object"].as_str().unwrap().to_owned();
+        assert_eq!(fields[&(object, "balance".into())], cluster.run_json(&["inspect", account])["fields"]["balance"]);
+        let timeline = describe_token(account)["$ref"]["timeline"].clone();
+        let stored = cluster.run(&["timeline", "turns", &timeline.to_string(), "--from", "1"]);
+        let stored = stored.lines().map(|line| serde_json::from_str::<Json>(line).unwrap());
+        assert!(stored.eq(turns.iter().filter(|turn| turn["timeline"] == timeline).cloned()), "timeline={timeline}");
+    }
+}

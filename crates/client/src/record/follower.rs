@@ -1,0 +1,178 @@
+//! Follows the record from a cursor. A turn's index is the same on every replica, so the cursor survives any failure.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use futures_util::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use vatline_model::{
+    ErrorCode, Failure, NodeId, TimelineId,
+    admin::{
+        AdminRequest,
+        directory::MemberState,
+        record::{PageRequest, RecordPage, RecordRequest, RecordedTurn, TurnCounts},
+    },
+};
+
+use super::{MAX_CONCURRENT_TIMELINES, POLL_INTERVAL};
+use crate::{Client, Error};
+
+/// Another replica reports the same turns, so a silent node must not hold up the follower for long.
+const COUNT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A read requests no further page after this much JSON.
+const MAX_READ_BYTES: usize = 4 << 20;
+
+/// How far a follower has read. The default is the start of every timeline.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RecordCursor {
+    /// A restored cluster has another id, and gives the indexes after its backup to other turns.
+    pub cluster_id: Option<String>,
+    /// The index of the last turn that was read in each timeline.
+    pub positions: BTreeMap<TimelineId, u64>,
+}
+
+/// A timeline with unread turns, and the node that has reported the most.
+#[derive(Clone, Copy)]
+struct Backlog {
+    timeline: TimelineId,
+    node: NodeId,
+    turn_count: u64,
+}
+
+pub struct RecordFollower {
+    client: Client,
+    cursor: RecordCursor,
+    timelines: Option<Vec<TimelineId>>,
+    backlogs: VecDeque<Backlog>,
+}
+
+impl Client {
+    /// Returns a follower of the turns after `cursor`, in `timelines` or else in all vats, including future ones.
+    pub fn follow_record(&self, cursor: RecordCursor, timelines: Option<Vec<TimelineId>>) -> RecordFollower {
+        RecordFollower { client: self.clone(), cursor, timelines, backlogs: VecDeque::new() }
+    }
+}
+
+impl RecordFollower {
+    /// Covers exactly the turns that have been returned. Store it atomically with their effects.
+    pub fn cursor(&self) -> &RecordCursor {
+        &self.cursor
+    }
+
+    /// Moves the cursor past the turns that exist now.
+    pub async fn skip_to_end(&mut self) -> Result<(), Error> {
+        self.find_backlogs().await?;
+        self.cursor.positions.extend(self.backlogs.drain(..).map(|backlog| (backlog.timeline, backlog.turn_count)));
+        Ok(())
+    }
+
+    /// Returns at most `limit` further turns, in order per timeline, or none if there is none within `wait_time`. It
+    /// retries for that long. An error or a cancellation leaves the positions as they were.
+    pub async fn read_turns(&mut self, limit: usize, wait_time: Duration) -> Result<Vec<RecordedTurn>, Error> {
+        let start_time = Instant::now();
+        loop {
+            let attempt_time = Instant::now();
+            let result = self.read_available_turns(limit).await;
+            if !result.as_ref().map_or_else(Error::is_retryable, Vec::is_empty) || start_time.elapsed() >= wait_time {
+                return result;
+            }
+            // A large cluster takes longer to ask, and is asked less often.
+            sleep(attempt_time.elapsed().clamp(POLL_INTERVAL, COUNT_TIMEOUT)).await;
+        }
+    }
+
+    fn get_position(&self, timeline: TimelineId) -> u64 {
+        self.cursor.positions.get(&timeline).copied().unwrap_or(0)
+    }
+
+    /// Reads at most one page of each timeline. One that is unavailable does not hold up the others.
+    async fn read_available_turns(&mut self, limit: usize) -> Result<Vec<RecordedTurn>, Error> {
+        if self.backlogs.is_empty() {
+            self.find_backlogs().await?;
+        }
+        let (mut turns, mut byte_count, mut unfinished, mut last_error) = (Vec::new(), 0, Vec::new(), None);
+        while !self.backlogs.is_empty() && turns.len() < limit && byte_count < MAX_READ_BYTES {
+            let (mut requests, mut remaining_count) = (Vec::new(), limit - turns.len());
+            while remaining_count > 0
+                && requests.len() < MAX_CONCURRENT_TIMELINES
+                && let Some(backlog) = self.backlogs.pop_front()
+            {
+                let count = remaining_count.min((backlog.turn_count - self.get_position(backlog.timeline)) as usize);
+                remaining_count -= count;
+                requests.push((backlog, count));
+            }
+            for result in join_all(requests.into_iter().map(|(backlog, count)| self.read_page(backlog, count))).await {
+                match result {
+                    Ok((backlog, page)) => {
+                        unfinished.extend(
+                            (!page.turns.is_empty() && page.next_index <= backlog.turn_count).then_some(backlog),
+                        );
+                        byte_count += page.byte_count;
+                        turns.extend(page.turns);
+                    }
+                    Err(error) if error.is_retryable() => last_error = Some(error),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        self.backlogs.extend(unfinished);
+        self.cursor.positions.extend(turns.iter().map(|turn| (turn.timeline, turn.index)));
+        last_error.filter(|_| turns.is_empty()).map_or(Ok(turns), Err)
+    }
+
+    async fn read_page(&self, backlog: Backlog, limit: usize) -> Result<(Backlog, RecordPage), Error> {
+        let (timeline, from_index) = (backlog.timeline, self.get_position(backlog.timeline) + 1);
+        let request = PageRequest { timeline, from_index, limit, includes_archive: true, ..PageRequest::default() };
+        let (node, page) = self.client.read_record_page(backlog.node, &request).await?;
+        if let Some(end) = page.resumes_after.filter(|_| page.turns.is_empty()) {
+            let message = format!(
+                "the cursor is older than the record: the turns from index={from_index} to last_missing_index={} of \
+                 timeline={timeline} are gone; to continue without them, set its position to last_missing_index",
+                end.turn_count
+            );
+            return Err(Error::Refused(Failure::new(ErrorCode::RecordExpired, message)));
+        }
+        Ok((Backlog { node, ..backlog }, page))
+    }
+
+    async fn list_nodes(&self) -> Result<BTreeSet<NodeId>, Error> {
+        if let Some(timelines) = self.timelines.as_ref().filter(|listed| listed.len() <= MAX_CONCURRENT_TIMELINES) {
+            let lists: Vec<_> = timelines.iter().map(|timeline| self.client.list_replica_nodes(*timeline)).collect();
+            return Ok(try_join_all(lists).await?.into_iter().flatten().collect());
+        }
+        let members = self.client.list_record_nodes().await?.into_iter();
+        Ok(members.filter(|(_, state)| *state != MemberState::Dead).map(|(node, _)| node).collect())
+    }
+
+    async fn find_backlogs(&mut self) -> Result<(), Error> {
+        let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: self.timelines.clone() });
+        let requests: Vec<_> = self.list_nodes().await?.into_iter().map(|node| (node, request.clone())).collect();
+        let mut replies = self.client.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await;
+        if replies.iter().all(|(_, reply)| reply.is_err()) {
+            return replies.pop().map_or(Ok(()), |(_, reply)| reply.map(drop));
+        }
+        let mut backlogs = Vec::new();
+        for (node, reply) in replies {
+            let Ok(TurnCounts { cluster_id, counts }) = reply else { continue };
+            let expected = self.cursor.cluster_id.get_or_insert_with(|| cluster_id.clone());
+            if *expected != cluster_id {
+                let message =
+                    format!("the cursor belongs to cluster_id={expected:.64}, and this is cluster_id={cluster_id}");
+                return Err(Error::Refused(Failure::new(ErrorCode::InvalidRequest, message)));
+            }
+            let unread = counts.into_iter().filter(|&(timeline, turn_count)| turn_count > self.get_position(timeline));
+            backlogs.extend(unread.map(|(timeline, turn_count)| Backlog { timeline, node, turn_count }));
+        }
+        backlogs.sort_by_key(|backlog| (backlog.timeline, Reverse(backlog.turn_count)));
+        backlogs.dedup_by_key(|backlog| backlog.timeline);
+        // Each HTTP request has a new follower, so an order by id would starve the last timelines.
+        backlogs.sort_by_key(|backlog| Reverse(backlog.turn_count - self.get_position(backlog.timeline)));
+        self.backlogs = backlogs.into();
+        Ok(())
+    }
+}

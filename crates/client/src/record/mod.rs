@@ -1,0 +1,104 @@
+//! Reads the record of past transactions, which needs the operator's credential. See `docs/record.md`.
+//!
+//! A turn stays on the nodes that committed it, also when its timeline moves. So a page comes from the node that had the
+//! last one, or else from any node, or else from the archive.
+
+mod follower;
+mod search;
+
+use std::time::Duration;
+
+pub use follower::{RecordCursor, RecordFollower};
+use futures_util::{StreamExt, stream};
+pub use search::{CallMatches, TimelineScan};
+use vatline_model::{
+    ErrorCode, Failure, NodeId, TimelineId,
+    admin::{
+        AdminRequest,
+        directory::{DirectoryRequest, Location, MemberState, Membership},
+        record::{PageRequest, RecordPage, RecordRequest},
+    },
+};
+
+use crate::{Client, Destination, Error};
+
+const NODE_TIMEOUT: Duration = Duration::from_secs(5);
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_NODES: usize = 64;
+const MAX_CONCURRENT_TIMELINES: usize = 16;
+
+impl Client {
+    /// Returns a page, with the node that should be asked for the next. A page that does not advance is either at the
+    /// end of the timeline, or has `resumes_after` because the record no longer has the turn.
+    pub async fn read_record_page(
+        &self,
+        preferred_node: NodeId,
+        request: &PageRequest,
+    ) -> Result<(NodeId, RecordPage), Error> {
+        let has_advanced = |page: &RecordPage| page.next_index > request.from_index;
+        let read_node = |node| self.ask_for_page(node, RecordRequest::Read(request.clone()), NODE_TIMEOUT);
+        if let (node, Ok(page)) = read_node(preferred_node).await
+            && (has_advanced(&page) || (page.replica.is_some() && page.resumes_after.is_none()))
+        {
+            return Ok((node, page));
+        }
+        let members = self.list_record_nodes().await?;
+        let nodes: Vec<_> = members.iter().map(|(node, _)| *node).collect();
+        let mut replies = stream::iter(nodes).map(read_node).buffer_unordered(MAX_CONCURRENT_NODES);
+        let (mut pages, mut failure) = (Vec::new(), None);
+        while let Some((node, reply)) = replies.next().await {
+            match reply {
+                Ok(page) if has_advanced(&page) => return Ok((node, page)),
+                Ok(page) => pages.push((node, page)),
+                Err(_) if members.contains(&(node, MemberState::Dead)) => {}
+                Err(error) => failure = Some(format!("node={node} may have it: {error}")),
+            }
+        }
+        if let Some(node) = pages.iter().filter(|(_, page)| page.has_archive).map(|(node, _)| *node).min()
+            && request.includes_archive
+        {
+            let page = self.ask_for_page(node, RecordRequest::ReadArchive(request.clone()), ARCHIVE_TIMEOUT).await.1?;
+            if has_advanced(&page) {
+                return Ok((node, page));
+            }
+            pages.push((node, page));
+        }
+        pages.retain(|(_, page)| page.resumes_after.is_some() || page.replica.is_some());
+        let page = pages.into_iter().min_by_key(|(_, page)| page.resumes_after.map_or(u64::MAX, |end| end.turn_count));
+        page.filter(|(_, page)| page.resumes_after.is_none() || failure.is_none()).ok_or_else(|| {
+            let PageRequest { timeline, from_index, .. } = request;
+            let cause = failure.unwrap_or_else(|| "no node has a replica".into());
+            let message = format!("cannot read turn index={from_index} of timeline={timeline}: {cause}");
+            Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, message))
+        })
+    }
+
+    /// Returns the nodes that have or get a replica of `timeline`, with its leader first.
+    pub async fn list_replica_nodes(&self, timeline: TimelineId) -> Result<Vec<NodeId>, Error> {
+        let request = AdminRequest::Directory(DirectoryRequest::Locate { timeline });
+        let Location { mut replicas, leader, moving_to, .. } =
+            self.send_admin_request(Destination::AnyNode, &request).await?;
+        replicas.extend(moving_to.into_iter().flatten());
+        replicas.sort_by_key(|node| (Some(*node) != leader, *node));
+        replicas.dedup();
+        Ok(replicas)
+    }
+
+    async fn list_record_nodes(&self) -> Result<Vec<(NodeId, MemberState)>, Error> {
+        let request = AdminRequest::Directory(DirectoryRequest::ListMembers);
+        let members: Vec<Membership> = self.send_admin_request(Destination::AnyNode, &request).await?;
+        let current = members.iter().filter(|membership| membership.state != MemberState::Removed);
+        Ok(current.map(|membership| (membership.member.id, membership.state)).collect())
+    }
+
+    async fn ask_for_page(
+        &self,
+        node: NodeId,
+        request: RecordRequest,
+        timeout: Duration,
+    ) -> (NodeId, Result<RecordPage, Error>) {
+        let (client, request) = (self.with_timeout(timeout), AdminRequest::Record(request));
+        (node, client.send_admin_request(Destination::Node(node), &request).await)
+    }
+}

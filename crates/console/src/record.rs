@@ -1,0 +1,89 @@
+//! The endpoints that read the record.
+
+use std::sync::Arc;
+
+use axum::{Extension, extract::Query};
+use serde::{Deserialize, Serialize};
+use vatline_client::{Client, Error, RecordedTurn, TimelineScan};
+use vatline_model::{ErrorCode, Failure, NodeId, TimelineId, Timestamp, admin::record::TurnFilter};
+
+use crate::{
+    cluster::parse_object_id,
+    response::{ApiError, ApiResult, Document},
+    session::Session,
+};
+
+const PAGE_TURN_COUNT: usize = 25;
+
+/// Either `id` or `timeline` is required.
+#[derive(Deserialize)]
+pub struct Selection {
+    id: Option<String>,
+    timeline: Option<TimelineId>,
+    object: Option<String>,
+    since_ms: Option<u64>,
+    until_ms: Option<u64>,
+    /// The index of the first turn in `timeline`.
+    from: Option<u64>,
+    limit: Option<usize>,
+}
+
+#[derive(Default, Serialize)]
+struct TransactionPage {
+    transactions: Vec<RecordedTurn>,
+    /// The `from` of the next page.
+    next: Option<u64>,
+    /// The first and the last index of each range of turns that the record no longer has.
+    gaps: Vec<(u64, u64)>,
+    unreachable_nodes: Vec<NodeId>,
+}
+
+pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection): Query<Selection>) -> ApiResult {
+    let Selection { id, timeline, object, since_ms, until_ms, from, limit } = selection;
+    let filter = TurnFilter {
+        object: object.as_deref().map(parse_object_id).transpose()?,
+        since: since_ms.map(|time_ms| Timestamp(time_ms.saturating_mul(1_000_000))),
+        until: until_ms.map(|time_ms| Timestamp(time_ms.saturating_mul(1_000_000))),
+        ..TurnFilter::default()
+    };
+    let (client, mut page) = (session.cluster.get_client(), TransactionPage::default());
+    let turns = match (id, timeline) {
+        (Some(id), _) => {
+            let matches = client.find_calls(&id, timeline, filter).await?;
+            page.unreachable_nodes = matches.unreachable_nodes;
+            matches.turns
+        }
+        (None, Some(timeline)) => {
+            let limit = limit.unwrap_or(PAGE_TURN_COUNT).min(PAGE_TURN_COUNT);
+            let mut scan = client.scan_timeline(timeline, from.unwrap_or(1), filter);
+            let turns = read_page(&mut scan, limit).await?;
+            page.next = turns.get(PAGE_TURN_COUNT - 1).map(|turn| turn.index + 1);
+            page.gaps = scan.gaps.into_iter().map(|gap| gap.into_inner()).collect();
+            turns
+        }
+        (None, None) => return Err(ApiError(Failure::new(ErrorCode::InvalidRequest, "id or timeline is required"))),
+    };
+    page.transactions = client.complete_transactions(turns).await;
+    Ok(Document::new(&page))
+}
+
+/// Returns the page of a timeline's turns that ends at `last_index`, without their values.
+pub async fn list_turns(client: &Client, timeline: TimelineId, last_index: u64) -> Result<Vec<RecordedTurn>, Error> {
+    let turn_count = last_index.min(PAGE_TURN_COUNT as u64);
+    let mut scan = client.scan_timeline(timeline, last_index - turn_count + 1, TurnFilter::default());
+    let turns = read_page(&mut scan, turn_count as usize).await?.into_iter().filter(|turn| turn.index <= last_index);
+    Ok(turns
+        .map(|turn| RecordedTurn { arguments: None, result: None, failure: None, changes: Vec::new(), ..turn })
+        .collect())
+}
+
+async fn read_page(scan: &mut TimelineScan, limit: usize) -> Result<Vec<RecordedTurn>, Error> {
+    let mut turns = Vec::new();
+    while turns.len() < limit {
+        match scan.read_turns(limit - turns.len()).await? {
+            page if page.is_empty() => break,
+            page => turns.extend(page),
+        }
+    }
+    Ok(turns)
+}

@@ -1,0 +1,222 @@
+//! The operator requests that read one node's part of the record, and their replies. No reply contains a token.
+
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
+
+use super::replication::ChainPosition;
+use crate::{ErrorCode, ObjectId, TimelineId, Timestamp};
+
+/// An application's value in tagged JSON. It stays text, because it can be nested deeper than a parser allows.
+pub type JsonText = Box<RawValue>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecordRequest {
+    /// Answered with [`TurnCounts`]. `None` asks for every vat that the node hosts.
+    CountTurns { timelines: Option<Vec<TimelineId>> },
+    /// Answered with a [`RecordPage`] from the node's memory and disk.
+    Read(PageRequest),
+    /// Answered with a [`RecordPage`] from the archive.
+    ReadArchive(PageRequest),
+    /// Answered with a [`CallSearch`]. `start` is `None`, or the `next` of the previous reply.
+    FindCall { id: String, start: Option<TurnPosition> },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PageRequest {
+    pub timeline: TimelineId,
+    /// Turns count from 1.
+    pub from_index: u64,
+    pub limit: usize,
+    #[serde(default)]
+    pub filter: TurnFilter,
+    /// Whether the page may come from the archive or from its spool.
+    #[serde(default)]
+    pub includes_archive: bool,
+}
+
+/// Selects the turns that meet every condition.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TurnFilter {
+    /// The object is the target, or has changed.
+    pub object: Option<ObjectId>,
+    /// The turn is the root's, and its call has this id.
+    pub id: Option<String>,
+    /// See [`RecordedTurn::transaction`].
+    pub transaction: Option<String>,
+    /// Both bounds are inclusive.
+    pub since: Option<Timestamp>,
+    pub until: Option<Timestamp>,
+}
+
+impl TurnFilter {
+    pub fn overlaps_period(&self, earliest: Timestamp, latest: Timestamp) -> bool {
+        self.since.is_none_or(|since| since <= latest) && self.until.is_none_or(|until| earliest <= until)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TurnPosition {
+    pub timeline: TimelineId,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TurnCounts {
+    pub cluster_id: String,
+    /// The number of committed turns of each replica that has any.
+    pub counts: Vec<(TimelineId, u64)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecordPage {
+    /// Every selected turn from the requested index to just before `next_index`.
+    pub turns: Vec<RecordedTurn>,
+    pub next_index: u64,
+    /// The source lacks the turn `next_index`, and has later ones from here on.
+    pub resumes_after: Option<ChainPosition>,
+    /// `None` unless the node hosts a replica.
+    pub replica: Option<ReplicaProgress>,
+    /// The approximate size of `turns` in JSON.
+    pub byte_count: usize,
+    pub has_archive: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReplicaProgress {
+    /// The index of the last turn that the replica knows to be committed.
+    pub turn_count: u64,
+    /// Further turns, in entries that are not. Their transactions may have been acknowledged.
+    pub pending_turn_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallSearch {
+    /// The root turns with the id. An idempotency key can be used with several references.
+    pub matches: Vec<TurnPosition>,
+    pub next: Option<TurnPosition>,
+    pub has_archive: bool,
+}
+
+/// One timeline's part of a transaction. The fields from `kind` to `participants` exist only in the turn of the root.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RecordedTurn {
+    pub timeline: TimelineId,
+    pub index: u64,
+    /// Covers this turn, all earlier ones and their row writes. 32 hexadecimal digits.
+    pub digest: String,
+    /// The same in all turns of one transaction, and in no other turn.
+    pub transaction: String,
+    pub timestamp: Timestamp,
+    /// `timestamp` in RFC 3339.
+    pub time: String,
+    /// The timeline of the target.
+    pub root: TimelineId,
+    /// The target's id in hexadecimal.
+    pub object: String,
+    pub method: String,
+    /// `None` if the transaction committed. Otherwise it changed nothing.
+    pub error: Option<ErrorCode>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kind: Option<TurnKind>,
+    /// The id of a call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// The timeline that sent a message.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<TimelineId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub arguments: Option<JsonText>,
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    pub result: Option<JsonText>,
+    /// `{ code, message, stack?, name?, data? }`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub failure: Option<JsonText>,
+    /// Every timeline that the transaction read or wrote.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub participants: Vec<TimelineId>,
+    pub changes: Vec<Change>,
+    /// Values are missing, because the turn is too large or release 0.1.0 committed it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_truncated: bool,
+    /// Only in a whole transaction: the participants whose changes could not be read.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub missing_timelines: Vec<TimelineId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TurnKind {
+    Call,
+    /// The delivery of a message or of a timer.
+    Message,
+    CreateRoot,
+    Upgrade,
+    ReplaceReference,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub timeline: TimelineId,
+    /// The object's id in hexadecimal.
+    pub object: String,
+    /// `None` if the class is no longer deployed.
+    pub class: Option<String>,
+    pub action: ChangeAction,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub field: Option<String>,
+    /// The key or index, if the change is to an entry of the collection in `field`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<JsonText>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    pub value: Option<JsonText>,
+    /// The field's earlier value, if it had one of at most 32 bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    pub previous: Option<JsonText>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeAction {
+    Create,
+    Destroy,
+    Set,
+    Delete,
+    /// The field has a new, empty collection.
+    NewMap,
+    NewList,
+    CreateFacet,
+    RevokeFacet,
+}
+
+/// The `record` field of a node report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordReport {
+    pub stored_bytes: u64,
+    pub max_bytes: u64,
+    /// The node has the turns that it committed after this time, in milliseconds since the Unix epoch. `None` before the
+    /// first checkpoint with a turn.
+    pub start_time_ms: Option<u64>,
+    /// Whether the node has deleted older turns.
+    pub has_expired_turns: bool,
+}
+
+impl RecordReport {
+    /// Sums the sizes. The result starts where every node's record is complete.
+    pub fn combine(reports: &[Self]) -> Self {
+        let expired = || reports.iter().filter(|report| report.has_expired_turns);
+        let first_time_ms = reports.iter().filter_map(|report| report.start_time_ms).min();
+        Self {
+            stored_bytes: reports.iter().map(|report| report.stored_bytes).sum(),
+            max_bytes: reports.iter().map(|report| report.max_bytes).sum(),
+            start_time_ms: expired().filter_map(|report| report.start_time_ms).max().or(first_time_ms),
+            has_expired_turns: expired().next().is_some(),
+        }
+    }
+}
+
+/// Keeps `null` apart from an absent field.
+fn deserialize_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<JsonText>, D::Error> {
+    JsonText::deserialize(deserializer).map(Some)
+}

@@ -1,0 +1,273 @@
+//! Converts a stored turn to what readers get: names instead of rows and cells, and values in tagged JSON.
+
+use std::{collections::HashMap, ops::RangeInclusive, sync::OnceLock};
+
+use bytes::Bytes;
+use chrono::{DateTime, SecondsFormat};
+use serde_json::{Value as Json, value::RawValue};
+use vatline_bundle::Bundle;
+use vatline_model::{
+    Caller, ClassId, ENCODED_UNDEFINED, InvocationKind, ObjectId, RecordedCall, TimelineId, TransactionId, TurnEffect,
+    admin::record::{Change, ChangeAction, JsonText, RecordedTurn, TurnKind},
+    decode_counter,
+};
+use vatline_replication::{HistoryRun, compute_turn_digest};
+use vatline_script::layout::{Descriptor, EntryKey, get_counter_field};
+use vatline_value::{Text, Value, describe_failure, format_transaction_id, redact_tokens, split_annotation};
+
+use crate::run::{IndexedTurn, TurnRun};
+
+/// Keeps a page below the size of a frame. JSON can be many times larger than the encoded value.
+const MAX_TURN_JSON_BYTES: usize = 24 << 20;
+/// The JSON of a turn or of a change, without its names and values.
+const FIXED_JSON_BYTES: usize = 160;
+
+/// The names of the deployed classes. The bundle is decoded at the first use.
+#[derive(Default)]
+pub struct ClassNames {
+    bundle: Bytes,
+    names: OnceLock<HashMap<ClassId, String>>,
+}
+
+impl ClassNames {
+    pub fn new(bundle: Bytes) -> Self {
+        Self { bundle, names: OnceLock::new() }
+    }
+
+    fn get_name(&self, class: ClassId) -> Option<&String> {
+        let decode_names = || {
+            let classes = Bundle::decode(&self.bundle).into_iter().flat_map(|bundle| bundle.classes);
+            classes.map(|class| (class.id, class.name)).collect()
+        };
+        self.names.get_or_init(decode_names).get(&class)
+    }
+}
+
+impl FromIterator<(ClassId, String)> for ClassNames {
+    fn from_iter<Names: IntoIterator<Item = (ClassId, String)>>(names: Names) -> Self {
+        Self { bundle: Bytes::new(), names: HashMap::from_iter(names).into() }
+    }
+}
+
+/// Describes the turns of `history` that have one of `indexes`.
+pub fn describe_history(
+    timeline: TimelineId,
+    history: &HistoryRun,
+    indexes: RangeInclusive<u64>,
+    class_names: &ClassNames,
+) -> impl Iterator<Item = RecordedTurn> {
+    TurnRun::split_history(timeline, history).flat_map(move |run| {
+        let turns = run.iter_turns().filter(|turn| indexes.contains(&turn.index));
+        turns.map(|turn| describe_turn(&turn, class_names).0).collect::<Vec<_>>()
+    })
+}
+
+/// Returns [`RecordedTurn::transaction`].
+pub(crate) fn format_transaction(turn: &IndexedTurn) -> String {
+    let timestamp = turn.view.timestamp.0;
+    match turn.view.decode_details().0.tag {
+        Some(tag) => format!("{timestamp:x}-{}", hex::encode(tag)),
+        None => format!("{timestamp:x}-{}-{}", turn.timeline, turn.index),
+    }
+}
+
+/// Also returns the approximate size of the JSON.
+pub(crate) fn describe_turn(turn: &IndexedTurn, class_names: &ClassNames) -> (RecordedTurn, usize) {
+    let IndexedTurn { timeline, index, entry_digest, view } = *turn;
+    let time = DateTime::from_timestamp_nanos(view.timestamp.0 as i64);
+    let description = RecordedTurn {
+        timeline,
+        index,
+        digest: compute_turn_digest(entry_digest, index),
+        transaction: format_transaction(turn),
+        timestamp: view.timestamp,
+        time: time.to_rfc3339_opts(SecondsFormat::Nanos, true),
+        root: view.root,
+        object: view.object.to_string(),
+        method: describe_name(view.method),
+        error: view.get_error(),
+        is_truncated: view.get_details().is_empty(),
+        ..RecordedTurn::default()
+    };
+    let mut builder = TurnBuilder {
+        turn: description,
+        class_names,
+        owner: (view.object, ClassId::default()),
+        counter_uses: list_counter_uses(view.decode_details().1),
+        byte_count: 2 * FIXED_JSON_BYTES + view.method.len(),
+    };
+    let (origin, effects) = view.decode_details();
+    origin.call.into_iter().for_each(|call| builder.add_call(call));
+    effects.for_each(|effect| builder.add_effect(effect));
+    (builder.turn, builder.byte_count)
+}
+
+/// What the other effects of a turn tell about a field's counter cell, which is absent while it is 0.
+#[derive(Clone, Copy, Default)]
+struct CounterUse {
+    is_changed: bool,
+    /// The cell is a collection's size, or has lost its `Counter`. It then changes only with an entry or the field.
+    is_hidden: bool,
+}
+
+fn list_counter_uses<'a>(effects: impl Iterator<Item = TurnEffect<'a>>) -> HashMap<(ObjectId, &'a [u8]), CounterUse> {
+    let (mut uses, mut owner) = (HashMap::<_, CounterUse>::new(), ObjectId([0; 12]));
+    for effect in effects {
+        match effect {
+            TurnEffect::Object { object, .. } => owner = object,
+            TurnEffect::Cell { column, .. } | TurnEffect::Addition { column, .. }
+                if let Some(field) = get_counter_field(column) =>
+            {
+                uses.entry((owner, field)).or_default().is_changed = true;
+            }
+            TurnEffect::Cell { value, .. } if is_counter(value) => {}
+            TurnEffect::Cell { column: field, .. } | TurnEffect::Entry { field, .. } => {
+                uses.entry((owner, field)).or_default().is_hidden = true;
+            }
+            _ => {}
+        }
+    }
+    uses
+}
+
+fn is_counter(cell: &[u8]) -> bool {
+    matches!(Descriptor::decode(cell), Some(Descriptor::Counter { .. }))
+}
+
+fn describe_name(name: &[u8]) -> String {
+    redact_tokens(&String::from_utf8_lossy(name))
+}
+
+fn decode_entry_key(key: &[u8]) -> Value {
+    match EntryKey::decode(key) {
+        Some(EntryKey::Number(number)) => Value::Number(number),
+        Some(EntryKey::String(text)) => Text::from_cesu8(text).into(),
+        None => Value::Bytes(key.to_vec()),
+    }
+}
+
+struct TurnBuilder<'a> {
+    turn: RecordedTurn,
+    class_names: &'a ClassNames,
+    /// The object that the next changes belong to.
+    owner: (ObjectId, ClassId),
+    counter_uses: HashMap<(ObjectId, &'a [u8]), CounterUse>,
+    byte_count: usize,
+}
+
+impl<'a> TurnBuilder<'a> {
+    fn add_call(&mut self, RecordedCall { kind, caller, participants, arguments, .. }: RecordedCall) {
+        self.turn.kind = Some(match (kind, caller) {
+            (_, Caller::Outbox(_)) => TurnKind::Message,
+            (InvocationKind::CreateRoot, _) => TurnKind::CreateRoot,
+            (InvocationKind::Upgrade, _) => TurnKind::Upgrade,
+            (InvocationKind::ReplaceReference { .. }, _) => TurnKind::ReplaceReference,
+            _ => TurnKind::Call,
+        });
+        match caller {
+            _ if kind == InvocationKind::Upgrade => {}
+            Caller::Numbered { session, number } => {
+                self.turn.id = Some(format_transaction_id(&TransactionId::Numbered { session, number }));
+            }
+            Caller::Keyed(key) => self.turn.id = Some(redact_tokens(key)),
+            Caller::Outbox(source) => self.turn.source = Some(source),
+        }
+        self.turn.participants = participants.into_vec();
+        self.turn.arguments = self.convert_value(arguments);
+        self.turn.is_truncated |= self.turn.arguments.is_none();
+        if self.turn.error.is_none() {
+            self.turn.result = self.convert_json(&Json::Null);
+        }
+    }
+
+    fn add_effect(&mut self, effect: TurnEffect<'a>) {
+        match effect {
+            TurnEffect::Result(ENCODED_UNDEFINED) => {}
+            TurnEffect::Result(result) => self.turn.result = self.convert_value(result),
+            TurnEffect::Failure(failure) => self.turn.failure = self.convert_json(&describe_failure(&failure)),
+            TurnEffect::Object { object, class } => self.owner = (object, ClassId(u32::from_le_bytes(class))),
+            TurnEffect::Created => self.add_change(ChangeAction::Create, None, Default::default()),
+            TurnEffect::Destroyed => self.add_change(ChangeAction::Destroy, None, Default::default()),
+            TurnEffect::FacetCreated => self.add_change(ChangeAction::CreateFacet, None, Default::default()),
+            TurnEffect::FacetRevoked => self.add_change(ChangeAction::RevokeFacet, None, Default::default()),
+            TurnEffect::Truncated => self.turn.is_truncated = true,
+            TurnEffect::Addition { column, previous, delta } => {
+                self.add_count(column, previous.wrapping_add(delta), Some(previous));
+            }
+            TurnEffect::Cell { column, value, previous } if get_counter_field(column).is_some() => {
+                let previous = (!previous.is_empty()).then(|| decode_counter(Some(previous)));
+                self.add_count(column, decode_counter(Some(value)), previous);
+            }
+            TurnEffect::Cell { column, value, previous } => {
+                let action = match Descriptor::decode(value) {
+                    Some(Descriptor::Counter { .. })
+                        if Descriptor::decode(previous).is_none() && !self.get_counter_use(column).is_changed =>
+                    {
+                        return self.add_count(column, 0, None);
+                    }
+                    // Its value is in the counter cell.
+                    Some(Descriptor::Counter { .. }) => return,
+                    Some(Descriptor::Map(_)) => ChangeAction::NewMap,
+                    Some(Descriptor::List(_)) => ChangeAction::NewList,
+                    None => choose_write_action(value),
+                };
+                let values = [None, self.convert_value(value), self.convert_value(previous)];
+                self.add_change(action, Some(column), values);
+            }
+            TurnEffect::Entry { field, key, value } => {
+                let values = [self.convert_json(&decode_entry_key(key).to_json()), self.convert_value(value), None];
+                self.add_change(choose_write_action(value), Some(field), values);
+            }
+        }
+    }
+
+    fn get_counter_use(&self, field: &'a [u8]) -> CounterUse {
+        self.counter_uses.get(&(self.owner.0, field)).copied().unwrap_or_default()
+    }
+
+    fn add_count(&mut self, column: &'a [u8], count: i64, previous: Option<i64>) {
+        let field = get_counter_field(column).unwrap_or(column);
+        if !self.get_counter_use(field).is_hidden {
+            let previous = previous.and_then(|previous| self.convert_json(&previous));
+            let values = [None, self.convert_json(&count), previous];
+            self.add_change(ChangeAction::Set, Some(field), values);
+        }
+    }
+
+    fn add_change(
+        &mut self,
+        action: ChangeAction,
+        field: Option<&[u8]>,
+        [key, value, previous]: [Option<JsonText>; 3],
+    ) {
+        let (class, field) = (self.class_names.get_name(self.owner.1).cloned(), field.map(describe_name));
+        let name_bytes = class.iter().chain(&field).flat_map(|name| name.escape_default()).count();
+        if self.reserve_bytes(FIXED_JSON_BYTES + name_bytes) {
+            let (timeline, object) = (self.turn.timeline, self.owner.0.to_string());
+            self.turn.changes.push(Change { timeline, object, class, action, field, key, value, previous });
+        }
+    }
+
+    /// Returns `None` unless `cell` is a value.
+    fn convert_value(&mut self, cell: &[u8]) -> Option<JsonText> {
+        let value = split_annotation(cell).1;
+        vatline_value::validate_value(value).ok()?;
+        self.convert_json(&vatline_value::JsonStream::new(value))
+    }
+
+    fn convert_json(&mut self, json: &impl serde::Serialize) -> Option<JsonText> {
+        let text = redact_tokens(&serde_json::to_string(json).ok()?);
+        self.reserve_bytes(text.len()).then(|| RawValue::from_string(text).expect("redaction keeps JSON valid"))
+    }
+
+    fn reserve_bytes(&mut self, byte_count: usize) -> bool {
+        let is_within_limit = self.byte_count + byte_count <= MAX_TURN_JSON_BYTES;
+        self.byte_count += if is_within_limit { byte_count } else { 0 };
+        self.turn.is_truncated |= !is_within_limit;
+        is_within_limit
+    }
+}
+
+fn choose_write_action(value: &[u8]) -> ChangeAction {
+    if value.is_empty() { ChangeAction::Delete } else { ChangeAction::Set }
+}

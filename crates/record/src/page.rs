@@ -1,0 +1,170 @@
+//! Builds one page of a timeline's turns from runs that may overlap or have gaps.
+
+use std::ops::ControlFlow;
+
+use vatline_backup::archive::ArchivedRuns;
+use vatline_model::{
+    TimelineId, Timestamp, TurnEffect,
+    admin::{
+        record::{PageRequest, RecordPage, TurnFilter, TurnPosition},
+        replication::ChainPosition,
+    },
+};
+use vatline_replication::{HistoryRun, RecentHistory};
+
+use crate::{
+    ClassNames, RecordStore,
+    description::{describe_turn, format_transaction},
+    run::{CallSelector, IndexedTurn, TurnRun},
+};
+
+/// A page ends with the turn that reaches this much JSON.
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// Bounds the time of a page whose filter selects few turns.
+const MAX_SCANNED_BYTES: usize = 16 << 20;
+
+pub struct PageReader<'a> {
+    request: &'a PageRequest,
+    /// What the id of the filter names, if it has one.
+    calls: Option<&'a dyn CallSelector>,
+    class_names: &'a ClassNames,
+    page: RecordPage,
+    scanned_bytes: usize,
+}
+
+/// Returns the root turns in `history` of `calls`.
+pub fn find_calls_in_history(
+    timeline: TimelineId,
+    history: &HistoryRun,
+    calls: &dyn CallSelector,
+) -> Vec<TurnPosition> {
+    TurnRun::split_history(timeline, history).flat_map(|run| run.find_calls(calls)).collect()
+}
+
+impl<'a> PageReader<'a> {
+    pub fn new(request: &'a PageRequest, calls: Option<&'a dyn CallSelector>, class_names: &'a ClassNames) -> Self {
+        let page = RecordPage { next_index: request.from_index.max(1), ..RecordPage::default() };
+        Self { request, calls, class_names, page, scanned_bytes: 0 }
+    }
+
+    /// `recent` must have been copied before this call, so that `store` has whatever left the memory earlier.
+    pub fn read_node(&mut self, store: &RecordStore, recent: Option<&RecentHistory>) {
+        self.page.replica = recent.map(|recent| recent.progress);
+        if let Some(RecentHistory { open_run, .. }) = recent
+            && self.advance_to(open_run.get_start(), open_run.get_start_clock()).is_continue()
+        {
+            return self.read_history(open_run);
+        }
+        let _ = self.read_store(store);
+        let runs: Vec<_> =
+            recent.iter().flat_map(|recent| recent.sealed_runs.iter().chain([&recent.open_run])).collect();
+        for (position, run) in runs.iter().enumerate() {
+            if runs.get(position + 1).is_none_or(|next| next.get_start().turn_count >= self.page.next_index) {
+                self.read_history(run);
+            }
+        }
+    }
+
+    pub fn read_archived_runs(&mut self, ArchivedRuns { from_index, runs }: &ArchivedRuns) {
+        self.page.next_index = self.page.next_index.max(*from_index);
+        runs.iter().for_each(|run| self.read_history(run));
+    }
+
+    pub fn read_history(&mut self, history: &HistoryRun) {
+        let start = history.get_start();
+        if self.advance_to(start, history.get_start_clock()).is_continue()
+            && start.turn_count + history.count_turns() >= self.page.next_index
+        {
+            let _ = TurnRun::split_history(self.request.timeline, history).try_for_each(|run| self.read_run(&run));
+        }
+    }
+
+    /// Returns true if no source so far has the first requested turn, and it may exist.
+    pub fn lacks_first_turn(&self) -> bool {
+        let RecordPage { next_index, replica, .. } = self.page;
+        next_index <= self.request.from_index && replica.is_none_or(|replica| replica.turn_count >= next_index)
+    }
+
+    pub fn into_page(mut self) -> RecordPage {
+        self.page.resumes_after.take_if(|start| start.turn_count < self.page.next_index);
+        self.page
+    }
+
+    fn get_since(&self) -> Timestamp {
+        self.request.filter.since.unwrap_or_default()
+    }
+
+    fn check_limits(&self) -> ControlFlow<()> {
+        let is_full = self.page.turns.len() >= self.request.limit.max(1)
+            || self.page.byte_count >= MAX_PAGE_BYTES
+            || self.scanned_bytes >= MAX_SCANNED_BYTES;
+        if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    /// Breaks unless the page can continue with a run that begins at `start`.
+    fn advance_to(&mut self, start: ChainPosition, start_clock: Timestamp) -> ControlFlow<()> {
+        self.check_limits()?;
+        if start_clock < self.get_since() {
+            self.page.next_index = self.page.next_index.max(start.turn_count + 1);
+        }
+        let RecordPage { next_index, resumes_after, .. } = &mut self.page;
+        if start.turn_count < *next_index {
+            return ControlFlow::Continue(());
+        }
+        if resumes_after.is_none_or(|known| !(*next_index..=start.turn_count).contains(&known.turn_count)) {
+            *resumes_after = Some(start);
+        }
+        ControlFlow::Break(())
+    }
+
+    fn read_store(&mut self, store: &RecordStore) -> ControlFlow<()> {
+        let extents = store.list_extents(self.request.timeline, self.page.next_index, self.get_since());
+        if let Some((_, extent)) = extents.iter().rfind(|(_, extent)| extent.start_clock < self.get_since()) {
+            self.page.next_index = self.page.next_index.max(extent.first_index);
+        }
+        for (segment, extent) in extents {
+            if extent.last_index < self.page.next_index {
+                continue;
+            }
+            self.check_limits()?;
+            if extent.first_index <= self.page.next_index
+                && !self.request.filter.overlaps_period(extent.earliest, extent.latest)
+            {
+                self.page.next_index = extent.last_index + 1;
+            } else if let Some(run) = store.read_run(segment, &extent) {
+                self.read_run(&run)?;
+                // The whole block was decompressed.
+                self.scanned_bytes += crate::run::RUN_BYTES;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn read_run(&mut self, run: &TurnRun) -> ControlFlow<()> {
+        self.advance_to(run.get_start(), run.start_clock)?;
+        let first_index = self.page.next_index;
+        for turn in run.iter_turns().filter(|turn| turn.index >= first_index) {
+            self.check_limits()?;
+            if self.is_selected(&turn) {
+                let (description, byte_count) = describe_turn(&turn, self.class_names);
+                self.page.turns.push(description);
+                self.page.byte_count += byte_count;
+            }
+            self.page.next_index = turn.index + 1;
+            self.scanned_bytes += size_of::<IndexedTurn>() + turn.view.get_details().len();
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn is_selected(&self, turn: &IndexedTurn) -> bool {
+        let (filter @ TurnFilter { object, transaction, .. }, view) = (&self.request.filter, turn.view);
+        let concerns_object = |expected| {
+            let is_change = |effect| matches!(effect, TurnEffect::Object { object, .. } if object == expected);
+            (view.root == turn.timeline && view.object == expected) || view.decode_details().1.any(is_change)
+        };
+        filter.overlaps_period(view.timestamp, view.timestamp)
+            && object.is_none_or(concerns_object)
+            && self.calls.is_none_or(|calls| turn.is_root_of(calls))
+            && transaction.as_ref().is_none_or(|expected| *expected == format_transaction(turn))
+    }
+}

@@ -1,0 +1,160 @@
+//! The files of one node's record: segments, of which the oldest is deleted when they exceed the bound.
+//!
+//! ```text
+//! <number>-<start time in ms>.turns = block*      each block is a sequence of `TurnRun`s, in the archive's block format
+//! <number>-<start time in ms>.index               written when the segment is full; see `index`
+//! ```
+//!
+//! # Invariants
+//! - Only the last segment grows, and its index is in memory. So a start reads one segment, however many there are.
+//! - The runs of a timeline overlap after a restart, and have a gap after a snapshot. Damage is one more gap.
+
+mod index;
+mod writer;
+
+use std::{
+    collections::VecDeque,
+    fs::File,
+    ops::ControlFlow,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+pub(crate) use index::Extent;
+use index::{Bucket, SegmentIndex, hash_caller};
+use parking_lot::Mutex;
+use vatline_backup::archive::{BLOCK_HEADER_BYTES, decompress_payload, get_block_bytes, split_block};
+use vatline_model::{
+    TimelineId, Timestamp,
+    admin::record::{RecordReport, TurnPosition},
+    decode_sequence,
+};
+pub use writer::RecordWriter;
+
+use crate::run::{CallSelector, TurnRun};
+
+const SEGMENT_EXTENSION: &str = "turns";
+const INDEX_EXTENSION: &str = "index";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SegmentName {
+    /// Counts from 1.
+    number: u64,
+    /// The time of the latest turn of the previous segment, or else of the first turn.
+    start_time_ms: u64,
+}
+
+impl SegmentName {
+    fn to_path(self, directory: &Path, extension: &str) -> PathBuf {
+        directory.join(format!("{:012}-{}.{extension}", self.number, self.start_time_ms))
+    }
+
+    /// Returns `None` for an index, and for a file of another program.
+    fn from_path(path: &Path) -> Option<Self> {
+        let (number, start_time_ms) = path.file_stem()?.to_str()?.split_once('-')?;
+        let name = Self { number: number.parse().ok()?, start_time_ms: start_time_ms.parse().ok()? };
+        (name.to_path(path.parent()?, SEGMENT_EXTENSION) == path).then_some(name)
+    }
+}
+
+#[derive(Default)]
+struct Segments {
+    /// Oldest first, each with the size of its two files.
+    full: VecDeque<(SegmentName, u64)>,
+    growing: Option<(SegmentName, SegmentIndex)>,
+}
+
+/// The reading side of the files. Its methods wait for the disk, except [`Self::get_report`].
+pub struct RecordStore {
+    directory: PathBuf,
+    segments: Mutex<Segments>,
+    report: Mutex<RecordReport>,
+}
+
+impl RecordStore {
+    pub fn get_report(&self) -> RecordReport {
+        *self.report.lock()
+    }
+
+    /// Returns the root turns of `calls`.
+    pub fn find_calls(&self, calls: &dyn CallSelector) -> Vec<TurnPosition> {
+        let mut positions = Vec::new();
+        for hash in calls.get_ids().iter().filter_map(|id| hash_caller(id.into())) {
+            self.visit_buckets(hash, |segment, mut bucket| {
+                bucket.calls.retain(|(other, _)| *other == hash.to_le_bytes());
+                bucket.calls.dedup();
+                for (_, block_offset) in bucket.calls {
+                    positions
+                        .extend(self.read_runs(segment, block_offset).iter().flat_map(|run| run.find_calls(calls)));
+                }
+                ControlFlow::Continue(())
+            });
+        }
+        positions
+    }
+
+    /// Returns the runs of `timeline` that reach `from_index`, in order of their first turn. It can omit those that
+    /// precede a run whose `start_clock` is before `since`.
+    pub(crate) fn list_extents(
+        &self,
+        timeline: TimelineId,
+        from_index: u64,
+        since: Timestamp,
+    ) -> Vec<(SegmentName, Extent)> {
+        let mut extents = Vec::new();
+        self.visit_buckets(timeline.0, |segment, mut bucket| {
+            bucket.extents.retain(|extent| extent.timeline == timeline && extent.last_index >= from_index);
+            extents.extend(bucket.extents.iter().map(|extent| (segment, *extent)));
+            let is_start = |extent: &Extent| extent.first_index <= from_index || extent.start_clock < since;
+            if bucket.extents.iter().any(is_start) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        extents.sort_by_key(|(_, extent)| extent.first_index);
+        extents
+    }
+
+    /// Returns `None` if the run has been deleted since it was listed, or is damaged.
+    pub(crate) fn read_run(&self, segment: SegmentName, extent: &Extent) -> Option<TurnRun> {
+        let is_listed =
+            |run: &TurnRun| run.timeline == extent.timeline && run.get_start().turn_count + 1 == extent.first_index;
+        self.read_runs(segment, extent.block_offset).into_iter().find(is_listed)
+    }
+
+    fn read_runs(&self, segment: SegmentName, block_offset: u32) -> Vec<TurnRun> {
+        let content = self.read_file(segment, SEGMENT_EXTENSION, |file| read_block(file, block_offset));
+        decode_sequence(&content.unwrap_or_default()).collect()
+    }
+
+    /// Visits one bucket of each segment, newest first.
+    fn visit_buckets(&self, selector: u32, mut visit: impl FnMut(SegmentName, Bucket) -> ControlFlow<()>) {
+        let segments = self.segments.lock();
+        let growing = segments.growing.as_ref().map(|(name, index)| (*name, index.get_bucket(selector).clone()));
+        let full = segments.full.clone();
+        drop(segments);
+        let read_bucket = |(name, _)| {
+            Some((name, self.read_file(name, INDEX_EXTENSION, |file| SegmentIndex::read_bucket(file, selector))?))
+        };
+        let mut buckets = growing.into_iter().chain(full.into_iter().rev().filter_map(read_bucket));
+        let _ = buckets.try_for_each(|(name, bucket)| visit(name, bucket));
+    }
+
+    fn read_file<T>(&self, name: SegmentName, extension: &str, read: impl FnOnce(&File) -> Result<T>) -> Option<T> {
+        let path = name.to_path(&self.directory, extension);
+        let result = match File::open(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return None,
+            opened => opened.map_err(Into::into).and_then(|file| read(&file)),
+        };
+        result.inspect_err(|error| tracing::warn!(?path, "cannot read a part of the record: {error:#}")).ok()
+    }
+}
+
+/// Returns the verified content of the block at `offset`.
+fn read_block(file: &File, offset: u32) -> Result<Vec<u8>> {
+    let mut header = [0; BLOCK_HEADER_BYTES];
+    file.read_exact_at(&mut header, offset.into())?;
+    let byte_count = get_block_bytes(&header)?;
+    ensure!(byte_count as u64 <= file.metadata()?.len(), "the block at offset={offset} is truncated");
+    let mut block = vec![0; byte_count];
+    file.read_exact_at(&mut block, offset.into())?;
+    decompress_payload(split_block(&mut &block[..])?)
+}

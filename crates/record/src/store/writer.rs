@@ -1,0 +1,189 @@
+//! Appends the turns of each checkpoint to the last segment, and deletes the oldest segments.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use vatline_backup::archive::{append_block, decompress_payload, get_block_bytes, split_block};
+use vatline_model::{TimelineId, Timestamp, admin::record::RecordReport, append_encoded, decode_sequence};
+use vatline_replication::HistoryRun;
+use vatline_storage::sync_directory;
+
+use super::{INDEX_EXTENSION, RecordStore, SEGMENT_EXTENSION, SegmentIndex, SegmentName, Segments};
+use crate::run::{RUN_BYTES, TurnRun};
+
+/// One deletion drops this fraction of the record.
+const SEGMENT_COUNT: u64 = 64;
+/// Bounds what a start reads, and the index in memory.
+const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+
+/// The writing side of the files, for the checkpoint thread.
+pub struct RecordWriter {
+    store: Arc<RecordStore>,
+    max_bytes: u64,
+    /// The growing segment and its size.
+    file: Option<(File, u64)>,
+}
+
+impl RecordWriter {
+    /// Recovers the files in `directory`. With a `max_bytes` of 0 it deletes them, and stores nothing.
+    pub fn open(directory: PathBuf, max_bytes: u64) -> Result<Self> {
+        let store = Arc::new(RecordStore { directory, segments: Mutex::default(), report: Mutex::default() });
+        let mut writer = Self { store, max_bytes, file: None };
+        writer.recover_segments().with_context(|| format!("cannot open {}", writer.store.directory.display()))?;
+        Ok(writer)
+    }
+
+    pub fn get_store(&self) -> Arc<RecordStore> {
+        self.store.clone()
+    }
+
+    /// Makes the turns of `runs` durable, so that the log can drop them.
+    pub fn append_history(&mut self, runs: impl Iterator<Item = (TimelineId, HistoryRun)>) -> Result<()> {
+        let (mut block, mut block_bytes, mut has_turns) = (Vec::new(), 0, false);
+        let is_enabled = self.max_bytes > 0;
+        for (timeline, history) in runs.filter(|_| is_enabled) {
+            for run in TurnRun::split_history(timeline, &history) {
+                (block_bytes, has_turns) = (block_bytes + run.get_byte_count(), true);
+                block.push(run);
+                // The short runs of many timelines compress well only together.
+                if block_bytes >= RUN_BYTES {
+                    self.write_block(&std::mem::take(&mut block))?;
+                    block_bytes = 0;
+                }
+            }
+        }
+        if !block.is_empty() {
+            self.write_block(&block)?;
+        }
+        self.file.iter().filter(|_| has_turns).try_for_each(|(file, _)| Ok(file.sync_data()?))
+    }
+
+    fn recover_segments(&mut self) -> Result<()> {
+        let directory = &self.store.directory;
+        fs::create_dir_all(directory)?;
+        let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        let mut names: Vec<_> = paths.iter().filter_map(|path| SegmentName::from_path(path)).collect();
+        names.sort_unstable();
+        let mut segments = Segments::default();
+        if let Some(name) = names.pop_if(|_| self.max_bytes > 0) {
+            let path = name.to_path(directory, SEGMENT_EXTENSION);
+            let (index, byte_count) = index_segment(&path)?;
+            let file = File::options().append(true).open(path)?;
+            // The log still has the turns of a torn write.
+            file.set_len(byte_count)?;
+            (self.file, segments.growing) = (Some((file, byte_count)), Some((name, index)));
+        }
+        for name in names {
+            let [path, index_path] =
+                [SEGMENT_EXTENSION, INDEX_EXTENSION].map(|extension| name.to_path(directory, extension));
+            if !index_path.exists() {
+                write_index(&index_path, &index_segment(&path)?.0)?;
+            }
+            segments.full.push_back((name, path.metadata()?.len() + index_path.metadata()?.len()));
+        }
+        *self.store.segments.lock() = segments;
+        self.delete_old_segments()
+    }
+
+    fn write_block(&mut self, runs: &[TurnRun]) -> Result<()> {
+        if self.file.is_none() {
+            let earliest = runs.iter().flat_map(TurnRun::iter_turns).map(|turn| turn.view.timestamp).min();
+            // Both levels of the directory may be new.
+            self.store.directory.ancestors().skip(1).take(2).try_for_each(sync_directory)?;
+            self.store.segments.lock().growing = Some(self.create_segment(1, earliest.unwrap_or_default())?);
+        }
+        let (mut content, mut block) = (Vec::with_capacity(2 * RUN_BYTES), Vec::new());
+        runs.iter().for_each(|run| append_encoded(&mut content, run));
+        append_block(&mut block, &content);
+        let (file, byte_count) = self.file.as_mut().expect("a segment was created");
+        file.write_all(&block)?;
+        if let Some((_, index)) = &mut self.store.segments.lock().growing {
+            runs.iter().for_each(|run| index.add_run(run, *byte_count as u32));
+        }
+        *byte_count += block.len() as u64;
+        if *byte_count >= (self.max_bytes / SEGMENT_COUNT).min(MAX_SEGMENT_BYTES) {
+            file.sync_data()?;
+            self.start_next_segment()?;
+        }
+        self.delete_old_segments()
+    }
+
+    /// A segment counts as full only when the next one exists, so a torn index is never read.
+    fn start_next_segment(&mut self) -> Result<()> {
+        let (name, index) = self.store.segments.lock().growing.clone().expect("a segment is growing");
+        let index_bytes = write_index(&name.to_path(&self.store.directory, INDEX_EXTENSION), &index)?;
+        let byte_count = self.get_growing_bytes() + index_bytes;
+        let next = self.create_segment(name.number + 1, index.get_latest_timestamp().unwrap_or_default())?;
+        let mut segments = self.store.segments.lock();
+        segments.full.push_back((name, byte_count));
+        segments.growing = Some(next);
+        Ok(())
+    }
+
+    fn create_segment(&mut self, number: u64, start: Timestamp) -> Result<(SegmentName, SegmentIndex)> {
+        let name = SegmentName { number, start_time_ms: start.0 / 1_000_000 };
+        self.file = Some((File::create(name.to_path(&self.store.directory, SEGMENT_EXTENSION))?, 0));
+        sync_directory(&self.store.directory)?;
+        Ok((name, SegmentIndex::default()))
+    }
+
+    fn get_growing_bytes(&self) -> u64 {
+        self.file.as_ref().map_or(0, |(_, byte_count)| *byte_count)
+    }
+
+    /// Also updates the report.
+    fn delete_old_segments(&self) -> Result<()> {
+        let mut segments = self.store.segments.lock();
+        let mut stored_bytes = self.get_growing_bytes() + segments.full.iter().map(|segment| segment.1).sum::<u64>();
+        let mut expired = Vec::new();
+        while let Some((name, byte_count)) = segments.full.pop_front_if(|_| stored_bytes > self.max_bytes) {
+            stored_bytes -= byte_count;
+            expired.push(name);
+        }
+        let oldest = segments.full.front().map(|full| full.0).or(segments.growing.as_ref().map(|growing| growing.0));
+        drop(segments);
+        *self.store.report.lock() = RecordReport {
+            stored_bytes,
+            max_bytes: self.max_bytes,
+            start_time_ms: oldest.map(|name| name.start_time_ms),
+            has_expired_turns: oldest.is_some_and(|name| name.number > 1),
+        };
+        for name in expired {
+            for extension in [INDEX_EXTENSION, SEGMENT_EXTENSION] {
+                match fs::remove_file(name.to_path(&self.store.directory, extension)) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    result => result?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the size of the file.
+fn write_index(path: &Path, index: &SegmentIndex) -> io::Result<u64> {
+    let (mut file, encoded) = (File::create(path)?, index.encode());
+    file.write_all(&encoded)?;
+    file.sync_data()?;
+    Ok(encoded.len() as u64)
+}
+
+/// Indexes the intact blocks, and also returns the offset at which the last one ends.
+fn index_segment(path: &Path) -> Result<(SegmentIndex, u64)> {
+    let (bytes, mut index) = (fs::read(path)?, SegmentIndex::default());
+    let (mut offset, mut intact_bytes) = (0, 0);
+    while let Some(block) = get_block_bytes(&bytes[offset..]).ok().and_then(|length| bytes[offset..].get(..length)) {
+        if let Ok(content) = split_block(&mut &block[..]).and_then(decompress_payload) {
+            decode_sequence(&content).for_each(|run| index.add_run(&run, offset as u32));
+            intact_bytes = offset + block.len();
+        }
+        offset += block.len();
+    }
+    Ok((index, intact_bytes as u64))
+}

@@ -1,0 +1,139 @@
+//! The files and the pages, on runs that the tests encode.
+
+use std::{fs, ops::RangeInclusive, path::PathBuf};
+
+use tempfile::TempDir;
+use vatline_model::{
+    Caller, InvocationKind, ObjectId, RecordedCall, Reference, TimelineId, Timestamp, TransactionId, TurnOrigin,
+    TurnRecord,
+    admin::{
+        record::{PageRequest, TurnFilter, TurnPosition},
+        replication::ChainPosition,
+    },
+};
+
+use super::*;
+
+const TIMELINE: TimelineId = TimelineId(7);
+const MAX_BYTES: u64 = 1 << 20;
+
+impl CallSelector for TransactionId {
+    fn get_ids(&self) -> &[TransactionId] {
+        std::slice::from_ref(self)
+    }
+
+    fn allows_target(&self, _: &TransactionId, _: &Reference) -> bool {
+        true
+    }
+}
+
+/// The turn with index N has the timestamp N ms and the id `key-N`.
+fn append_turns(writer: &mut RecordWriter, indexes: RangeInclusive<u64>) {
+    let create_turn = |index: u64| {
+        let key = format!("key-{index}");
+        let (kind, participants) = (InvocationKind::Call, Default::default());
+        let call = RecordedCall {
+            kind,
+            class: [0; 4],
+            facet: None,
+            caller: Caller::Keyed(&key),
+            participants,
+            arguments: &[0x20],
+        };
+        let details = postcard::to_stdvec(&TurnOrigin { tag: None, call: Some(call) }).unwrap()[..].into();
+        let (timestamp, object) = (Timestamp(index * 1_000_000), ObjectId([1; 12]));
+        TurnRecord { timestamp, root: TIMELINE, object, method: b"buy"[..].into(), error: None, details }
+    };
+    let earlier_count = indexes.start() - 1;
+    let start = ChainPosition { entry_index: earlier_count, turn_count: earlier_count, digest: 0 };
+    let run = HistoryRun::from_turns(start, Timestamp(earlier_count * 1_000_000), indexes.map(create_turn));
+    writer.append_history([(TIMELINE, run)].into_iter()).unwrap();
+}
+
+/// Returns the indexes of one page, and the index that follows a gap at its end.
+fn read_page(writer: &RecordWriter, from_index: u64, filter: TurnFilter) -> (Vec<u64>, Option<u64>) {
+    let (request, class_names) = (
+        PageRequest { timeline: TIMELINE, from_index, limit: 20, filter, includes_archive: false },
+        ClassNames::default(),
+    );
+    let mut reader = PageReader::new(&request, None, &class_names);
+    reader.read_node(&writer.get_store(), None);
+    let page = reader.into_page();
+    assert!(page.turns.iter().all(|turn| turn.id == Some(format!("key-{}", turn.index))));
+    (page.turns.iter().map(|turn| turn.index).collect(), page.resumes_after.map(|start| start.turn_count + 1))
+}
+
+fn list_files(directory: &TempDir) -> Vec<PathBuf> {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn open_writer(directory: &TempDir) -> RecordWriter {
+    RecordWriter::open(directory.path().into(), MAX_BYTES).unwrap()
+}
+
+#[test]
+fn a_page_has_overlapping_runs_once_and_ends_at_a_gap_within_its_period() {
+    let directory = TempDir::new().unwrap();
+    let mut writer = open_writer(&directory);
+    [1..=3, 2..=5, 2..=4, 9..=11].into_iter().for_each(|indexes| append_turns(&mut writer, indexes));
+    assert_eq!(read_page(&writer, 2, TurnFilter::default()), (vec![2, 3, 4, 5], Some(9)));
+    assert_eq!(read_page(&writer, 6, TurnFilter::default()), (vec![], Some(9)));
+    let select_since = |index: u64| TurnFilter { since: Some(Timestamp(index * 1_000_000)), ..TurnFilter::default() };
+    assert_eq!(read_page(&writer, 1, select_since(8)), (vec![], Some(9)));
+    assert_eq!(read_page(&writer, 1, select_since(10)), (vec![10, 11], None));
+}
+
+#[test]
+fn a_write_that_is_torn_at_any_offset_is_repeated_after_a_restart() {
+    let directory = TempDir::new().unwrap();
+    let mut writer = open_writer(&directory);
+    append_turns(&mut writer, 1..=2);
+    let first_block_bytes = writer.get_store().get_report().stored_bytes as usize;
+    append_turns(&mut writer, 3..=4);
+    let path = list_files(&directory).remove(0);
+    let bytes = fs::read(&path).unwrap();
+    for length in (first_block_bytes..bytes.len()).step_by(7) {
+        fs::write(&path, &bytes[..length]).unwrap();
+        let mut writer = open_writer(&directory);
+        assert_eq!(read_page(&writer, 1, TurnFilter::default()).0, [1, 2]);
+        append_turns(&mut writer, 3..=5);
+        assert_eq!(read_page(&open_writer(&directory), 1, TurnFilter::default()).0, [1, 2, 3, 4, 5]);
+    }
+}
+
+#[test]
+fn a_damaged_block_is_a_gap() {
+    let directory = TempDir::new().unwrap();
+    let mut writer = open_writer(&directory);
+    [1..=2, 3..=4, 5..=6].into_iter().for_each(|indexes| append_turns(&mut writer, indexes));
+    let path = list_files(&directory).remove(0);
+    let mut bytes = fs::read(&path).unwrap();
+    let middle_offset = bytes.len() / 2;
+    bytes[middle_offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+    for writer in [writer, open_writer(&directory)] {
+        assert_eq!(read_page(&writer, 1, TurnFilter::default()), (vec![1, 2], Some(5)));
+    }
+}
+
+#[test]
+fn the_oldest_segments_are_deleted_and_the_report_names_a_time_after_which_none_is_missing() {
+    let directory = TempDir::new().unwrap();
+    let mut writer = open_writer(&directory);
+    for first_index in (1..60_000).step_by(500) {
+        append_turns(&mut writer, first_index..=first_index + 499);
+        assert!(list_files(&directory).iter().map(|path| path.metadata().unwrap().len()).sum::<u64>() <= MAX_BYTES);
+    }
+    let (report, writer) = (writer.get_store().get_report(), open_writer(&directory));
+    assert!(report.has_expired_turns && report.stored_bytes > MAX_BYTES * 9 / 10, "{report:?}");
+    assert_eq!(writer.get_store().get_report(), report);
+    let first_index = report.start_time_ms.unwrap() + 1;
+    assert_eq!(read_page(&writer, 1, TurnFilter::default()), (vec![], Some(first_index)));
+    let find_call = |index| writer.get_store().find_calls(&TransactionId::Keyed(format!("key-{index}")));
+    assert_eq!(find_call(first_index - 1), []);
+    for index in (first_index..=60_000).step_by(997) {
+        assert_eq!(find_call(index), [TurnPosition { timeline: TIMELINE, index }]);
+    }
+    RecordWriter::open(directory.path().into(), 0).unwrap();
+    assert_eq!(list_files(&directory).len(), 0);
+}

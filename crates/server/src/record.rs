@@ -1,0 +1,176 @@
+//! Answers the requests for this node's part of the record. The protocol thread only copies a bounded part of what is in
+//! memory, and other threads read and convert the turns.
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::Context;
+use bytes::Bytes;
+use serde::Serialize;
+use vatline_backup::archive::{ArchiveLookup, Archiver};
+use vatline_model::{
+    ConnectionId, ErrorCode, Failure, TimelineId, Timestamp,
+    admin::record::{CallSearch, PageRequest, RecordPage, RecordReport, RecordRequest, TurnCounts, TurnPosition},
+    client::{Response, ResponseBody},
+};
+use vatline_node::{HistoryRun, Replicator};
+use vatline_record::{CallSelector, ClassNames, PageReader, RecordStore, find_calls_in_history};
+
+use crate::{
+    inbox::{Inbox, Input},
+    reply_thread::ReplyThread,
+};
+
+/// The entries that the protocol thread copies for one request.
+const MAX_COPIED_BYTES: usize = 1 << 20;
+/// What looking at a replica counts for.
+const REPLICA_COST_BYTES: usize = 512;
+
+pub struct RecordService {
+    cluster_id: String,
+    inbox: Inbox,
+    store: Arc<RecordStore>,
+    class_names: Arc<ClassNames>,
+    archive_lookup: Arc<Mutex<Option<ArchiveLookup>>>,
+    node_thread: ReplyThread,
+    /// A slow archive must not delay the followers of the record.
+    archive_thread: ReplyThread,
+}
+
+/// What a request needs from the rest of the node.
+pub struct Sources<'a> {
+    pub replicator: &'a Replicator,
+    pub archiver: Option<Archiver>,
+    pub resolve_id: &'a dyn Fn(&str) -> Box<dyn CallSelector>,
+}
+
+impl RecordService {
+    pub fn new(cluster_id: String, inbox: Inbox, store: Arc<RecordStore>) -> Self {
+        let [node_thread, archive_thread] = ["record", "record-archive"].map(ReplyThread::new);
+        let (class_names, archive_lookup) = Default::default();
+        Self { cluster_id, inbox, store, class_names, archive_lookup, node_thread, archive_thread }
+    }
+
+    pub fn set_deploy(&mut self, bundle: Bytes) {
+        self.class_names = Arc::new(ClassNames::new(bundle));
+    }
+
+    pub fn get_report(&self) -> RecordReport {
+        self.store.get_report()
+    }
+
+    pub fn join(self) {
+        self.node_thread.join();
+    }
+
+    /// The response arrives in the inbox.
+    pub fn handle_request(
+        &mut self,
+        connection: ConnectionId,
+        request_id: u64,
+        request: RecordRequest,
+        sources: Sources,
+    ) {
+        let Sources { replicator, archiver, resolve_id } = sources;
+        let (store, class_names) = (self.store.clone(), self.class_names.clone());
+        let resolve_filter_id = |request: &PageRequest| request.filter.id.as_deref().map(resolve_id);
+        match request {
+            RecordRequest::CountTurns { mut timelines } => {
+                timelines.iter_mut().for_each(|timelines| timelines.sort_unstable());
+                let is_listed =
+                    |timeline: &_| timelines.as_ref().is_none_or(|listed| listed.binary_search(timeline).is_ok());
+                let counts = replicator.iter_turn_counts().filter(|(timeline, _)| is_listed(timeline)).collect();
+                let body = build_reply(Ok(TurnCounts { cluster_id: self.cluster_id.clone(), counts }));
+                self.inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
+            }
+            RecordRequest::Read(request) => {
+                let (since, calls) = (request.filter.since.unwrap_or_default(), resolve_filter_id(&request));
+                let recent =
+                    replicator.copy_recent_history(request.timeline, request.from_index, since, MAX_COPIED_BYTES);
+                let read_page = move || {
+                    let mut reader = PageReader::new(&request, calls.as_deref(), &class_names);
+                    reader.read_node(&store, recent.as_ref());
+                    if let Some(archiver) =
+                        archiver.as_ref().filter(|_| request.includes_archive && reader.lacks_first_turn())
+                        && let Some(run) = archiver.find_spooled_run(request.timeline, request.from_index)?
+                    {
+                        reader.read_history(&run);
+                    }
+                    Ok(RecordPage { has_archive: archiver.is_some(), ..reader.into_page() })
+                };
+                self.node_thread.start_job(&self.inbox, connection, request_id, move || build_reply(read_page()));
+            }
+            RecordRequest::ReadArchive(request) => {
+                let (lookup, calls) = (self.archive_lookup.clone(), resolve_filter_id(&request));
+                self.archive_thread.start_job(&self.inbox, connection, request_id, move || {
+                    let (mut lookup, reader) = (
+                        lookup.lock().expect("one thread uses it"),
+                        PageReader::new(&request, calls.as_deref(), &class_names),
+                    );
+                    build_reply(read_archive(archiver, &mut lookup, &request, reader))
+                });
+            }
+            RecordRequest::FindCall { id, start } => {
+                let (calls, (runs, next)) =
+                    (resolve_id(&id), copy_unstored_runs(replicator, start.unwrap_or_default()));
+                self.node_thread.start_job(&self.inbox, connection, request_id, move || {
+                    let mut matches: Vec<_> = runs
+                        .iter()
+                        .flat_map(|(timeline, run)| find_calls_in_history(*timeline, run, &*calls))
+                        .collect();
+                    // The files come last, because a checkpoint between two requests moves turns to them.
+                    if next.is_none() {
+                        matches.extend(store.find_calls(&*calls));
+                    }
+                    build_reply(Ok(CallSearch { matches, next, has_archive: archiver.is_some() }))
+                });
+            }
+        }
+    }
+}
+
+fn build_reply(result: anyhow::Result<impl Serialize>) -> ResponseBody {
+    match result {
+        Ok(document) => ResponseBody::Admin(serde_json::to_string(&document).expect("a reply is serializable")),
+        Err(error) => ResponseBody::Refused(Failure::new(ErrorCode::TimelineUnavailable, format!("{error:#}"))),
+    }
+}
+
+fn read_archive(
+    archiver: Option<Archiver>,
+    lookup: &mut Option<ArchiveLookup>,
+    request: &PageRequest,
+    mut reader: PageReader,
+) -> anyhow::Result<RecordPage> {
+    let archiver = archiver.context("this node has no archive")?;
+    let lookup = match lookup {
+        Some(lookup) if lookup.get_location() == archiver.get_location() => lookup,
+        _ => lookup.insert(ArchiveLookup::new(archiver.get_location())?),
+    };
+    reader.read_archived_runs(&lookup.find_runs(request)?);
+    Ok(RecordPage { has_archive: true, ..reader.into_page() })
+}
+
+/// Copies some of the entries that no finished checkpoint covers, from `start` on. Also returns where to continue.
+fn copy_unstored_runs(
+    replicator: &Replicator,
+    start: TurnPosition,
+) -> (Vec<(TimelineId, HistoryRun)>, Option<TurnPosition>) {
+    let timelines = replicator.iter_turn_counts().map(|(timeline, _)| timeline);
+    let mut timelines: Vec<_> = timelines.filter(|timeline| *timeline >= start.timeline).collect();
+    timelines.sort_unstable();
+    let (mut runs, mut byte_count) = (Vec::new(), 0);
+    for timeline in timelines {
+        let index = if timeline == start.timeline { start.index } else { 0 };
+        let recent = replicator.copy_recent_history(timeline, index, Timestamp(0), MAX_COPIED_BYTES);
+        let recent = recent.expect("the node hosts the timeline");
+        let sealed =
+            recent.sealed_runs.into_iter().filter(|run| run.get_last_entry_index() > recent.checkpointed_index);
+        runs.extend(sealed.chain([recent.open_run.clone()]).map(|run| (timeline, run)));
+        byte_count += REPLICA_COST_BYTES + recent.open_run.get_byte_count();
+        if byte_count >= MAX_COPIED_BYTES {
+            let index = recent.open_run.get_start().turn_count + recent.open_run.count_turns() + 1;
+            return (runs, Some(TurnPosition { timeline, index }));
+        }
+    }
+    (runs, None)
+}

@@ -1,0 +1,238 @@
+//! Writes the details of a [`TurnRecord`]: its origin at the end of the execution, and its effects at the commit.
+//!
+//! The effects are derived from the committed footprint, so no prepare, vote or amendment carries them, and an addition
+//! is recorded with the counter's true value. A stream's batch merges the footprints of its members. Until it commits,
+//! the details of each member therefore end in that member's own rows.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+use vatline_model::{
+    Caller, Invocation, Key, KeySpace, MAX_TURN_DETAIL_BYTES, ObjectId, RecordedCall, Row, SmallBytes, TimelineId,
+    Timelines, Timestamp, TurnEffect, TurnOrigin, TurnRecord, append_encoded, decode_counter, decode_sequence,
+};
+
+use crate::{
+    cells::{CellFootprint, Footprint, RowBase, RowFootprint, Write},
+    codec::decode_cell,
+    leader::StoredDeadLetter,
+    outcomes::StoredResult,
+};
+
+const MAX_ARGUMENT_BYTES: usize = MAX_TURN_DETAIL_BYTES / 2;
+/// Holds a number, a reference or a short string.
+const MAX_PREVIOUS_VALUE_BYTES: usize = 32;
+const TYPICAL_DETAIL_BYTES: usize = 512;
+
+/// The parts of the engine's layout that name the class of an object and the field of a collection.
+const CLASS_OFFSET_IN_HEADER: usize = 1;
+const DESCRIPTOR_TAG: u8 = 0x1f;
+const COLLECTION_ID_BYTES: usize = 8;
+
+/// Returns the origin for the root, and that for the other participants.
+pub(crate) fn encode_origins(
+    invocation: &Invocation,
+    caller: Caller,
+    participants: &SmallVec<[TimelineId; 8]>,
+) -> [SmallBytes; 2] {
+    // The seed itself would reveal the transaction's random numbers.
+    let compute_tag = || *blake3::hash(&invocation.seed).as_bytes().first_chunk().expect("a hash has 32 bytes");
+    let tag = (participants.len() > 1).then(compute_tag);
+    let arguments = if invocation.arguments.len() <= MAX_ARGUMENT_BYTES { &invocation.arguments[..] } else { &[] };
+    let (class, facet) = (invocation.target.class.0.to_le_bytes(), invocation.target.facet);
+    let call =
+        RecordedCall { kind: invocation.kind, class, facet, caller, participants: participants.clone(), arguments };
+    let mut encoded = Vec::with_capacity(TYPICAL_DETAIL_BYTES);
+    [Some(call), None].map(|call| {
+        encoded.clear();
+        append_encoded(&mut encoded, &TurnOrigin { tag, call });
+        encoded[..].into()
+    })
+}
+
+/// Prepares the turn of `footprint` for being merged into a batch.
+pub(crate) fn attach_member_rows(footprint: &mut Footprint) {
+    for turn in &mut footprint.turns {
+        let mut details = Vec::with_capacity(TYPICAL_DETAIL_BYTES);
+        details.extend_from_slice(&turn.details);
+        for (key, row) in footprint.rows.iter().filter(|(_, row)| row.is_changed()) {
+            let cells: SmallVec<[_; 4]> = row.cells.iter().filter(|cell| cell.is_changed()).collect();
+            append_encoded(&mut details, &(key, row.base, cells));
+        }
+        turn.details = details[..].into();
+    }
+}
+
+/// Records the turns of one committed footprint.
+pub(crate) struct TurnRecorder<'a> {
+    timeline: TimelineId,
+    committed_at: Timestamp,
+    /// The turn whose details are being written.
+    turn: Option<&'a TurnRecord>,
+    details: Vec<u8>,
+    is_truncated: bool,
+    /// The object of the latest effect.
+    object: Option<ObjectId>,
+    /// The row of the object that was looked up last, as the turn leaves it.
+    owner: Option<(ObjectId, Row)>,
+    /// What the earlier members of a batch have made of its rows.
+    member_rows: BTreeMap<Key, Row>,
+}
+
+impl<'a> TurnRecorder<'a> {
+    /// Must be called before any row of `footprint` is written.
+    pub fn new(
+        timelines: &mut dyn Timelines,
+        timeline: TimelineId,
+        footprint: &'a Footprint,
+        committed_at: Timestamp,
+    ) -> Self {
+        let mut recorder = Self {
+            timeline,
+            committed_at,
+            turn: None,
+            details: Vec::with_capacity(TYPICAL_DETAIL_BYTES),
+            is_truncated: false,
+            object: None,
+            owner: None,
+            member_rows: BTreeMap::new(),
+        };
+        for turn in &footprint.turns {
+            let member_rows = TurnOrigin::split_details(&turn.details).1;
+            recorder.turn = Some(turn);
+            recorder.details.extend_from_slice(&turn.details[..turn.details.len() - member_rows.len()]);
+            if footprint.turns.len() > 1 {
+                recorder.replay_member(timelines, member_rows);
+            }
+        }
+        recorder
+    }
+
+    /// Adds the effects of a changed row. Rows must come in key order.
+    pub fn add_row(
+        &mut self,
+        timelines: &mut dyn Timelines,
+        key: &Key,
+        row: &RowFootprint,
+        [before, after]: [&Row; 2],
+    ) {
+        // A batch is finished, and release 0.1.0 prepared no origin.
+        if self.details.is_empty() {
+            return;
+        }
+        if key.is_in(KeySpace::Result) {
+            match after.get_value().map(|value| decode_cell::<StoredResult>(value).verdict) {
+                Some(Ok(result)) => self.add_effect(&TurnEffect::Result(&result), result.len()),
+                Some(Err(failure)) => self.add_effect(&TurnEffect::Failure(failure), 0),
+                None => {}
+            }
+        } else if key.is_in(KeySpace::DeadLetter)
+            && let Some(value) = after.get_value()
+        {
+            self.add_effect(&TurnEffect::Failure(decode_cell::<StoredDeadLetter>(value).failure), 0);
+        } else if let Some((&object, suffix)) = key[1..].split_first_chunk() {
+            let object = ObjectId(object);
+            if key.is_in(KeySpace::Object) {
+                self.add_object_row(object, row, before, after);
+            } else if key.is_in(KeySpace::Entry) && before != after {
+                self.load_owner(timelines, object);
+                self.add_entry_row(suffix, after);
+            } else if key.is_in(KeySpace::Facet) && before.is_empty() != after.is_empty() {
+                self.load_owner(timelines, object);
+                self.add_change(
+                    if after.is_empty() { &TurnEffect::FacetRevoked } else { &TurnEffect::FacetCreated },
+                    0,
+                );
+            }
+        }
+    }
+
+    pub fn finish_turn(&mut self, timelines: &mut dyn Timelines) {
+        let Some(&TurnRecord { root, object, ref method, error, .. }) = self.turn.take() else { return };
+        if std::mem::take(&mut self.is_truncated) {
+            append_encoded(&mut self.details, &TurnEffect::Truncated);
+        }
+        let (timestamp, method, details) = (self.committed_at, method.clone(), self.details[..].into());
+        timelines.record_turn(self.timeline, TurnRecord { timestamp, root, object, method, error, details });
+        self.details.clear();
+        self.object = None;
+    }
+
+    fn replay_member(&mut self, timelines: &mut dyn Timelines, encoded_rows: &[u8]) {
+        for (key, base, cells) in decode_sequence::<(Key, RowBase, Vec<CellFootprint>)>(encoded_rows) {
+            let row = RowFootprint { cells, base, ..RowFootprint::default() };
+            let before = if base == RowBase::New { Row::default() } else { self.read_row(timelines, &key) };
+            let after = row.apply(&before);
+            self.add_row(timelines, &key, &row, [&before, &after]);
+            self.member_rows.insert(key, after);
+        }
+        self.finish_turn(timelines);
+    }
+
+    fn read_row(&self, timelines: &mut dyn Timelines, key: &Key) -> Row {
+        self.member_rows.get(key).cloned().unwrap_or_else(|| timelines.read_row(self.timeline, key))
+    }
+
+    fn load_owner(&mut self, timelines: &mut dyn Timelines, object: ObjectId) {
+        if self.owner.as_ref().is_none_or(|(owner, _)| *owner != object) {
+            self.owner = Some((object, self.read_row(timelines, &Key::from_object(object))));
+        }
+    }
+
+    fn add_object_row(&mut self, object: ObjectId, row: &RowFootprint, before: &Row, after: &Row) {
+        self.owner = Some((object, if after.is_empty() { before } else { after }.clone()));
+        match (before.is_empty(), after.is_empty()) {
+            (true, true) => return,
+            (false, true) => return self.add_change(&TurnEffect::Destroyed, 0),
+            (true, false) => self.add_change(&TurnEffect::Created, 0),
+            (false, false) => {}
+        }
+        for CellFootprint { column, write, .. } in &row.cells {
+            match write {
+                Write::Put(value) if !column.is_empty() => {
+                    let (value, previous) = (value.as_deref(), before.get_column(column));
+                    if value != previous {
+                        let previous = previous.filter(|previous| previous.len() <= MAX_PREVIOUS_VALUE_BYTES);
+                        let (value, previous) = (value.unwrap_or_default(), previous.unwrap_or_default());
+                        self.add_change(&TurnEffect::Cell { column, value, previous }, value.len());
+                    }
+                }
+                Write::Add(addition) if addition.delta != 0 => {
+                    let previous = decode_counter(before.get_column(column));
+                    self.add_change(&TurnEffect::Addition { column, previous, delta: addition.delta }, 0);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn add_entry_row(&mut self, key_suffix: &[u8], after: &Row) {
+        let Some(((collection, key), (_, owner))) =
+            key_suffix.split_at_checked(COLLECTION_ID_BYTES).zip(self.owner.clone())
+        else {
+            return;
+        };
+        let is_descriptor = |cell: &[u8]| matches!(cell, [DESCRIPTOR_TAG, _, id @ ..] if id == collection);
+        let field = owner.columns().find_map(|(column, cell)| is_descriptor(cell).then_some(column));
+        let value = after.get_value().unwrap_or_default();
+        self.add_change(&TurnEffect::Entry { field: field.unwrap_or_default(), key, value }, value.len());
+    }
+
+    /// Adds an effect on `self.owner`.
+    fn add_change(&mut self, effect: &TurnEffect, value_bytes: usize) {
+        if let Some((object, row)) = self.owner.as_ref().filter(|(object, _)| self.object != Some(*object)) {
+            let class = row.get_value().and_then(|header| header.get(CLASS_OFFSET_IN_HEADER..)?.first_chunk());
+            self.object = Some(*object);
+            self.add_effect(&TurnEffect::Object { object: *object, class: class.copied().unwrap_or_default() }, 0);
+        }
+        self.add_effect(effect, value_bytes);
+    }
+
+    fn add_effect(&mut self, effect: &TurnEffect, value_bytes: usize) {
+        if self.details.len() + value_bytes <= MAX_TURN_DETAIL_BYTES {
+            append_encoded(&mut self.details, effect);
+        } else {
+            self.is_truncated = true;
+        }
+    }
+}

@@ -1,0 +1,233 @@
+// Follows the record of past transactions from a cursor. `docs/record.md` describes it.
+//
+// A turn stays on the nodes that committed it, also when its timeline moves. So a page comes from the node that had the
+// last one, or else from any node, or else from the archive.
+
+import type { ErrorCode } from "../types/index.js";
+import { RefusedError, VatlineError } from "./errors.js";
+import { encodeAdminRequest } from "./protocol.js";
+import type { Router } from "./router.js";
+import { sleep, waitAtMost } from "./timing.js";
+
+/** Another replica reports the same turns, so a silent node must not hold up the follower for long. */
+const COUNT_TIMEOUT_MS = 1000;
+const NODE_TIMEOUT_MS = 5000;
+const ARCHIVE_TIMEOUT_MS = 60_000;
+const POLL_INTERVAL_MS = 100;
+const PAGE_TURN_COUNT = 1000;
+const MAX_CONCURRENT_TIMELINES = 16;
+
+/** An application's value in the tagged JSON of the HTTP API. A reference is `{ $ref: { timeline, object } }`. */
+export type RecordedValue = null | boolean | number | string | RecordedValue[] | { [key: string]: RecordedValue };
+
+export interface RecordedChange {
+  timeline: number;
+  object: string;
+  /** `null` if the class is no longer deployed. */
+  class: string | null;
+  action: "create" | "destroy" | "set" | "delete" | "new_map" | "new_list" | "create_facet" | "revoke_facet";
+  field?: string;
+  /** The key or index, if the change is to an entry of the collection in `field`. */
+  key?: RecordedValue;
+  value?: RecordedValue;
+  /** The field's earlier value, if it had one of at most 32 bytes. */
+  previous?: RecordedValue;
+}
+
+/** One timeline's part of a transaction. The fields from `kind` to `participants` exist only in the turn of the root. */
+export interface RecordedTurn {
+  timeline: number;
+  index: number;
+  digest: string;
+  /** The same in all turns of one transaction, and in no other turn. */
+  transaction: string;
+  /** RFC 3339. */
+  time: string;
+  root: number;
+  object: string;
+  method: string;
+  /** `null` if the transaction committed. Otherwise it changed nothing. */
+  error: ErrorCode | null;
+  kind?: "call" | "message" | "create_root" | "upgrade" | "replace_reference";
+  id?: string;
+  source?: number;
+  arguments?: RecordedValue[];
+  result?: RecordedValue;
+  failure?: { code: ErrorCode; message: string; stack?: string; name?: string; data?: RecordedValue };
+  participants?: number[];
+  changes: RecordedChange[];
+  /** Values are missing, because the turn is too large or release 0.1.0 committed it. */
+  is_truncated?: true;
+}
+
+/** How far a follower has read. It is plain JSON, and works in every client. */
+export interface RecordCursor {
+  cluster_id?: string | null;
+  /** The index of the last turn that was read in each timeline. */
+  positions: Record<number, number>;
+}
+
+export interface FollowOptions {
+  /** The default is the start of every timeline. */
+  cursor?: RecordCursor;
+  /** The default is all vats, including future ones. */
+  timelines?: number[];
+  /** Ends the iteration. */
+  signal?: AbortSignal;
+}
+
+export interface RecordBatch {
+  turns: RecordedTurn[];
+  /** Covers these turns and all earlier ones. Store it atomically with their effects. */
+  cursor: RecordCursor;
+}
+
+interface Member {
+  id: number;
+  state: string;
+}
+
+/** A timeline with unread turns, and the node that has reported the most. */
+interface Backlog {
+  timeline: number;
+  node: number;
+  turnCount: number;
+}
+
+interface Page {
+  turns: RecordedTurn[];
+  resumes_after: { turn_count: number } | null;
+  has_archive: boolean;
+}
+
+function isRetryable(error: unknown): boolean {
+  return error instanceof VatlineError && error.isRetryable;
+}
+
+export class RecordFollower {
+  readonly #router: Router;
+  readonly #cursor: RecordCursor;
+  readonly #timelines: number[] | undefined;
+  #members: Member[] = [];
+
+  constructor(router: Router, { cursor, timelines }: FollowOptions) {
+    this.#router = router;
+    this.#cursor = { cluster_id: cursor?.cluster_id, positions: { ...cursor?.positions } };
+    this.#timelines = timelines;
+  }
+
+  async findEnd(): Promise<RecordCursor> {
+    for (const { timeline, turnCount } of await this.#findBacklogs()) this.#cursor.positions[timeline] = turnCount;
+    return this.#cursor;
+  }
+
+  /** Throws a retryable error only after `timeoutMs` of nothing but failures. */
+  async *readBatches(timeoutMs: number, signal: AbortSignal | undefined): AsyncGenerator<RecordBatch, void> {
+    let backlogs: Backlog[] = [];
+    let deadline: number | undefined;
+    while (!signal?.aborted && !this.#router.isClosed) {
+      let turns: RecordedTurn[] = [];
+      try {
+        if (backlogs.length === 0) backlogs = await this.#findBacklogs();
+        turns = await this.#readPages(backlogs);
+        deadline = undefined;
+      } catch (error) {
+        deadline ??= performance.now() + timeoutMs;
+        if (!isRetryable(error) || performance.now() > deadline) throw error;
+      }
+      if (turns.length > 0) yield { turns, cursor: { ...this.#cursor, positions: { ...this.#cursor.positions } } };
+      else await sleep(Math.max(POLL_INTERVAL_MS, this.#members.length));
+    }
+  }
+
+  #getPosition(timeline: number): number {
+    return this.#cursor.positions[timeline] ?? 0;
+  }
+
+  /** Reads a page of each of the first `backlogs`. A timeline that is unavailable does not hold up the others. */
+  async #readPages(backlogs: Backlog[]): Promise<RecordedTurn[]> {
+    const current = backlogs.splice(0, MAX_CONCURRENT_TIMELINES);
+    const results = await Promise.allSettled(current.map((backlog) => this.#readPage(backlog)));
+    const pages = results.map((result) => (result.status === "fulfilled" ? result.value : []));
+    const errors = results.flatMap((result) => (result.status === "rejected" ? [result.reason] : []));
+    const turns = pages.flat();
+    const error = errors.find((error) => !isRetryable(error)) ?? (turns.length === 0 ? errors[0] : undefined);
+    if (error) throw error;
+    for (const { timeline, index } of turns) this.#cursor.positions[timeline] = index;
+    const advanced = current.filter((_, index) => pages[index]!.length > 0);
+    backlogs.push(...advanced.filter(({ timeline, turnCount }) => this.#getPosition(timeline) < turnCount));
+    return turns;
+  }
+
+  async #readPage(backlog: Backlog): Promise<RecordedTurn[]> {
+    const { timeline } = backlog;
+    const from_index = this.#getPosition(timeline) + 1;
+    const request = { timeline, from_index, limit: PAGE_TURN_COUNT, includes_archive: true };
+    const emptyPages: (Page & { node: number })[] = [];
+    /** Rejects unless the node has the turn. */
+    const readNode = async (node: number, type = "read", timeoutMs = NODE_TIMEOUT_MS) => {
+      const page = await this.#askNode<Page>(node, { record: { [type]: request } }, timeoutMs);
+      if (page.turns.length === 0) return Promise.reject(void emptyPages.push({ ...page, node }));
+      backlog.node = node;
+      return page.turns;
+    };
+    let errors: unknown[] = [];
+    const turns = await readNode(backlog.node)
+      .catch(() => Promise.any(this.#members.map(({ id }) => readNode(id))))
+      .catch((failures: AggregateError) => {
+        errors = failures.errors.filter((_, index) => this.#members[index]!.state !== "dead");
+        const archivers = emptyPages.filter((page) => page.has_archive).map((page) => page.node);
+        return archivers.length > 0 ? readNode(Math.min(...archivers), "read_archive", ARCHIVE_TIMEOUT_MS) : undefined;
+      })
+      .catch((error: unknown) => void errors.push(error));
+    if (turns) return turns;
+    if (errors.some(Boolean)) throw errors.find(Boolean);
+    const lastMissingIndex = Math.min(...emptyPages.map((page) => page.resumes_after?.turn_count ?? Infinity));
+    if (lastMissingIndex === Infinity) return [];
+    const message =
+      `the cursor is older than the record: the turns from index=${request.from_index} to ` +
+      `last_missing_index=${lastMissingIndex} of timeline=${timeline} are gone; to continue without them, set its ` +
+      "position to last_missing_index";
+    throw new RefusedError({ code: "record_expired", message });
+  }
+
+  async #findBacklogs(): Promise<Backlog[]> {
+    const node = this.#router.chooseConnection().node;
+    type Membership = { member: { id: number }; state: string };
+    const members = await this.#askNode<Membership[]>(node, { directory: "list_members" }, COUNT_TIMEOUT_MS);
+    this.#members = members.filter(({ state }) => state !== "removed").map(({ member, state }) => ({ ...member, state }));
+    if (this.#members.some(({ id }) => !this.#router.getConnection(id))) await this.#router.fetchNodes();
+
+    const backlogs = new Map<number, Backlog>();
+    const request = { record: { count_turns: { timelines: this.#timelines } } };
+    const countTurns = async ({ id: node }: Member) => {
+      type TurnCounts = { cluster_id: string; counts: [number, number][] };
+      const { cluster_id, counts } = await this.#askNode<TurnCounts>(node, request, COUNT_TIMEOUT_MS);
+      if ((this.#cursor.cluster_id ??= cluster_id) !== cluster_id) {
+        const message = `the cursor belongs to cluster_id=${this.#cursor.cluster_id}, and this is cluster_id=${cluster_id}`;
+        throw new RefusedError({ code: "invalid_request", message });
+      }
+      for (const [timeline, turnCount] of counts) {
+        const knownCount = backlogs.get(timeline)?.turnCount ?? this.#getPosition(timeline);
+        if (turnCount > knownCount) backlogs.set(timeline, { timeline, node, turnCount });
+      }
+    };
+    const failures = (await Promise.allSettled(this.#members.map(countTurns))).filter(
+      (result) => result.status === "rejected",
+    );
+    if (failures.length === this.#members.length) {
+      throw (failures.find(({ reason }) => !isRetryable(reason)) ?? failures[0]!).reason;
+    }
+    return [...backlogs.values()];
+  }
+
+  async #askNode<Reply>(node: number, request: object, timeoutMs: number): Promise<Reply> {
+    const connection = this.#router.getConnection(node);
+    const exchange = async () => ((await connection?.connect()) ? connection!.exchange(encodeAdminRequest(request)) : undefined);
+    const response = await waitAtMost(timeoutMs, exchange());
+    if (response?.type === "admin") return JSON.parse(response.json);
+    if (response?.type === "refused") throw new RefusedError(response.failure);
+    const message = `cannot read the record of node=${node}: ${connection?.error ?? `no answer within timeout_ms=${timeoutMs}`}`;
+    throw new RefusedError(connection?.rejection ?? { code: "timeline_unavailable", message });
+  }
+}

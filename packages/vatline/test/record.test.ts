@@ -1,0 +1,109 @@
+// Followers of the record, and the example that uses one, against three node processes.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { appendFileSync, existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import type { Persistent } from "vatline";
+import { Client, getToken, loadClientConfig, type Ref } from "vatline/client";
+
+import { BINARY, findFreePorts } from "./local-cluster.js";
+
+interface Shop {
+  addArtist(bankAccount: string): Ref<Persistent & { credit(amount: number): void; withdraw(amount: number): void }>;
+  addTrack(title: string): Ref<Persistent & { rename(title: string): void }>;
+}
+
+const EXAMPLE_DIRECTORY = resolve("../../examples/outbound");
+const clusterDirectory = mkdtempSync(join(tmpdir(), "vatline-record-"));
+let client: Client;
+let shop: Ref<Shop>;
+
+function runVatline(...args: string[]) {
+  return JSON.parse(`${execFileSync(BINARY, [...args, "--cluster", clusterDirectory, "--json"], { stdio: "pipe" })}`);
+}
+
+function startExample(name: string, ...args: string[]) {
+  const command = ["--import", "tsx", join(EXAMPLE_DIRECTORY, name), ...args];
+  return spawn(process.execPath, command, { stdio: ["ignore", "pipe", "inherit"] });
+}
+
+async function waitUntil(isDone: () => boolean) {
+  for (const deadline = Date.now() + 60_000; !isDone(); await sleep(5)) assert.ok(Date.now() < deadline, `${isDone}`);
+}
+
+before(async () => {
+  runVatline("cluster", "start", "--nodes", "3", "--base-port", `${await findFreePorts(6)}`);
+  const operatorCredential = readFileSync(join(clusterDirectory, "operator.credential"), "utf8");
+  client = new Client(await loadClientConfig(clusterDirectory), { operatorCredential });
+  shop = client.getRef<Shop>(runVatline("deploy", join(EXAMPLE_DIRECTORY, "app.ts")).root);
+});
+
+after(async () => {
+  await client?.close();
+  runVatline("cluster", "stop");
+  rmSync(clusterDirectory, { recursive: true });
+});
+
+test("the example pays once and indexes every title while it and a leader are killed", async (context) => {
+  const [provider, lines] = [startExample("provider.ts"), [] as string[]];
+  createInterface(provider.stdout).on("line", (line) => lines.push(line));
+  await waitUntil(() => lines.length > 0);
+  const statePath = join(clusterDirectory, "worker.json");
+  const startWorker = () => startExample("worker.ts", clusterDirectory, statePath, lines[0]!);
+  const listPayments = () => lines.filter((line) => line.startsWith("paid ")).map((line) => JSON.parse(line.slice(5)));
+
+  const [artist, track] = await Promise.all([shop.addArtist("DE01"), shop.addTrack("Draft")]);
+  const amounts = Array.from({ length: 200 }, (_, index) => index + 1);
+  await artist.credit(100_000);
+  await assert.rejects(artist.withdraw(200_000), { code: "counter_out_of_bounds" });
+  for (const amount of amounts.slice(0, 150)) await artist.withdraw(amount);
+  let worker = startWorker();
+  context.after(() => [provider, worker].forEach((child) => child.kill()));
+  await once(provider.stdout, "data");
+  worker.kill("SIGKILL");
+  await once(worker, "exit");
+
+  worker = startWorker();
+  await waitUntil(() => listPayments().length === 150);
+  const { nodes } = JSON.parse(readFileSync(join(clusterDirectory, "cluster.json"), "utf8"));
+  process.kill(nodes[runVatline("locate", getToken(artist)).leader - 1].pid, "SIGKILL");
+  for (const amount of amounts.slice(150)) await artist.withdraw(amount);
+  await waitUntil(() => listPayments().length >= amounts.length);
+  await track.rename("Amen, Brother");
+  await waitUntil(() => existsSync(statePath) && readFileSync(statePath, "utf8").includes("brother"));
+
+  assert.deepEqual(
+    listPayments(),
+    amounts.map((amount) => ({ amount, bankAccount: "DE01" })),
+  );
+  assert.ok(lines.some((line) => line.startsWith("repeated ")));
+  assert.deepEqual([...new Map(JSON.parse(readFileSync(statePath, "utf8")).index).keys()], ["amen", "brother"]);
+});
+
+test("a follower is refused without the credential, with a foreign cursor, and with one older than the record", async () => {
+  const anonymous = new Client(await loadClientConfig(clusterDirectory));
+  await assert.rejects(anonymous.followRecord().next(), { code: "permission_denied" });
+  await anonymous.close();
+  const foreignCursor = { cluster_id: "another", positions: {} };
+  await assert.rejects(client.followRecord({ cursor: foreignCursor }).next(), { code: "invalid_request" });
+
+  await shop.addTrack("Expired");
+  runVatline("cluster", "start");
+  await waitUntil(() => runVatline("status").nodes.every((node: any) => node.record?.stored_bytes > 0));
+  const cursor = await client.findRecordEnd();
+  runVatline("cluster", "stop");
+  for (const node of [1, 2, 3]) appendFileSync(join(clusterDirectory, `nodes/${node}/node.toml`), "[record]\nmax_bytes = 0");
+  runVatline("cluster", "start");
+  await assert.rejects(client.followRecord().next(), { code: "record_expired", message: /last_missing_index=/ });
+  await shop.addTrack("Recent");
+  for await (const { turns } of client.followRecord({ cursor })) {
+    if (turns.some((turn) => turn.arguments?.[0] === "Recent")) break;
+  }
+});
