@@ -87,6 +87,8 @@ impl Body {
     pub fn is_relayable(&self) -> bool {
         match self {
             Self::Mirror { .. } | Self::MirrorInvitation { .. } | Self::MirrorOffer { .. } => false,
+            // A mirror receives few packets. A relay would send as many as it does, one trip later.
+            Self::Reply(Reply::Learner { message: LearnerMessage::Receipt { .. }, .. }) => false,
             // A holder waits for nothing, so it would not notice that its relay to the executor has failed.
             Self::Holder { message: HolderMessage::Vote { holder: None, .. }, .. } => false,
             Self::Request(routed) => !matches!(

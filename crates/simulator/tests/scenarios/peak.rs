@@ -74,6 +74,26 @@ fn hot_purchases_return_to_their_latency_while_the_hot_leader_is_paused() -> Tes
     check_recovery(60, PeakFault::PauseHotLeader, 3)
 }
 
+/// Acknowledgements and probes multiply the packets of every peer that reaches a saturated node directly.
+#[test]
+fn hot_leader_and_its_successor_survive_the_packets_of_600_nodes() -> TestResult {
+    let options = PeakOptions {
+        node_count: 600,
+        hot_rate: 1200,
+        extra_rate: 500,
+        seconds: 6,
+        fault: Some(PeakFault::PauseHotLeader),
+        packet_loss_percent: Some(0.0),
+        ..PeakOptions::default()
+    };
+    let mut run = run_peak_scenario(0, &options)?;
+    println!("{run}");
+    assert!(run.get_latency(100, |sample| sample.offset < SECOND) < SECOND);
+    assert!(run.get_latency(100, |_| true) < 3 * SECOND);
+    assert!(run.get_latency(99, |sample| sample.offset >= 5 * SECOND) < SECOND / 5);
+    run.simulation.verify()
+}
+
 #[test]
 fn one_percent_of_lost_packets_at_most_doubles_the_p99() -> TestResult {
     let mut latencies = Vec::new();

@@ -489,14 +489,19 @@ fn failed_relay_is_replaced() -> TestResult {
         NodeFault::ALL.map(|fault| (fault, true)).into_iter().chain([(NodeFault::Pause, false)])
     {
         println!("fault={fault:?} is_contended={is_contended}");
-        let (mut simulation, uninvolved) = start_relay_cluster()?;
+        let (mut simulation, _) = start_relay_cluster()?;
         let tasks = submit_relayed_calls(&mut simulation, 2000, is_contended);
         simulation.run_for(300 * MILLISECOND)?;
         let relays = list_nodes_with(&simulation, |report| report.aggregated_requests_total);
-        let relay =
-            relays.into_iter().find(|node| uninvolved.contains(node)).expect("a relay leads no timeline of the load");
+        let relay = *relays.first().expect("a message was relayed");
+        let mut relayed_tasks = Vec::new();
+        for (&task, root) in tasks.iter().zip((2..2 + u32::from(RELAY_ROOT_COUNT)).cycle()) {
+            relayed_tasks.extend((get_first_leader(&simulation, TimelineId(root)) != relay).then_some(task));
+        }
         fault.inject(&mut simulation, relay);
-        expect_commits_within(&mut simulation, &tasks, 1500 * MILLISECOND)?;
+        expect_commits_within(&mut simulation, &relayed_tasks, 1500 * MILLISECOND)?;
+        // The other calls also wait for their client to find the root's next leader.
+        expect_commits_within(&mut simulation, &tasks, 3 * SECOND)?;
         expect_commits_within(&mut simulation, &tasks[1800..], 100 * MILLISECOND)?;
         simulation.verify()?;
     }

@@ -72,6 +72,14 @@ impl Hub {
         now >= self.latest_renewal + RENEWAL_INTERVAL
     }
 
+    /// Starts with some of `nodes` as its relays, without waiting for their answers. Those would wait behind the
+    /// packets that the relays are to merge, so each of `nodes` must have been heard directly a moment ago.
+    pub fn new(now: Duration, nodes: impl Iterator<Item = NodeId>, random: &mut impl Rng) -> Self {
+        let state = LeaseState { is_confirmed: true, requested_at: now };
+        let relays = nodes.choose_multiple(random, MIN_RELAY_COUNT).into_iter().map(|node| (node, state)).collect();
+        Self { relays, ..Self::default() }
+    }
+
     /// Drops the relays that have not answered the last renewal, and asks further `peers` as `message_rate` requires.
     pub fn renew_leases(
         &mut self,
@@ -85,7 +93,7 @@ impl Hub {
         let relay_count = (message_rate.div_ceil(MESSAGE_RATE_PER_RELAY) as usize).min(peers.len() / 4);
         let relay_count = relay_count.max(MIN_RELAY_COUNT);
         while self.relays.len() > relay_count * 3 / 2 {
-            self.relays.pop_last();
+            packets.extend(self.relays.pop_last().map(|(node, _)| (node, Packet::Release)));
         }
         let missing_count = relay_count.saturating_sub(self.relays.len());
         let candidates = peers.iter().filter(|node| !self.is_relay(**node)).choose_multiple(random, missing_count);
@@ -145,8 +153,9 @@ impl Hub {
         packets.extend(by_recipient.into_iter().map(|(node, messages)| (node, Packet::Relayed(messages))));
     }
 
-    /// Sends the held messages directly. The leases expire.
+    /// Sends the held messages directly, and ends the leases.
     pub fn stop(self, packets: &mut Packets) {
+        packets.extend(self.relays.keys().map(|&node| (node, Packet::Release)));
         let messages = self.held_messages.into_iter();
         packets.extend(messages.filter_map(|message| Some((message.destination, Packet::Direct(message.body?)))));
     }
@@ -158,6 +167,6 @@ impl Hub {
     /// Returns the mean time between the packets of all relays, in each direction. It follows the round trip, so that
     /// waiting adds about as much latency on a fast network as on a slow one.
     pub fn get_packet_interval(&self) -> Duration {
-        self.round_trip.unwrap_or_default() / 2
+        self.round_trip.unwrap_or(MAX_ROUND_TRIP / 2) / 2
     }
 }

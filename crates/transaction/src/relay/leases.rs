@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::NodeId;
 
-use super::{Packet, Packets, RENEWAL_INTERVAL, RelayedMessage};
+use super::{Packet, Packets, RelayedMessage};
 
-/// Longer than a stall of a hub, after which its peers would all reach it directly.
-const LEASE_TIME: Duration = RENEWAL_INTERVAL.saturating_mul(5);
+/// Longer than the longest step of a saturated hub, after which its peers would all reach it directly.
+const LEASE_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 struct Lease {
@@ -35,8 +35,14 @@ impl Leases {
         if is_granted {
             let lease = self.0.entry(hub).or_default();
             (lease.expires_at, lease.forwarding_interval) = (now + LEASE_TIME, forwarding_interval);
+        } else {
+            self.end_lease(hub);
         }
         is_granted
+    }
+
+    pub fn end_lease(&mut self, hub: NodeId) {
+        self.0.entry(hub).and_modify(|lease| lease.expires_at = Duration::ZERO);
     }
 
     pub fn forward_message(&mut self, mut message: RelayedMessage, packets: &mut Packets) {

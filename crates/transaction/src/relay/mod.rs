@@ -25,7 +25,11 @@ use self::{
     leases::Leases,
     traffic::Traffic,
 };
-use crate::{Host, router::PeerHealth, wire::Body};
+use crate::{
+    Host,
+    router::{PeerHealth, Processes},
+    wire::Body,
+};
 
 /// After this time a node sends directly again, which lets the hub spread its peers over its current relays.
 const PATH_LIFETIME: Duration = Duration::from_secs(10);
@@ -45,6 +49,8 @@ pub(crate) enum Packet {
     Leased {
         sent_at: Duration,
     },
+    /// Ends a lease.
+    Release,
     /// The sender does not relay for `hub`.
     NotLeased {
         hub: NodeId,
@@ -117,6 +123,12 @@ impl Relays {
         self.paths.contains_key(&node)
     }
 
+    pub fn record_departure(&mut self, destination: NodeId, body: &Body, is_deferrable: bool) {
+        if !is_deferrable && body.is_relayable() {
+            self.traffic.record_message(self.now, destination, matches!(body, Body::Request(_)));
+        }
+    }
+
     /// Returns the packet to send for `body` now, with its recipient, unless it waits for others.
     pub fn route_message(&mut self, destination: NodeId, body: Body, is_deferrable: bool) -> Option<(NodeId, Packet)> {
         if !body.is_relayable() {
@@ -124,12 +136,9 @@ impl Relays {
         }
         let source = self.node;
         let wrap = |body| RelayedMessage { source, destination, is_return_path: false, body: Some(body) };
-        if !is_deferrable {
-            self.traffic.record_message(self.now, destination, false);
-            if let Some(hub) = self.hub.as_mut().filter(|hub| hub.has_relays()) {
-                hub.hold_message(wrap(body));
-                return None;
-            }
+        if let Some(hub) = self.hub.as_mut().filter(|hub| !is_deferrable && hub.has_relays()) {
+            hub.hold_message(wrap(body));
+            return None;
         }
         // Nothing here waits for a holder, so a failed relay would go unnoticed. Few attempts have a hub as a holder.
         Some(match self.get_relay(destination).filter(|_| !matches!(body, Body::Holder { .. })) {
@@ -191,6 +200,7 @@ impl Relays {
             Packet::Leased { sent_at } => {
                 self.hub.iter_mut().for_each(|hub| hub.confirm_relay(now, sender, sent_at));
             }
+            Packet::Release => self.leases.end_lease(sender),
             Packet::NotLeased { hub } if hub == self.node => {
                 self.hub.iter_mut().for_each(|hub| hub.remove_relay(sender))
             }
@@ -218,11 +228,12 @@ impl Relays {
     }
 
     pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.leases.end_lease(node);
         self.paths.retain(|&hub, path| hub != node && path.relay != node);
         self.hub.iter_mut().for_each(|hub| hub.remove_relay(node));
     }
 
-    /// Expires paths, and starts, renews or ends this node's leases.
+    /// Expires paths.
     pub fn advance_time(&mut self, host: &Host, health: &mut PeerHealth) {
         let now = host.now.monotonic;
         self.now = now;
@@ -232,16 +243,30 @@ impl Relays {
                 health.set_silent(path.relay, true);
             }
         }
+    }
+
+    /// Starts, renews or ends this node's leases.
+    pub fn update_hub(&mut self, host: &Host, health: &PeerHealth, processes: &Processes) {
+        let now = host.now.monotonic;
         if !self.traffic.is_busy(now, self.min_hub_peer_count, self.hub.is_some()) {
             return self.hub.take().into_iter().for_each(|hub| hub.stop(&mut self.packets));
         }
         // A node that is busy with its own requests tells its peers by sending them.
         let is_announcing = self.hub.is_none() && self.traffic.is_serving();
-        let hub = self.hub.get_or_insert_default();
+        let is_candidate =
+            |&node: &NodeId| node != self.node && health.is_usable(host, node) && !self.paths.contains_key(&node);
+        let hub = self.hub.get_or_insert_with(|| {
+            let is_running = |&node: &NodeId| processes.was_heard_since(node, now.saturating_sub(RENEWAL_INTERVAL));
+            Hub::new(
+                now,
+                processes.get_nodes().iter().copied().filter(is_running).filter(is_candidate),
+                &mut self.random,
+            )
+        });
         if hub.is_renewal_due(now) {
             let mut peers = host.placement.list_nodes();
             peers.iter().filter(|&&node| health.is_degraded(node)).for_each(|&node| hub.remove_relay(node));
-            peers.retain(|&node| node != self.node && health.is_usable(host, node) && !self.paths.contains_key(&node));
+            peers.retain(is_candidate);
             hub.renew_leases(now, self.traffic.get_message_rate(now), &peers, &mut self.random, &mut self.packets);
             if is_announcing {
                 hub.announce_relays(self.node, &peers, &mut self.packets);
@@ -287,8 +312,7 @@ impl Relays {
         if !body.is_relayable() {
             return;
         }
-        let is_new_contact =
-            self.traffic.record_message(self.now, source, matches!(body, Body::Request(_) | Body::Probe { .. }));
+        let is_new_contact = self.traffic.record_message(self.now, source, false);
         if let Some(hub) = self.hub.as_mut().filter(|hub| is_new_contact && hub.has_relays() && !hub.is_relay(sender)) {
             hub.hold_message(RelayedMessage {
                 source: self.node,

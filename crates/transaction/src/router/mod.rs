@@ -12,14 +12,14 @@ use std::{
 
 pub(crate) use peers::PeerHealth;
 pub(crate) use probes::Health;
-pub(crate) use processes::MIN_KNOWN_PROCESS_COUNT;
+pub(crate) use processes::{MIN_KNOWN_PROCESS_COUNT, Processes};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 pub(crate) use requests::Route;
 use rustc_hash::FxHashMap;
 use vatline_commit::Process;
 use vatline_model::{NodeId, Now, TimelineId, Timestamp};
 
-use self::{probes::Probe, processes::Processes, requests::Hint};
+use self::{probes::Probe, requests::Hint};
 use crate::{
     Host, Output, Settings,
     relay::{Packet, Relays},
@@ -46,6 +46,7 @@ pub(crate) struct Router {
     /// Messages from this node to itself. Queueing them keeps every handler from being re-entered.
     pub loopback: VecDeque<Body>,
     /// Each with its recipient, and whether it is deferrable.
+    messages: Vec<(NodeId, Body, bool)>,
     packets: Vec<(NodeId, Packet, bool)>,
 }
 
@@ -66,6 +67,7 @@ impl Router {
             probe_timers: Timers::new(),
             watchers: BTreeMap::new(),
             loopback: VecDeque::new(),
+            messages: Vec::new(),
             packets: Vec::new(),
         }
     }
@@ -73,8 +75,9 @@ impl Router {
     pub fn send(&mut self, node: NodeId, body: Body, is_deferrable: bool) {
         if node == self.node {
             self.loopback.push_back(body);
-        } else if let Some((node, packet)) = self.relays.route_message(node, body, is_deferrable) {
-            self.packets.push((node, packet, is_deferrable));
+        } else {
+            self.relays.record_departure(node, &body, is_deferrable);
+            self.messages.push((node, body, is_deferrable));
         }
     }
 
@@ -125,8 +128,17 @@ impl Router {
         self.probe_timers.get_deadline().into_iter().chain(self.relays.get_deadline()).min().unwrap_or(Duration::MAX)
     }
 
-    /// Sends the pending packets whose links may be cut through a third node.
+    fn create_packets(&mut self) {
+        for (node, body, is_deferrable) in self.messages.drain(..) {
+            let routed = self.relays.route_message(node, body, is_deferrable);
+            self.packets.extend(routed.map(|(node, packet)| (node, packet, is_deferrable)));
+        }
+    }
+
+    /// Chooses the way of each pending message. They can themselves make this node a hub, as a new leader's reports do.
     pub fn detour_packets(&mut self, host: &Host) {
+        self.relays.update_hub(host, &self.peers, &self.processes);
+        self.create_packets();
         for (node, packet, _) in &mut self.packets {
             self.relays.detour_packet(host, &self.peers, node, packet);
         }
@@ -134,6 +146,7 @@ impl Router {
 
     /// Returns the packets that are due, each with `clock`.
     pub fn drain_outputs(&mut self, clock: Timestamp) -> impl Iterator<Item = Output> {
+        self.create_packets();
         let (incarnation, is_degraded) = (self.incarnation, self.is_degraded);
         let relayed = self.relays.drain_packets().map(|(node, packet)| (node, packet, false));
         self.packets.drain(..).chain(relayed).map(move |(node, packet, is_deferrable)| Output::Send {
