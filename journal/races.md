@@ -1,0 +1,61 @@
+# Races within one call
+
+## Problem
+
+Calls through references [run in sequence](call-order.md), but direct calls and callbacks alternate at each `await`. On three
+nodes, `Promise.all([this.buy(), this.buy()])` charged twice for one exclusive license. Two callbacks that each found or
+created the account "ada", and paid it 700 and 300, left 300. Neither gave an error.
+
+The first answer was a caveat in the manual, because each detector aborts some correct program:
+`if (!this.isVerified) { await check(); this.isVerified = true }` has exactly the accesses of the double sale. That weighed a
+loud, repeatable abort the same as a silent wrong payment.
+
+## Options
+
+Only the last was built. The others were compared by counterexample.
+
+| Option | Verdict |
+|---|---|
+| Run each async function to its end where it is called | Gives the expected value, also for local variables. But it silently changes JavaScript's order, on which libraries rely, and 40 callbacks that each look up a payee take 40 fetch rounds |
+| Keep JavaScript's order, but deliver the earliest function's results first | The checks before the first `await` still run together, so it still sells twice, and it also costs the fetch rounds |
+| Detect a race, and start again in sequence | One program would have two meanings, chosen by its data |
+| Abort on a cycle in the graph of conflicts | Aborts two callbacks that each deposit into the same two accounts, or that each add to `this.paid` twice |
+| Detect per field | Aborts callbacks that sell different elements of `this.items`, and misses a write through a variable that holds one |
+| **Compare each access with the serial order, per property, and let atomic updates change places** | Chosen |
+
+The serial order is that of awaiting each function where it is called. It is fixed by the tree of calls, so no joins or
+promises need tracking, and each location keeps only its last read, observation and write in that order
+(`script/src/execution/races`). Two patches to QuickJS say which function is running, and report accesses of the objects in
+fields. A call whose next opcode is `await` starts no concurrent function, so sequential helpers record nothing.
+
+A migration is exempt from its caller's check. Otherwise the callback that happens to reach an outdated object first would race
+with the others, but only after a deploy.
+
+## What it still aborts or misses
+
+- It aborts harmless races: the `isVerified` above, or `if (n > this.max) this.max = n` in functions that end out of order.
+- Updates that do not commute, such as `push`, keep the order in which they run.
+- Local variables are not watched, because a worker pool or a library races on them on purpose. The compiler refuses only
+  `total += await ...` in a `map` callback.
+- A method that reads a field between making a call and awaiting it sees the value from before that call, even if the callee calls back.
+
+## Cost
+
+Instructions per call under callgrind, without LTO, for this change alone. The first three are `measure_turns WORKLOAD 6 1000`
+([method](script-engine.md)); the others are the engine on an in-memory turn, with 40 payees.
+
+| Workload | Before | After | Change |
+|---|---|---|---|
+| Single | 20,686 | 20,735 | 0.2% |
+| Purchase | 343,677 | 345,008 | 0.4% |
+| Hot purchase | 418,486 | 420,522 | 0.5% |
+| `await this.pay(payee)` in a loop | 1,157,456 | 1,179,449 | 1.9% |
+| `Promise.all(payees.map((payee) => this.pay(payee)))` | 1,464,671 | 1,671,387 | 14% |
+| Concurrent callbacks that each also `find` an element of a field's 40 | 2,170,038 | 3,672,273 | 69% |
+
+## Evidence
+
+`script/tests/engine/races.rs` runs 28 racing and 12 correct functions in 24 schedules each. It found two writes that were not
+reported because they changed nothing: `clear` of an empty `Map`, and a second `revoke`. `model/strands.rs` generates trees
+of functions over eight kinds of location. Of 6,000, all 1,248 that cannot race gave the sequential result, as did 610 others;
+4,142 aborted, and none gave another result.
