@@ -124,6 +124,7 @@ fn bad_requests_get_clear_errors_and_tokens_stay_out_of_logs_and_metrics() {
     let get = |path| cluster.send_http(1, "GET", path, b"").unwrap();
     assert_eq!(["/health", "/ready", "/v1/call", "/missing"].map(|path| get(path).0), [200, 200, 405, 404]);
     assert!(serde_json::from_str::<Json>(&get("/openapi.json").1).unwrap()["paths"]["/v1/call"].is_object());
+    assert!(!get("/openapi.json").1.contains(r#""const": true"#), "openapi-python-client fails on a boolean constant");
     let metrics = get("/metrics").1;
     assert!(metrics.contains("vatline_http_responses_total{status=\"413\"} 4\n"), "{metrics}");
     assert!(!metrics.contains("vt1_") && !cluster.read_node_log(1).contains("vt1_"));
