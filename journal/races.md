@@ -24,9 +24,13 @@ Only the last was built. The others were compared by counterexample.
 | **Compare each access with the serial order, per property, and let atomic updates change places** | Chosen |
 
 The serial order is that of awaiting each function where it is called. It is fixed by the tree of calls, so no joins or
-promises need tracking, and each location keeps only its last read, observation and write in that order
+promises need tracking, and each location keeps little more than its last read and write in that order
 (`script/src/execution/races`). Two patches to QuickJS say which function is running, and report accesses of the objects in
 fields. A call whose next opcode is `await` starts no concurrent function, so sequential helpers record nothing.
+
+The first version let all updates change places. That still sold twice if `buy` changed a status to "pending" in the code that
+checked it, and read it again when it set "sold". So a function that replaces a value twice must not be overtaken. Numbers are exempt,
+because they accumulate.
 
 A migration is exempt from its caller's check. Otherwise the callback that happens to reach an outdated object first would race
 with the others, but only after a deploy.
@@ -34,7 +38,7 @@ with the others, but only after a deploy.
 ## What it still aborts or misses
 
 - It aborts harmless races: the `isVerified` above, or `if (n > this.max) this.max = n` in functions that end out of order.
-- Updates that do not commute, such as `push`, keep the order in which they run.
+- Updates that do not commute, such as `push`, keep the order in which they run. A numeric enum counts as a number.
 - Local variables are not watched, because a worker pool or a library races on them on purpose. The compiler refuses only
   `total += await ...` in a `map` callback.
 - A method that reads a field between making a call and awaiting it sees the value from before that call, even if the callee calls back.
@@ -55,7 +59,8 @@ Instructions per call under callgrind, without LTO, for this change alone. The f
 
 ## Evidence
 
-`script/tests/engine/races.rs` runs 28 racing and 12 correct functions in 24 schedules each. It found two writes that were not
+`script/tests/engine/races.rs` runs 30 racing and 13 correct functions in 24 schedules each. It found two writes that were not
 reported because they changed nothing: `clear` of an empty `Map`, and a second `revoke`. `model/strands.rs` generates trees
 of functions over eight kinds of location. Of 6,000, all 1,248 that cannot race gave the sequential result, as did 610 others;
-4,142 aborted, and none gave another result.
+4,142 aborted, and none gave another result. Deleting each of the detector's four comparisons failed a test in three cases, and the
+fourth got a test.

@@ -256,7 +256,9 @@ impl Runner<'_> {
         if has_dependents {
             self.load_field(instance, index)?;
         }
-        self.record_access(Access::Write, || Location::Field(instance.reference.object, name.atom.as_atom().get_id()));
+        self.record_access(Access::classify_write(value.as_ref()), || {
+            Location::Field(instance.reference.object, name.atom.as_atom().get_id())
+        });
         value.iter().for_each(|value| self.watch_value(value));
         let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
         let previous = std::mem::replace(&mut instance.fields.borrow_mut()[index].content, Content::Dirty(value));

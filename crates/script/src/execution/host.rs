@@ -19,7 +19,7 @@ use crate::{
     limits::MAX_CONSOLE_LINE_COUNT,
     native::Native,
     pure_natives::call_pure_native,
-    quickjs::{Atom, Host, JsResult, Kind, OwnedAtom, StrandEvent, Value},
+    quickjs::{Atom, Host, JsResult, Kind, ObjectAccess, OwnedAtom, StrandEvent, Value},
     random::Generator,
     stack_trace::sanitize_text,
 };
@@ -144,8 +144,8 @@ impl Host for Runner<'_> {
         self.handle_strand_event(event, strand)
     }
 
-    fn track_access(&self, object: &Value, atom: Option<Atom>, key: Option<usize>, is_write: bool) {
-        self.record_nested_access(object, atom, key, is_write);
+    fn track_access(&self, object: &Value, atom: Option<Atom>, key: Option<usize>, access: ObjectAccess) {
+        self.record_nested_access(object, atom, key, access);
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 use rquickjs_sys as qjs;
 use smallvec::SmallVec;
 
-use super::{Atom, Context, JsResult, OwnedAtom, StrandEvent, Thrown, Value};
+use super::{Atom, Context, JsResult, ObjectAccess, OwnedAtom, StrandEvent, Thrown, Value};
 
 /// The behavior of native functions and host objects. A host object is identified by the `handle` it was created with.
 pub trait Host {
@@ -69,7 +69,7 @@ pub trait Host {
 
     /// Reports an access of a [watched](Value::watch) object: of the member that `atom` or the identity `key` denotes,
     /// or else of all its contents. It must not run JavaScript.
-    fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: Option<usize>, _is_write: bool) {}
+    fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: Option<usize>, _access: ObjectAccess) {}
 }
 
 pub(super) static HOST_OBJECT_METHODS: qjs::JSClassExoticMethods = qjs::JSClassExoticMethods {

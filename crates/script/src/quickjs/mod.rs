@@ -23,7 +23,7 @@ mod value;
 pub use budget::{Budget, Resource};
 pub use callbacks::Host;
 pub use context::{Context, Snapshot};
-pub use race_hooks::StrandEvent;
+pub use race_hooks::{ObjectAccess, StrandEvent};
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};
 
 /// JavaScript is unwinding.

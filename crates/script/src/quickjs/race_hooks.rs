@@ -7,7 +7,7 @@ use rquickjs_sys as qjs;
 use super::{Atom, Context, Value};
 
 type StrandHook = unsafe extern "C" fn(*mut qjs::JSContext, c_int, u32, qjs::JSValue) -> u32;
-type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, *mut c_void, bool);
+type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, *mut c_void, c_int);
 
 unsafe extern "C" {
     fn JS_SetRaceHooks(runtime: *mut qjs::JSRuntime, strand_hook: StrandHook, access_hook: Option<AccessHook>);
@@ -23,6 +23,14 @@ pub enum StrandEvent {
     /// A job of the strand starts.
     Job,
     End,
+}
+
+#[derive(Clone, Copy)]
+pub enum ObjectAccess {
+    Read,
+    Write,
+    /// A write of a number or a `bigint`.
+    NumberWrite,
 }
 
 impl Context {
@@ -71,15 +79,16 @@ unsafe extern "C" fn track_access(
     object: qjs::JSValue,
     atom: qjs::JSAtom,
     key_object: *mut c_void,
-    is_write: bool,
+    access: c_int,
 ) {
+    let access = [ObjectAccess::Read, ObjectAccess::Write, ObjectAccess::NumberWrite][access as usize];
     // SAFETY: a live context registered the hook, and `object` and `atom` are valid during the call.
     unsafe {
         let context = Context::borrow_raw(raw_context);
         let atom = (atom != qjs::JS_ATOM_NULL).then(|| Atom::from_raw(atom));
         let key = (!key_object.is_null()).then(|| key_object.addr());
         let _ = context.with_host(|host| {
-            host.track_access(&context.borrow(object), atom, key, is_write);
+            host.track_access(&context.borrow(object), atom, key, access);
             Ok(())
         });
     }

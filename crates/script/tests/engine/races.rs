@@ -74,6 +74,14 @@ fn race_aborts_and_names_its_location() {
         ("if ('k' in this.nested.byKey) return; WAIT; this.nested.byKey.k = n;", "\"k\" in Root.nested"),
         ("if (Object.keys(this.nested.byKey).length) return; WAIT; this.nested.byKey[n] = n;", "of Root.nested"),
         ("const item = this.items.find((item) => !item.isSold); WAIT; item.isSold = true;", "\"isSold\" in Root.items"),
+        (
+            "if (this.nested.isSold) return; this.nested = { ...this.nested }; WAIT; this.nested = { ...this.nested, isSold: true };",
+            "Root.nested",
+        ),
+        (
+            "const item = this.items[0]; if (item.state === 'sold') return; item.state = 'held'; WAIT; item.state &&= 'sold';",
+            "Root.items",
+        ),
         ("const old = this.numbers[0]; WAIT; this.numbers[0] = old + n;", "\"0\" in Root.numbers"),
         ("if (this.numbers.includes(9)) return; WAIT; this.numbers.push(9);", "Root.numbers"),
         ("if (this.numbers.indexOf(9) >= 0) return; WAIT; this.numbers.fill(9);", "Root.numbers"),
@@ -118,6 +126,7 @@ fn race_aborts_and_names_its_location() {
 fn independent_functions_and_atomic_updates_give_the_sequential_result() {
     for step in [
         "WAIT; this.total += n;",
+        "WAIT; this.nested = { ...this.nested, sum: n + (this.nested.sum ?? 0) };",
         "for (const amount of [n, 10]) { WAIT; this.total += amount; this.nested.inner.count++; }",
         "for (const amount of [n, 10]) { await this.peer.add(amount); WAIT; }",
         "if (this.isSold) return; this.isSold = true; WAIT; this.total++;",
@@ -154,6 +163,7 @@ fn race_without_a_call_or_an_async_function_aborts() {
         "const { inner } = this.nested; await Promise.all([1, 2].map(async (n) => { const { count } = inner; inner.count = await n + count; }));",
         "await Promise.all([this.pause(3)]); const item = { count: 0 }; this.items.push(item);
          await Promise.all([1, 2].map(async (n) => { const { count } = item; item.count = await n + count; }));",
+        "await Promise.all([1, 2].map(async (n) => this.entries.set(0, await (n === 1 ? 5 : this.entries.get(0)))));",
         "const move = async () => { this.total--; await null; this.#other++; };
          await Promise.all([move(), (async () => this.total + this.#other)()]);",
     ] {

@@ -1,9 +1,10 @@
-//! Compares the accesses of one call with the serial order, in constant space per location.
+//! Compares the accesses of one call with the serial order.
 
 use rustc_hash::FxHashMap;
 use vatline_model::{Key, ObjectId, Reference};
 
 use super::order::{Position, Strands};
+use crate::quickjs::{Kind, Value};
 
 /// A part of persistent state.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -36,8 +37,19 @@ pub enum Access {
     QueuedRead,
     Observation,
     Write,
-    /// A read and a write.
+    NumberWrite,
+    /// A read and a write that accumulate.
     Update,
+}
+
+impl Access {
+    pub fn classify_write(value: Option<&Value>) -> Self {
+        if let Some(Kind::Number(_) | Kind::BigInt) = value.map(Value::get_kind) {
+            Self::NumberWrite
+        } else {
+            Self::Write
+        }
+    }
 }
 
 /// The accesses of one location. Each `latest_` position is the last in serial order.
@@ -46,6 +58,8 @@ pub struct History {
     latest_read: Option<Position>,
     latest_observation: Option<Position>,
     latest_write: Option<Position>,
+    /// The updates that wrote something other than a number, in serial order.
+    replacements: Vec<Position>,
     /// The write that ran last.
     newest_write: Position,
     /// The segment of the newest access.
@@ -81,21 +95,28 @@ impl History {
                 self.has_race |= self.latest_write.is_some_and(is_later);
                 strands.advance(&mut self.latest_observation, position);
             }
-            Access::Write | Access::Update => {
+            Access::Write | Access::NumberWrite | Access::Update => {
                 let is_update = self.unclassified_read.take().is_some()
                     || self.is_written_in_segment
                     || matches!(access, Access::Update);
                 self.has_race |= self.latest_observation.is_some_and(is_later);
+                let earlier_count = self.replacements.partition_point(|&other| !is_later(other));
                 if let Some(later_write) = strands.advance(&mut self.latest_write, position) {
                     // Two writes can change places, unless this one may depend on a value from before the other.
                     let [branch, _] = strands.find_branches([position, later_write]);
                     let source = if is_update { self.latest_observation } else { self.latest_read };
-                    self.has_race |= source.is_some_and(|source| strands.compare(source, branch).is_ge());
+                    // Such an update may have been a check, as in a change of a status from "open" to "pending".
+                    let replacement = self.replacements[..earlier_count].last().filter(|_| !self.is_written_in_segment);
+                    self.has_race |=
+                        source.iter().chain(replacement).any(|&source| strands.compare(source, branch).is_ge());
+                }
+                if is_update && matches!(access, Access::Write) && !self.is_written_in_segment {
+                    self.replacements.insert(earlier_count, position);
                 }
                 (self.newest_write, self.is_written_in_segment) = (position, true);
             }
         }
-        if !matches!(access, Access::Write) {
+        if !matches!(access, Access::Write | Access::NumberWrite) {
             strands.advance(&mut self.latest_read, position);
         }
     }

@@ -26,7 +26,7 @@ use self::{
     order::{Strand, Strands},
 };
 use super::{Runner, scheduler::Frame};
-use crate::quickjs::{Atom, JsResult, OwnedAtom, StrandEvent, Value};
+use crate::quickjs::{Atom, JsResult, ObjectAccess, OwnedAtom, StrandEvent, Value};
 
 #[derive(Default)]
 pub struct Races {
@@ -189,15 +189,22 @@ impl Runner<'_> {
         is_new
     }
 
-    pub(super) fn record_nested_access(&self, object: &Value, atom: Option<Atom>, key: Option<usize>, is_write: bool) {
+    pub(super) fn record_nested_access(
+        &self,
+        object: &Value,
+        atom: Option<Atom>,
+        key: Option<usize>,
+        access: ObjectAccess,
+    ) {
         let Some(identity) = object.get_identity() else { return };
         let member = atom.map(|atom| Member::Atom(atom.get_id())).or(key.map(Member::Object));
         let add_access = |member, access| self.add_access(&Location::Nested(identity, member), access);
-        let is_new = match is_write {
-            true => {
-                member.is_some_and(|member| add_access(member, Access::Write)) | add_access(Member::All, Access::Update)
-            }
-            false => add_access(member.unwrap_or(Member::All), Access::Read),
+        let add_write =
+            |write| member.is_some_and(|member| add_access(member, write)) | add_access(Member::All, Access::Update);
+        let is_new = match access {
+            ObjectAccess::Read => add_access(member.unwrap_or(Member::All), Access::Read),
+            ObjectAccess::Write => add_write(Access::Write),
+            ObjectAccess::NumberWrite => add_write(Access::NumberWrite),
         };
         if is_new && let Some(state) = &mut *self.races.state.borrow_mut() {
             state.retained_keys.push((object.clone(), atom.map(|atom| self.context.share_atom(atom))));
