@@ -155,10 +155,16 @@ impl Outbox {
         }
     }
 
-    pub fn release_deferred(&mut self) {
+    /// Releases the deferred messages for the peers that are `is_selected`. The caller must send each other peer a message.
+    pub fn release_deferred(&mut self, is_selected: impl Fn(NodeId) -> bool) {
         if std::mem::take(&mut self.has_deferred_messages) {
-            self.released_peers.extend(self.peers.keys());
+            self.released_peers.extend(self.peers.keys().filter(|&&node| is_selected(node)));
         }
+    }
+
+    /// Iterates, with repetitions, over the recipients that [`Self::poll_message`] will return.
+    pub fn recipients(&self) -> impl Iterator<Item = NodeId> {
+        self.released_peers.iter().copied().chain(self.released_messages.iter().map(|(node, _)| *node))
     }
 
     /// Queues the durable record count if it has changed, the released bundle, and `message`.

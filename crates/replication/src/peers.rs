@@ -39,6 +39,9 @@ pub(crate) struct Peer {
     pub silent_tick_count: u32,
     /// For how many more ticks the peer gets heartbeats because it watches this node.
     pub watcher_tick_count: u32,
+    pub last_sent_at: Duration,
+    /// The heartbeat of the last tick, and the deferred messages, wait for the next other message or the next tick.
+    pub is_heartbeat_deferred: bool,
     pub round_trip: Option<Duration>,
     pub health: HealthReport,
     is_starting: bool,

@@ -14,7 +14,7 @@ use crate::{
     Membership, ReplicaId,
     context::Context,
     entry::Payload,
-    message::{LogPosition, ReplicaMessage},
+    message::{Delivery, LogPosition, ReplicaMessage},
 };
 
 const MAX_BACKOFF_EXPONENT: u32 = 3;
@@ -153,7 +153,7 @@ impl Replica {
         let inquiry = ReplicaMessage::Inquiry { term: self.raft.term, is_leaderless: leader.is_none() };
         match leader {
             Some(leader) if leader == self.member.id => {}
-            Some(leader) => self.send_message(context, leader, inquiry),
+            Some(leader) => self.send_with_delivery(context, leader, Delivery::Deferrable, &inquiry),
             None => {
                 let commit = LogPosition { term: self.log().applied.term, index: self.log().applied.index };
                 for member in self.other_members() {

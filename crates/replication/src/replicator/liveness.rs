@@ -51,7 +51,7 @@ impl Replicator {
 
     fn send_heartbeat(&mut self, node: NodeId, echo: Option<u64>) {
         let context = &mut self.context;
-        context.peers.get_or_insert(node, &mut context.rng);
+        context.peers.get_or_insert(node, &mut context.rng).is_heartbeat_deferred = false;
         let peer = context.peers.get(node).expect("the peer was just inserted");
         self.liveness.heartbeat_count += 1;
         let heartbeat = Heartbeat {
@@ -188,10 +188,25 @@ impl Replicator {
         }
     }
 
+    /// Adds the deferred heartbeats to the packets that leave anyway.
+    fn send_deferred_heartbeats(&mut self) {
+        let (context, mut nodes) = (&mut self.context, Vec::new());
+        for node in context.outbox.recipients() {
+            if let Some(peer) = context.peers.get_mut(node) {
+                peer.last_sent_at = context.now;
+                nodes.extend(mem::take(&mut peer.is_heartbeat_deferred).then_some(node));
+            }
+        }
+        nodes.into_iter().for_each(|node| self.send_heartbeat(node, None));
+    }
+
     pub(super) fn flush_deferred_messages(&mut self) {
+        self.send_deferred_heartbeats();
         let (context, deadline) = (&mut self.context, &mut self.liveness.deferral_deadline);
         if deadline.take_if(|deadline| *deadline <= context.now).is_some() {
-            context.outbox.release_deferred();
+            context
+                .outbox
+                .release_deferred(|node| context.peers.get(node).is_none_or(|peer| !peer.is_heartbeat_deferred));
         } else if context.outbox.has_deferred_messages {
             deadline.get_or_insert(context.now + context.config.deferred_batch_delay);
         }
@@ -211,8 +226,10 @@ impl Replicator {
             let peer = self.context.peers.get_mut(node).expect("a heartbeat peer exists");
             peer.silent_tick_count = peer.silent_tick_count.saturating_add(1);
             peer.watcher_tick_count = peer.watcher_tick_count.saturating_sub(1);
+            // Any message shows that this node is alive, so the peer hears one at least every 1.5 ticks.
+            peer.is_heartbeat_deferred = self.context.now < peer.last_sent_at + self.context.config.tick_interval / 2;
             // Heartbeats would pile up behind the record of the boot.
-            if self.boot_sequence <= self.context.outbox.durable_sequence {
+            if !peer.is_heartbeat_deferred && self.boot_sequence <= self.context.outbox.durable_sequence {
                 self.send_heartbeat(node, None);
             }
             self.update_peer_health(node, false);

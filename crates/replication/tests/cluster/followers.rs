@@ -29,9 +29,27 @@ fn count_frames(cluster: &mut Cluster, action: impl FnOnce(&mut Cluster)) -> u64
 #[test]
 fn entry_takes_two_frames_under_load_and_four_alone() {
     let mut cluster = start_idle_cluster(3, 50, |_| {});
+    // An entry shortly before a tick would replace its heartbeats.
+    cluster.run_for(ms(50));
     assert_eq!(count_frames(&mut cluster, |cluster| _ = commit_steps(cluster, 1)), 4);
     let frame_count = count_frames(&mut cluster, |cluster| _ = commit_steps(cluster, 1_000));
     assert!((1_950..2_150).contains(&frame_count), "frame_count={frame_count}");
+}
+
+#[test]
+fn heartbeats_share_the_frames_of_entries() {
+    let mut cluster = start_idle_cluster(3, 50, |config| config.follower_sample_interval = Duration::ZERO);
+    let mut count_step_frames = |step_count| {
+        let initial_count = cluster.frame_count;
+        for _ in 0..step_count {
+            commit_steps(&mut cluster, 1);
+            cluster.run_for(ms(100));
+        }
+        cluster.frame_count - initial_count
+    };
+    count_step_frames(1);
+    // Only the two followers exchange bare heartbeats, at 42 ticks.
+    assert_eq!(count_step_frames(100), 4 * 100 + 2 * 42);
 }
 
 #[test]

@@ -101,7 +101,7 @@ impl TestReplica {
                 message => replica.handle_message(context, get_replica_id(*sender), message),
             },
         }
-        context.outbox.release_deferred();
+        context.outbox.release_deferred(|_| true);
         let mut packets = Vec::new();
         while let Some((recipient, Message(message))) = context.outbox.poll_message() {
             if let NodeMessage::Replicas(bundle) = message {
