@@ -9,7 +9,7 @@
 //! another. So even an idle client stays connected, and knows the successors of the nodes that it has used.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::{
         Arc, Weak,
         atomic::{AtomicU32, AtomicUsize, Ordering},
@@ -47,6 +47,8 @@ const SEARCH_SPACING: Duration = Duration::from_micros(50);
 /// The time that a search waits for each of its steps. A later answer still updates the route.
 const SEARCH_STEP_TIMEOUT: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The probes of one step share a packet. They end soon unless more than one in this many leaders has moved.
+const PROBES_PER_MOVED_LEADER: usize = 8;
 /// A timeline is unavailable after searches have failed for this long.
 const UNAVAILABILITY_DELAY: Duration = Duration::from_millis(1500);
 /// Failed searches that are further apart than this belong to different outages.
@@ -87,6 +89,8 @@ struct Table {
     routes: HashMap<TimelineId, Route>,
     /// The address that the cluster named last for each node.
     advertised_addresses: HashMap<NodeId, String>,
+    /// The nodes for which [`Router::check_routes`] is running.
+    checked_nodes: HashSet<NodeId>,
 }
 
 pub(crate) struct Router {
@@ -196,13 +200,48 @@ impl Router {
     }
 
     /// Records that `node` does not lead `timeline`, and names `hint` instead.
-    pub fn redirect_route(&self, timeline: TimelineId, node: NodeId, hint: Option<NodeId>) {
+    pub fn redirect_route(self: &Arc<Self>, timeline: TimelineId, node: NodeId, hint: Option<NodeId>) {
+        if self.replace_leader(timeline, node, hint) && self.table.lock().checked_nodes.insert(node) {
+            let router = self.clone();
+            tokio::spawn(async move {
+                let _ = timeout(PROBE_TIMEOUT, router.check_routes(node)).await;
+                router.table.lock().checked_nodes.remove(&node);
+            });
+        }
+    }
+
+    /// Returns true if the route has changed from `node` to `hint`.
+    fn replace_leader(&self, timeline: TimelineId, node: NodeId, hint: Option<NodeId>) -> bool {
         let leader = hint.filter(|&hint| hint != node).and_then(|hint| self.get_connection(hint));
-        self.update_route(timeline, |route| {
-            if route.is_led_by(node) {
-                route.leader = leader;
+        let routes = &mut self.table.lock().routes;
+        routes.get_mut(&timeline).filter(|route| route.is_led_by(node)).is_some_and(|route| {
+            route.leader = leader;
+            route.leader.is_some()
+        })
+    }
+
+    /// Probes other timelines of `node`, which has passed one on. Leaderships mostly move together, and a node that gives
+    /// them up because it is slow would otherwise delay one request for each.
+    async fn check_routes(&self, node: NodeId) -> Option<()> {
+        let connection = self.get_connection(node)?;
+        let mut timelines: Vec<TimelineId> =
+            self.table.lock().routes.iter().filter(|(_, route)| route.is_led_by(node)).map(|(&id, _)| id).collect();
+        let mut moved_count = 1;
+        while moved_count > 0 {
+            let first_index =
+                timelines.len().saturating_sub(std::mem::take(&mut moved_count) * PROBES_PER_MOVED_LEADER);
+            let send_probe = |timeline| Some((timeline, connection.send_request(&self.create_probe(timeline))?));
+            for (timeline, response) in timelines.drain(first_index..).map(send_probe).collect::<Option<Vec<_>>>()? {
+                if let ResponseBody::NotLeader { leader: hint @ Some(_) } = response.await.ok()? {
+                    moved_count += usize::from(self.replace_leader(timeline, node, hint));
+                }
             }
-        });
+        }
+        Some(())
+    }
+
+    fn create_probe(&self, timeline: TimelineId) -> RequestBody {
+        RequestBody::Acknowledge { timeline, session: self.session, numbers: Vec::new() }
     }
 
     pub fn clear_leader(&self, timeline: TimelineId) {
@@ -380,9 +419,8 @@ impl Router {
     }
 
     async fn probe_replica(self: Arc<Self>, timeline: TimelineId, candidate: Arc<Connection>) -> bool {
-        let probe = RequestBody::Acknowledge { timeline, session: self.session, numbers: Vec::new() };
         candidate.connect().await;
-        let Some(response) = candidate.send_request(&probe) else { return false };
+        let Some(response) = candidate.send_request(&self.create_probe(timeline)) else { return false };
         match response.await {
             Ok(ResponseBody::Done) => {
                 self.confirm_leader(timeline, candidate);

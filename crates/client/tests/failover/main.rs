@@ -51,6 +51,17 @@ async fn check_failover(role: Role, inject_fault: impl FnOnce(&MockCluster)) {
 }
 
 #[tokio::test]
+async fn one_redirect_corrects_the_routes_of_all_timelines_that_left_the_node() {
+    let cluster = MockCluster::start([Follower(Some(2)), Leader, Follower(Some(2))]).await;
+    let client = cluster.create_client();
+    assert_eq!(client.warm_connections().await, Ok(vec![]));
+    for timeline in [5; 20].into_iter().chain(1..8) {
+        client.call(create_token(timeline), "echo", &[]).await.unwrap();
+    }
+    assert_eq!(cluster.list_receivers().iter().filter(|&&node| node == 1).count(), 1);
+}
+
+#[tokio::test]
 async fn call_survives_a_killed_leader() {
     check_failover(Paused, |cluster| cluster.kill_node(1)).await;
 }
