@@ -5,6 +5,7 @@
 //! so a request that is not accepted has provably not been sent.
 
 mod datagrams;
+mod pacing;
 
 use std::{
     convert::Infallible,
@@ -28,7 +29,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
-use vatline_link::{ALPN_PROTOCOL, Link, MAX_WRITE_BYTES, PathConfig, Side};
+use vatline_link::{ALPN_PROTOCOL, Link, LossMonitor, MAX_WRITE_BYTES, PathConfig, Side};
 use vatline_model::{
     Failure, NodeId,
     client::{
@@ -37,7 +38,10 @@ use vatline_model::{
     },
 };
 
-use self::datagrams::{DatagramSocket, DatagramSockets};
+use self::{
+    datagrams::{DatagramSocket, DatagramSockets},
+    pacing::WritePacer,
+};
 use crate::router::Router;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -67,11 +71,12 @@ pub(crate) struct Connector {
 pub(crate) struct Dialer {
     tls: Arc<rustls::ClientConfig>,
     datagram_sockets: DatagramSockets,
+    losses: LossMonitor,
 }
 
 impl From<Arc<rustls::ClientConfig>> for Dialer {
     fn from(tls: Arc<rustls::ClientConfig>) -> Self {
-        Self { tls, datagram_sockets: DatagramSockets::default() }
+        Self { tls, datagram_sockets: DatagramSockets::default(), losses: LossMonitor::default() }
     }
 }
 
@@ -105,6 +110,8 @@ struct State {
     task: Option<AbortHandle>,
     last_error: Option<(Instant, ConnectionError)>,
     output: Vec<u8>,
+    /// The requests in `output`.
+    unsent_request_count: usize,
     input: BytesMut,
     /// `None` if the node supports only bare frames on TLS.
     link: Option<Link>,
@@ -120,6 +127,13 @@ struct State {
     activity_count: u64,
     last_commit_time: Option<Instant>,
     is_monitor_idle: bool,
+}
+
+impl State {
+    /// Returns true if the node has answered all that it was sent. Callers that wait for each response are then never paced.
+    fn is_node_idle(&self) -> bool {
+        self.pending.len() <= self.unsent_request_count
+    }
 }
 
 pub(crate) struct Connection {
@@ -214,6 +228,7 @@ impl Connection {
             self.monitor_needed.notify_one();
         }
         state.next_request_id += 1;
+        state.unsent_request_count += 1;
         // Postcard encodes this tuple as it does a `Request`, and the body is not cloned.
         append_frame(&mut state.output, &(state.next_request_id, body));
         let (sender, receiver) = oneshot::channel();
@@ -232,7 +247,7 @@ impl Connection {
         state.status = Status::Disconnected;
         state.last_error = Some((Instant::now(), error));
         (state.output, state.input, state.link, state.link_deadline, state.packet_error) = Default::default();
-        state.pending = FxHashMap::default();
+        (state.pending, state.unsent_request_count) = Default::default();
         self.connect_finished.notify_waiters();
     }
 
@@ -259,7 +274,7 @@ impl Connection {
 
     /// Performs the TLS handshake, and queues the hello.
     async fn open_stream(self: &Arc<Self>) -> io::Result<(TlsStream<TcpStream>, Option<Arc<DatagramSocket>>)> {
-        let Connector { tls: Dialer { tls, datagram_sockets }, hello } = &*self.connector;
+        let Connector { tls: Dialer { tls, datagram_sockets, losses }, hello } = &*self.connector;
         let socket = TcpStream::connect(self.get_address()).await?;
         socket.set_nodelay(true)?;
         let server_name = format!("node-{}.vatline", self.node);
@@ -274,7 +289,7 @@ impl Connection {
             datagram_socket = datagram_sockets.register_link(socket.local_addr()?.ip(), link_id, self).ok();
             let side = Side::Dialer { tls: tls.clone(), server_name, address: socket.peer_addr()? };
             let config = PathConfig { link_id, side, max_segment_bytes: vatline_link::get_max_segment_bytes(socket) };
-            self.state.lock().link = Some(Link::new(Instant::now().into(), config));
+            self.state.lock().link = Some(Link::new(Instant::now().into(), config, losses.clone()));
         }
         append_frame(&mut self.state.lock().output, hello);
         Ok((stream, datagram_socket))
@@ -345,6 +360,9 @@ impl Connection {
                 let _ = sender.send(body);
             }
         }
+        if !state.output.is_empty() && state.is_node_idle() {
+            self.output_available.notify_one();
+        }
         if has_committed {
             state.last_commit_time = Some(Instant::now());
         }
@@ -361,11 +379,20 @@ impl Connection {
         datagram_socket: Option<&UdpSocket>,
     ) -> Result<Infallible, ConnectionError> {
         let (mut output, mut stream_output, mut packets) = (Vec::new(), Vec::new(), Vec::new());
-        let mut timer = pin!(sleep(Duration::ZERO));
+        let (mut timer, mut pacer) = (pin!(sleep(Duration::ZERO)), WritePacer::default());
         loop {
+            let mut write_time = None;
             let topology = {
                 let mut state = self.state.lock();
-                std::mem::swap(&mut output, &mut state.output);
+                if !state.output.is_empty() {
+                    let now = Instant::now().into();
+                    write_time = pacer.get_write_time(now).filter(|_| !state.is_node_idle());
+                    if write_time.is_none() {
+                        pacer.record_write(now, state.link.as_ref().map_or(Duration::ZERO, Link::get_queueing_delay));
+                        std::mem::swap(&mut output, &mut state.output);
+                        state.unsent_request_count = 0;
+                    }
+                }
                 state.packet_error.take().map_or(Ok(()), Err)?;
                 state.announced_topology.take()
             };
@@ -401,7 +428,8 @@ impl Connection {
             }
             output.clear();
             output.shrink_to(WRITE_CHUNK_BYTES);
-            let deadline = self.state.lock().link_deadline.inspect(|&deadline| timer.as_mut().reset(deadline.into()));
+            let deadline = self.state.lock().link_deadline.into_iter().chain(write_time).min();
+            deadline.inspect(|&deadline| timer.as_mut().reset(deadline.into()));
             tokio::select! {
                 biased;
                 () = self.output_available.notified() => {}

@@ -3,7 +3,7 @@
 //! On a quiet connection, only a timer can find a lost packet. If every packet has a timer, every packet needs a prompt
 //! acknowledgement, and half of all packets are bare ones. Here an exchange has one timer, on the side that began it:
 //!
-//! - A [`SegmentKind::Request`] starts its sender's timer, and is acknowledged within [`ACKNOWLEDGEMENT_DELAY`].
+//! - A [`SegmentKind::Request`] starts its sender's timer, and is acknowledged within the [`AcknowledgementDelay`] that it names.
 //! - Data that leaves within that delay carries the acknowledgement, and needs none itself. If it is lost, the other side's
 //!   timer expires, or a later segment shows the gap.
 //! - In both cases that side sends a [`SegmentKind::Probe`]. It and its reply each repeat the oldest unacknowledged bytes,
@@ -20,12 +20,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     LinkError,
+    loss::{AcknowledgementDelay, LossMonitor},
     reassembly::Reassembly,
     round_trip::{RoundTrip, get_timestamp_us},
 };
 
-/// Most replies leave within this time. A longer one saves few packets, and delays the repair of every loss.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(6);
 /// How late an event loop can fire a timer.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(2);
 const MAX_PROBE_COUNT: u32 = 2;
@@ -63,6 +62,9 @@ pub struct Header {
     received_end: u64,
     timestamp_us: u32,
     echo_us: Option<u32>,
+    acknowledgement_delay: AcknowledgementDelay,
+    /// A datagram of the recipient has been found lost since the sender's last segment.
+    reports_loss: bool,
 }
 
 /// Carries segments to the other side's [`Channel`].
@@ -90,6 +92,8 @@ enum DatagramState {
 pub struct Channel {
     datagram_state: DatagramState,
     round_trip: RoundTrip,
+    losses: LossMonitor,
+    has_unreported_loss: bool,
 
     sent_end: u64,
     /// The bytes before `sent_end` that only datagrams have carried, and that are not acknowledged.
@@ -105,6 +109,7 @@ pub struct Channel {
     /// The highest `received_end` that this side has sent.
     reported_end: u64,
     remote_request_end: u64,
+    remote_acknowledgement_delay: AcknowledgementDelay,
     remote_sent_end: u64,
     remote_retained_start: u64,
     /// The bytes before this offset were sent earlier than a segment that has arrived.
@@ -121,6 +126,15 @@ pub struct Channel {
 }
 
 impl Channel {
+    pub fn new(losses: LossMonitor) -> Self {
+        Self { losses, ..Self::default() }
+    }
+
+    /// Returns by how much recent round trips exceed those of the idle path.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.round_trip.get_queueing_delay()
+    }
+
     pub fn enable_datagrams(&mut self) {
         self.datagram_state = DatagramState::Working;
     }
@@ -159,7 +173,7 @@ impl Channel {
         payload: &[u8],
         input: &mut BytesMut,
     ) -> Result<bool, LinkError> {
-        self.round_trip.record_timestamps(now, header.timestamp_us, header.echo_us);
+        self.losses.record_packet();
         self.owes_datagram_reply |= header.kind == SegmentKind::Probe;
         if let (SegmentKind::ProbeReply, DatagramState::Failed { .. }) = (header.kind, self.datagram_state) {
             self.datagram_state = DatagramState::Working;
@@ -238,6 +252,7 @@ impl Channel {
         if header.received_end > self.sent_end {
             return Err(LinkError::InvalidOffset { offset: header.received_end, max_offset: self.sent_end });
         }
+        self.round_trip.record_timestamps(now, header.timestamp_us, header.echo_us);
         let (had_open_request, had_gap) = (self.has_open_request(), self.has_gap());
         let has_acknowledged = header.received_end > self.acknowledged_end;
         self.acknowledged_end = self.acknowledged_end.max(header.received_end);
@@ -248,11 +263,17 @@ impl Channel {
         let has_delivered = self.received.end > previous_end;
         self.remote_sent_end = self.remote_sent_end.max(header.sent_end);
         let is_repeat = matches!(header.kind, SegmentKind::Probe | SegmentKind::ProbeReply);
+        // A timeout alone can come from a slow receiver. A repetition that brings new bytes cannot.
+        self.has_unreported_loss |= is_repeat && has_delivered;
+        if header.reports_loss || (is_repeat && has_delivered) {
+            self.losses.record_loss();
+        }
         self.overtaken_end = self.overtaken_end.max(if is_repeat { header.sent_end } else { header.payload_offset });
         let retained_start = header.sent_end.saturating_sub(header.retained_bytes.into());
         self.remote_retained_start = self.remote_retained_start.max(retained_start);
         if header.kind == SegmentKind::Request {
             self.remote_request_end = self.remote_request_end.max(header.sent_end);
+            self.remote_acknowledgement_delay = header.acknowledgement_delay;
         }
 
         if (had_open_request && has_acknowledged) || (had_gap && has_delivered) {
@@ -318,6 +339,8 @@ impl Channel {
             received_end: self.received.end,
             timestamp_us: get_timestamp_us(now),
             echo_us: self.round_trip.take_echo_us(now),
+            acknowledgement_delay: self.losses.get_acknowledgement_delay(),
+            reports_loss: mem::take(&mut self.has_unreported_loss),
         }
     }
 
@@ -332,13 +355,14 @@ impl Channel {
 
     fn update_timers(&mut self, now: Duration) {
         if self.remote_request_end.min(self.received.end) > self.reported_end {
-            self.acknowledge_at.get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
+            self.acknowledge_at.get_or_insert(now + self.remote_acknowledgement_delay.get_duration());
         }
         if !self.has_open_request() && !self.has_gap() {
             (self.probe_at, self.timeout_count) = (None, 0);
         } else if self.probe_at.is_none() {
             let round_trip_time = self.round_trip.get_upper_estimate() + TIMER_GRANULARITY;
-            self.probe_at = Some(now + ACKNOWLEDGEMENT_DELAY + round_trip_time * (1 << self.timeout_count));
+            let acknowledgement_delay = self.losses.get_acknowledgement_delay().get_duration();
+            self.probe_at = Some(now + acknowledgement_delay + round_trip_time * (1 << self.timeout_count));
         }
     }
 

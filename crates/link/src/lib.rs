@@ -14,6 +14,7 @@
 
 mod channel;
 mod link;
+mod loss;
 mod quic;
 mod reassembly;
 mod round_trip;
@@ -23,5 +24,6 @@ mod tests;
 
 pub use channel::{Channel, Header, Paths, SegmentKind};
 pub use link::{ALPN_PROTOCOL, Link, LinkError, MAX_WRITE_BYTES, PacketKind};
+pub use loss::LossMonitor;
 pub use quic::{MAX_DATAGRAM_BYTES, PathConfig, Side, get_link_id};
 pub use socket::{bind_udp_socket, configure_tcp_socket, get_max_segment_bytes};

@@ -4,7 +4,11 @@
 //! side then sends its QUIC session's channel binding over TLS, so the datagrams have the identity and the rights of
 //! that connection.
 
-use std::{cell::RefCell, net::SocketAddr, time::Instant};
+use std::{
+    cell::RefCell,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use bytes::{Buf, BytesMut};
 use serde::{Deserialize, Serialize};
@@ -14,7 +18,7 @@ use vatline_model::{
 };
 
 use crate::{
-    Channel, Header, PathConfig, Paths, SegmentKind,
+    Channel, Header, LossMonitor, PathConfig, Paths, SegmentKind,
     channel::MAX_RETAINED_BYTES,
     quic::{Binding, Invitation, QuicPath},
 };
@@ -78,10 +82,10 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now: Instant, config: PathConfig) -> Self {
+    pub fn new(now: Instant, config: PathConfig, losses: LossMonitor) -> Self {
         Self {
             created_at: now,
-            channel: Channel::default(),
+            channel: Channel::new(losses),
             quic: QuicPath::new(now, config),
             partial_record: BytesMut::new(),
             unsent_records: Vec::new(),
@@ -106,6 +110,11 @@ impl Link {
 
     pub fn is_using_datagrams(&self) -> bool {
         self.channel.is_using_datagrams()
+    }
+
+    /// See [`Channel::get_queueing_delay`].
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.channel.get_queueing_delay()
     }
 
     pub fn has_partial_record(&self) -> bool {

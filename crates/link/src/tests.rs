@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 
 use super::*;
+use crate::loss::{AcknowledgementDelay, LOSS_WINDOW_PACKET_COUNT};
 
 const STEP: Duration = Duration::from_micros(500);
 const LATENCY: Duration = Duration::from_millis(1);
@@ -28,6 +29,7 @@ struct Pair {
     rng: SmallRng,
     now: Instant,
     links: [Link; 2],
+    losses: [LossMonitor; 2],
     sent: [Vec<u8>; 2],
     received: [BytesMut; 2],
     /// With the index of the recipient.
@@ -47,7 +49,7 @@ fn get_address(index: usize) -> SocketAddr {
 }
 
 #[allow(deprecated, reason = "nodes use the ring provider")]
-fn create_links(now: Instant) -> [Link; 2] {
+fn create_links(now: Instant, losses: &[LossMonitor; 2]) -> [Link; 2] {
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
     let certificate = rcgen::CertificateParams::new(["node".into()]).unwrap().self_signed(&key).unwrap();
     let mut roots = rustls::RootCertStore::empty();
@@ -60,19 +62,25 @@ fn create_links(now: Instant) -> [Link; 2] {
     let server = server.unwrap().with_no_client_auth().with_single_cert(vec![certificate.into()], key).unwrap();
     let dialer = Side::Dialer { tls: Arc::new(client), server_name: "node".into(), address: get_address(ACCEPTOR) };
     [(DIALER, dialer), (ACCEPTOR, Side::Acceptor { tls: Arc::new(server) })].map(|(index, side)| {
-        Link::new(now, PathConfig { link_id: 100 + index as u64, side, max_segment_bytes: SEGMENT_BYTES })
+        Link::new(
+            now,
+            PathConfig { link_id: 100 + index as u64, side, max_segment_bytes: SEGMENT_BYTES },
+            losses[index].clone(),
+        )
     })
 }
 
 impl Pair {
     fn new(seed: u64) -> Self {
         let now = Instant::now();
-        let mut links = create_links(now);
+        let losses = Default::default();
+        let mut links = create_links(now, &losses);
         links[ACCEPTOR].offer_datagrams();
         Self {
             rng: SmallRng::seed_from_u64(seed),
             now,
             links,
+            losses,
             sent: Default::default(),
             received: Default::default(),
             arrivals: BTreeMap::new(),
@@ -96,6 +104,10 @@ impl Pair {
 
     fn is_using_datagrams(&self) -> bool {
         self.links.iter().all(Link::is_using_datagrams)
+    }
+
+    fn get_acknowledgement_delays(&self) -> [AcknowledgementDelay; 2] {
+        self.losses.each_ref().map(LossMonitor::get_acknowledgement_delay)
     }
 
     fn send_bytes(&mut self, sender: usize, byte_count: usize) {
@@ -200,10 +212,46 @@ fn data_without_a_reply_takes_one_acknowledgement() {
 fn lost_request_or_reply_costs_one_timeout_and_one_round_trip() {
     for drop_counts in [[1, 0], [0, 1]] {
         let mut pair = Pair::connect();
-        pair.drop_counts = drop_counts;
-        let duration = pair.run_exchanges(1);
-        assert!(duration <= Duration::from_millis(16) && pair.stream_write_count == 0, "duration={duration:?}");
+        for max_duration in [50, 16].map(Duration::from_millis) {
+            pair.drop_counts = drop_counts;
+            let duration = pair.run_exchanges(1);
+            assert!(duration <= max_duration && pair.stream_write_count == 0, "duration={duration:?}");
+        }
     }
+}
+
+#[test]
+fn slow_reply_takes_no_further_packet_and_a_stall_is_no_loss() {
+    let mut pair = Pair::connect();
+    for (sender, pause_ms) in [(DIALER, 35), (ACCEPTOR, 300)] {
+        pair.send_bytes(sender, 100);
+        pair.run_for(Duration::from_millis(pause_ms));
+    }
+    assert_eq!(pair.packet_count, 2);
+    pair.latency = Duration::from_millis(500);
+    pair.run_exchanges(1);
+    assert_eq!(pair.get_acknowledgement_delays(), [AcknowledgementDelay::Long; 2]);
+}
+
+#[test]
+fn loss_shortens_the_timers_of_both_sides_for_one_window() {
+    let mut pair = Pair::connect();
+    pair.drop_counts = [1, 0];
+    pair.run_exchanges(1);
+    assert_eq!(pair.get_acknowledgement_delays(), [AcknowledgementDelay::Short; 2]);
+    (10..LOSS_WINDOW_PACKET_COUNT).for_each(|_| pair.losses.iter().for_each(LossMonitor::record_packet));
+    pair.run_exchanges(10);
+    assert_eq!(pair.get_acknowledgement_delays(), [AcknowledgementDelay::Long; 2]);
+}
+
+#[test]
+fn queueing_delay_excludes_the_latency_of_the_path() {
+    let mut pair = Pair::connect();
+    pair.latency = 5 * LATENCY;
+    pair.run_exchanges(50);
+    assert!(pair.links[DIALER].get_queueing_delay().abs_diff(8 * LATENCY) < STEP);
+    pair.run_exchanges(400);
+    assert!(pair.links[DIALER].get_queueing_delay() < STEP);
 }
 
 #[test]
@@ -218,6 +266,7 @@ fn loss_that_a_later_packet_reveals_costs_one_round_trip() {
 fn uses_tcp_while_udp_is_blocked_and_returns_to_it_later() {
     for mut pair in [Pair::new(0), Pair::connect()] {
         pair.max_packet_bytes = 0;
+        pair.losses.iter().for_each(LossMonitor::record_loss);
         assert!(pair.run_exchanges(1) < Duration::from_millis(100));
         assert_eq!(pair.run_exchanges(100), 2 * (LATENCY + STEP));
         assert!(pair.packet_count < 60 && !pair.is_using_datagrams(), "packet_count={}", pair.packet_count);
@@ -225,6 +274,14 @@ fn uses_tcp_while_udp_is_blocked_and_returns_to_it_later() {
         pair.run_exchanges(150);
         assert!(pair.is_using_datagrams());
     }
+}
+
+#[test]
+fn first_link_that_loses_udp_shortens_the_timers_of_the_others() {
+    let mut pair = Pair::connect();
+    pair.max_packet_bytes = 0;
+    assert!(pair.run_exchanges(1) < Duration::from_millis(160));
+    assert_eq!(pair.get_acknowledgement_delays(), [AcknowledgementDelay::Short; 2]);
 }
 
 #[test]

@@ -57,6 +57,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// The limit of Linux.
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
 const BUFFER_RELEASE_INTERVAL: Duration = Duration::from_secs(2);
+/// While datagrams show that the other side is alive, TCP's keepalive only refreshes the state of middleboxes.
+const ACTIVE_KEEPALIVE_FACTOR: u32 = 8;
 /// From the TCP connection to the first frame.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HELLO_BYTES: usize = 4096;
@@ -108,6 +110,7 @@ struct Connection {
     is_queued_for_write: bool,
     /// It is in [`Transport::recently_read`].
     is_recently_read: bool,
+    keepalive_interval: Duration,
 }
 
 pub struct Transport {
@@ -401,12 +404,7 @@ impl Transport {
         role: Role,
     ) -> Result<ConnectionId, StreamError> {
         socket.set_nodelay(true)?;
-        // The kernel's probes keep the network path warm and find dead hosts, and wake neither process.
-        let keepalive = TcpKeepalive::new()
-            .with_time(self.config.keepalive_interval)
-            .with_interval(Duration::from_secs(2))
-            .with_retries(5);
-        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+        set_keepalive_interval(&socket, self.config.keepalive_interval)?;
 
         self.connection_sequence += 1;
         let id = ConnectionId(self.connection_sequence << INDEX_BITS | self.connections.vacant_key() as u64);
@@ -414,7 +412,7 @@ impl Transport {
         self.connections.insert(Connection {
             id,
             role,
-            stream: FramedStream::new(socket, tls, id.0, side),
+            stream: FramedStream::new(socket, tls, id.0, side, self.datagrams.losses.clone()),
             remote_address,
             created_at: self.now,
             last_received_at: self.now,
@@ -422,6 +420,7 @@ impl Transport {
             is_queued_for_read: false,
             is_queued_for_write: false,
             is_recently_read: false,
+            keepalive_interval: self.config.keepalive_interval,
         });
         Ok(id)
     }
@@ -514,8 +513,16 @@ impl Transport {
     fn sweep_connections(&mut self) {
         let mut expired = Vec::new();
         for (_, connection) in &mut self.connections {
-            if self.now - connection.last_received_at >= BUFFER_RELEASE_INTERVAL {
+            let idle_time = self.now - connection.last_received_at;
+            if idle_time >= BUFFER_RELEASE_INTERVAL {
                 connection.stream.release_buffers();
+            }
+            let is_active = idle_time + BUFFER_RELEASE_INTERVAL < self.config.keepalive_interval;
+            let interval = self.config.keepalive_interval * if is_active { ACTIVE_KEEPALIVE_FACTOR } else { 1 };
+            if interval != connection.keepalive_interval
+                && set_keepalive_interval(&connection.stream.socket, interval).is_ok()
+            {
+                connection.keepalive_interval = interval;
             }
             if connection.role == Role::Accepted && self.now - connection.created_at >= HANDSHAKE_TIMEOUT {
                 expired.push(connection.id);
@@ -525,6 +532,12 @@ impl Transport {
             self.close_connection(id, &build_timeout_error("handshake_timeout", HANDSHAKE_TIMEOUT));
         }
     }
+}
+
+/// The kernel's probes keep the network path warm and find dead hosts, and wake neither process.
+fn set_keepalive_interval(socket: &TcpStream, interval: Duration) -> io::Result<()> {
+    let keepalive = TcpKeepalive::new().with_time(interval).with_interval(Duration::from_secs(2)).with_retries(5);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }
 
 fn build_timeout_error(name: &str, timeout: Duration) -> StreamError {

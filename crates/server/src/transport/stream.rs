@@ -9,7 +9,7 @@ use std::{
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 use serde::{Serialize, de::DeserializeOwned};
-use vatline_link::{ALPN_PROTOCOL, Link, LinkError, MAX_WRITE_BYTES, PacketKind, PathConfig, Side};
+use vatline_link::{ALPN_PROTOCOL, Link, LinkError, LossMonitor, MAX_WRITE_BYTES, PacketKind, PathConfig, Side};
 use vatline_model::client::{FRAME_HEADER_BYTES, append_frame, get_frame_length};
 
 /// The most ciphertext that waits inside rustls, and thereby the size of one `writev`.
@@ -89,8 +89,8 @@ pub struct FramedStream {
     pub output: FrameQueue,
     pub link: Option<Box<Link>>,
     pub is_link_due: bool,
-    /// The link's id and side, until the TLS handshake shows whether there is a link.
-    link_setup: Option<(u64, Side)>,
+    /// The link's id, side and loss monitor, until the TLS handshake shows whether there is a link.
+    link_setup: Option<(u64, Side, LossMonitor)>,
     /// What the link has put on the TLS connection.
     link_output: FrameQueue,
     /// Plaintext that starts at a frame boundary. It grows as bytes arrive, never by an announced length.
@@ -110,7 +110,7 @@ impl FramedStream {
         let _ = socket2::SockRef::from(&self.socket).set_tcp_quickack(false);
     }
 
-    pub fn new(socket: TcpStream, mut tls: rustls::Connection, link_id: u64, side: Side) -> Self {
+    pub fn new(socket: TcpStream, mut tls: rustls::Connection, link_id: u64, side: Side, losses: LossMonitor) -> Self {
         tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));
         Self {
             socket,
@@ -118,7 +118,7 @@ impl FramedStream {
             output: FrameQueue::default(),
             link: None,
             is_link_due: false,
-            link_setup: Some((link_id, side)),
+            link_setup: Some((link_id, side, losses)),
             link_output: FrameQueue::default(),
             input: BytesMut::new(),
             is_readable: false,
@@ -166,11 +166,11 @@ impl FramedStream {
     }
 
     fn start_link(&mut self, now: Instant) {
-        let Some((link_id, side)) = self.link_setup.take_if(|_| !self.tls.is_handshaking()) else { return };
+        let Some((link_id, side, losses)) = self.link_setup.take_if(|_| !self.tls.is_handshaking()) else { return };
         if self.tls.alpn_protocol() == Some(ALPN_PROTOCOL) {
             vatline_link::configure_tcp_socket(&self.socket);
             let max_segment_bytes = vatline_link::get_max_segment_bytes(&self.socket);
-            self.link = Some(Box::new(Link::new(now, PathConfig { link_id, side, max_segment_bytes })));
+            self.link = Some(Box::new(Link::new(now, PathConfig { link_id, side, max_segment_bytes }, losses)));
         }
     }
 
