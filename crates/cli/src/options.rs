@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use vatline_client::{CLIENT_CONFIG_FILE, Client, ClientConfig, Destination, Error, OPERATOR_CREDENTIAL_FILE};
 use vatline_model::{
-    ErrorCode, NodeId, Token,
+    ClassId, ErrorCode, NodeId, Reference, TimelineId, Token,
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, MemberState, Membership},
@@ -53,6 +53,18 @@ impl ClusterOptions {
         let path = self.directory.join(OPERATOR_CREDENTIAL_FILE);
         ensure!(config.operator_credential.is_some(), "this command needs the credential in {}", path.display());
         Ok(Client::new(config)?)
+    }
+
+    /// Like [`Self::resolve_target`], for an operator's request. It also takes the id of an object, as `TIMELINE/OBJECT` or
+    /// as the `Class(TIMELINE/OBJECT)` of an error message, and then returns a reference without a class.
+    pub fn resolve_object(&self, text: &str) -> anyhow::Result<Reference> {
+        let Some((timeline, object)) = text.split_once('/').filter(|_| !text.starts_with('@')) else {
+            return Ok(self.resolve_target(text)?.reference);
+        };
+        let timeline =
+            timeline.rsplit(['(', ' ']).next().unwrap_or_default().parse().context("expected TIMELINE/OBJECT")?;
+        let object = object.trim_end_matches([')', ':']).parse()?;
+        Ok(Reference { timeline: TimelineId(timeline), object, class: ClassId::default(), facet: None })
     }
 
     /// Parses a command's `TOKEN`: a token, `{"$ref": ...}`, `@FILE`, or `root`.

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value as Json;
 use vatline_client::{Client, Destination, Error};
 use vatline_model::{
-    ClassId, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId,
+    ClassId, NodeId, Reference, TimelineId,
     admin::{
         AdminRequest,
         directory::{DeployDescription, DirectoryRequest},
@@ -77,14 +77,9 @@ impl Cluster {
         object: &str,
         entries: Option<EntryPage>,
     ) -> Result<Json, Error> {
-        let object = parse_object_id(object)?;
+        let object = object.parse().map_err(Error::Refused)?;
         // An inspection reads the class from the object.
         let target = Reference { timeline, object, class: ClassId::default(), facet: None };
         self.ask_leader(timeline, TransactionRequest::Inspect { target, entries }).await
     }
-}
-
-pub fn parse_object_id(text: &str) -> Result<ObjectId, Error> {
-    let failure = || Failure::new(ErrorCode::InvalidRequest, "object must be 24 hexadecimal digits");
-    hex::FromHex::from_hex(text).map(ObjectId).map_err(|_| Error::Refused(failure()))
 }

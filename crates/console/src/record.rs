@@ -8,7 +8,6 @@ use vatline_client::{Client, Error, RecordedTurn, TimelineScan};
 use vatline_model::{ErrorCode, Failure, NodeId, TimelineId, Timestamp, admin::record::TurnFilter};
 
 use crate::{
-    cluster::parse_object_id,
     response::{ApiError, ApiResult, Document},
     session::Session,
 };
@@ -41,7 +40,7 @@ struct TransactionPage {
 pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection): Query<Selection>) -> ApiResult {
     let Selection { id, timeline, object, since_ms, until_ms, from, limit } = selection;
     let filter = TurnFilter {
-        object: object.as_deref().map(parse_object_id).transpose()?,
+        object: object.as_deref().map(str::parse).transpose().map_err(ApiError)?,
         since: since_ms.map(|time_ms| Timestamp(time_ms.saturating_mul(1_000_000))),
         until: until_ms.map(|time_ms| Timestamp(time_ms.saturating_mul(1_000_000))),
         ..TurnFilter::default()

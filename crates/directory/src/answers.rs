@@ -108,6 +108,7 @@ fn describe_node(
     StatusAnswer {
         working_timelines,
         led_timelines: context.led_timelines.iter().copied().collect(),
+        version: env!("CARGO_PKG_VERSION").into(),
         has_map: context.map.version() > Version(0),
         degradation: replicator.get_degradation(),
         missing_timelines: hosting.list_missing_timelines(context, replicator),

@@ -186,6 +186,7 @@ pub struct StatusAnswer {
     /// The timelines that the sender should host, and of which only another node can give it a replica. Ascending.
     pub missing_timelines: Vec<TimelineId>,
     pub has_map: bool,
+    pub version: String,
     pub degradation: Option<Degradation>,
     pub deploy: DeployNumber,
     pub transactions: TransactionReport,

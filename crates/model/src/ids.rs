@@ -60,6 +60,18 @@ impl TimelineId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId(pub [u8; 12]);
 
+impl std::str::FromStr for ObjectId {
+    type Err = crate::Failure;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let has_only_digits = text.len() == 24 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        match u128::from_str_radix(text, 16).map(u128::to_be_bytes) {
+            Ok([_, _, _, _, bytes @ ..]) if has_only_digits => Ok(Self(bytes)),
+            _ => Err(crate::Failure::new(crate::ErrorCode::InvalidRequest, "object must be 24 hexadecimal digits")),
+        }
+    }
+}
+
 impl fmt::Display for ObjectId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))

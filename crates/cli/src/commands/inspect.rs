@@ -18,7 +18,7 @@ const MAX_VALUE_CHARACTERS: usize = 400;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A token, `root`, or @FILE.
+    /// A token, `root`, @FILE, or the id of an object: TIMELINE/OBJECT.
     #[arg(value_name = "TOKEN")]
     target: String,
     /// List up to 50 entries of the PersistentMap or PersistentList in this field.
@@ -33,7 +33,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { target, field, start, cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
-    let target = cluster.resolve_target(&target)?.reference;
+    let target = cluster.resolve_object(&target)?;
     let start = start.as_deref().map(parse_argument).transpose()?.unwrap_or_default().encode()?;
     let entries = field.map(|field| EntryPage { field, start });
     let request = AdminRequest::Transaction(TransactionRequest::Inspect { target, entries });
@@ -54,12 +54,12 @@ pub async fn run(Arguments { target, field, start, cluster }: Arguments) -> anyh
         return Ok(());
     }
     let class_name = escape_control_characters(object["class"].as_str().unwrap_or("Object"));
-    print_line(format_args!("{class_name} {} in timeline {}\n", target.object, target.timeline))?;
+    print_line(format_args!("{class_name} {}/{}\n", target.timeline, target.object))?;
     let fields = object["fields"].as_object().into_iter().flatten();
     print_table(&["FIELD", "VALUE"], fields.map(|(name, value)| vec![name.clone(), format_value(value)]))
 }
 
-fn format_value(value: &Json) -> String {
+pub fn format_value(value: &Json) -> String {
     let text = value["$ref"].as_str().map_or_else(|| value.to_string(), str::to_owned);
     match text.char_indices().nth(MAX_VALUE_CHARACTERS) {
         Some((index, _)) => format!("{}... ({} bytes; see --json)", &text[..index], text.len()),

@@ -12,7 +12,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A token, `root`, @FILE, or the id of a timeline.
+    /// A token, `root`, @FILE, or the id of a timeline or an object.
     #[arg(value_name = "TOKEN")]
     target: String,
     #[command(flatten)]
@@ -23,7 +23,7 @@ pub async fn run(Arguments { target, cluster }: Arguments) -> anyhow::Result<()>
     let client = cluster.create_operator_client()?;
     let timeline = match target.parse() {
         Ok(id) => TimelineId(id),
-        Err(_) => cluster.resolve_target(&target)?.reference.timeline,
+        Err(_) => cluster.resolve_object(&target)?.timeline,
     };
     let location: Location = ask_directory(&client, DirectoryRequest::Locate { timeline }).await?;
     if cluster.is_json {

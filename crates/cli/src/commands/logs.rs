@@ -88,5 +88,5 @@ pub async fn run(Arguments { is_following, mut line_count, node, cluster }: Argu
 pub fn format_record(record: &ConsoleRecord) -> String {
     let ConsoleRecord { wall_time_ms, level, timeline, object, class_name, text, .. } = record;
     let (time, text) = (format_wall_time(*wall_time_ms), text.replace('\n', "\n    "));
-    escape_control_characters(&format!("{time} {level:<5} {class_name} {timeline}/{object:.8}: {text}"))
+    escape_control_characters(&format!("{time} {level:<5} {class_name} {timeline}/{object}: {text}"))
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use chrono::DateTime;
 use vatline_client::{Client, RecordedTurn};
 use vatline_model::{
-    ObjectId, TimelineId, Timestamp,
+    TimelineId, Timestamp,
     admin::record::{Change, ChangeAction, JsonText, TurnFilter, TurnKind},
 };
 
@@ -48,21 +48,11 @@ fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     Ok(Timestamp(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().try_into().unwrap_or(u64::MAX)))
 }
 
-fn resolve_object(cluster: &ClusterOptions, text: &str) -> anyhow::Result<(TimelineId, ObjectId)> {
-    if let Some((timeline, object)) = text.split_once('/')
-        && let Ok(timeline) = timeline.parse()
-    {
-        let object = hex::FromHex::from_hex(object).ok().context("OBJECT must be 24 hexadecimal digits")?;
-        return Ok((TimelineId(timeline), ObjectId(object)));
-    }
-    let reference = cluster.resolve_target(text)?.reference;
-    Ok((reference.timeline, reference.object))
-}
-
 pub async fn run(Arguments { target, id, since, until, cluster }: Arguments) -> anyhow::Result<()> {
     ensure!(until.is_none() || since <= until, "--since must not be after --until");
     let client = cluster.create_operator_client()?;
-    let (timeline, object) = target.map(|text| resolve_object(&cluster, &text)).transpose()?.unzip();
+    let target = target.map(|text| cluster.resolve_object(&text)).transpose()?;
+    let (timeline, object) = target.map(|target| (target.timeline, target.object)).unzip();
     let filter = TurnFilter { object, since, until, ..TurnFilter::default() };
     let mut printer = Printer { client: &client, is_json: cluster.is_json, count: 0, incomplete_count: 0 };
     let result = match (id, timeline) {

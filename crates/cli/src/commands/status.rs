@@ -1,5 +1,7 @@
 //! `vatline status`.
 
+use std::collections::BTreeSet;
+
 use vatline_model::admin::directory::{
     ClusterStatus, DirectoryRequest, LOST_TIMELINES_MESSAGE, MemberState, NodeStatus,
 };
@@ -26,8 +28,10 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
     if cluster.is_json {
         return print_json(&status);
     }
+    let versions = BTreeSet::from_iter(status.nodes.iter().flat_map(|node| &node.version));
     print_line(format_args!(
         "Nodes             {} of {} reachable\n\
+         Versions          {}\n\
          Timelines         {}, {} without a leader, {} moving\n\
          Unavailable       {}\n\
          Under-replicated  {}\n\
@@ -36,6 +40,7 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
          Deploy            {}",
         status.nodes.iter().filter(|node| node.is_reachable).count(),
         status.nodes.len(),
+        format_list(&Vec::from_iter(versions), 12),
         status.timeline_count,
         status.leaderless_timeline_count,
         status.moving_timeline_count,
@@ -54,16 +59,18 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
     let rows: Vec<_> = status.nodes.iter().filter(is_listed).map(build_node_row).collect();
     if !rows.is_empty() {
         print_line("")?;
-        print_table(&["NODE", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "LEADERS", "COMMITS", "PREPARED"], rows)?;
+        print_table(
+            &["NODE", "ADDRESS", "DOMAIN", "STATE", "VERSION", "REPLICAS", "LEADERS", "COMMITS", "PREPARED"],
+            rows,
+        )?;
     }
     let loss_description = describe_lost_timelines(&status);
     if !status.contended_cells.is_empty() {
-        let rows = status
-            .contended_cells
-            .into_iter()
-            .map(|cell| vec![cell.timeline.to_string(), cell.object, cell.field, cell.transaction_count.to_string()]);
+        let rows = status.contended_cells.into_iter().map(|cell| {
+            vec![format!("{}/{}", cell.timeline, cell.object), cell.field, cell.transaction_count.to_string()]
+        });
         print_line("\nContended fields")?;
-        print_table(&["TIMELINE", "OBJECT", "FIELD", "TRANSACTIONS"], rows)?;
+        print_table(&["OBJECT", "FIELD", "TRANSACTIONS"], rows)?;
     }
     loss_description.map_or(Ok(()), |description| print_line(format!("\n{description}")))
 }
@@ -100,6 +107,7 @@ fn build_node_row(node: &NodeStatus) -> Vec<String> {
         node.member.peer_address.clone(),
         if node.member.failure_domain.is_empty() { "-".into() } else { node.member.failure_domain.clone() },
         node.degradation.map_or(state.into(), |cause| format!("{state}, degraded: {cause}")),
+        node.version.clone().unwrap_or_else(|| "-".into()),
         node.replica_count.to_string(),
         format_count(node.leader_count.map(u64::from)),
         format_count(report.map(|report| report.single_timeline_commits_total + report.cross_timeline_commits_total)),

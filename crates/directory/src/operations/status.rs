@@ -38,9 +38,9 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         lost_timelines.extend(seeds.iter().all(has_no_map).then_some(TimelineId::DIRECTORY));
         leaderless_timeline_count += 1;
     }
-    let mut replica_counts = BTreeMap::<NodeId, u32>::new();
+    let mut hosted_timelines = BTreeMap::<NodeId, Vec<TimelineId>>::new();
     for (timeline, assignment) in map.live_assignments() {
-        assignment.hosts().iter().for_each(|&node| *replica_counts.entry(node).or_default() += 1);
+        assignment.hosts().iter().for_each(|&node| hosted_timelines.entry(node).or_default().push(timeline));
         // The map does not say how far a move has come, so either configuration can be the one in force.
         let configurations = std::iter::once(assignment.replicas()).chain(assignment.destination());
         let (mut has_majority, mut is_complete, mut is_lost) = (false, false, true);
@@ -72,11 +72,14 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
     contended_cells.truncate(MAX_CONTENDED_CELLS);
     let nodes = map.members().filter(|membership| membership.state != MemberState::Removed).map(|membership| {
         let answer = answers.get(&membership.member.id);
+        let timelines = hosted_timelines.remove(&membership.member.id).unwrap_or_default();
         NodeStatus {
             member: membership.member.clone(),
             state: membership.state,
             is_reachable: answer.is_some(),
-            replica_count: replica_counts.get(&membership.member.id).copied().unwrap_or(0),
+            replica_count: timelines.len() as u32,
+            affected_timelines: if answer.is_some() { Vec::new() } else { timelines },
+            version: answer.map(|answer| answer.version.clone()),
             leader_count: answer.map(|answer| answer.led_timelines.len() as u32),
             degradation: answer.and_then(|answer| answer.degradation),
             deploy: answer.map(|answer| answer.deploy),

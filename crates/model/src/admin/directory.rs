@@ -166,8 +166,13 @@ pub struct NodeStatus {
     pub is_reachable: bool,
     /// The number of replicas that are placed on the node.
     pub replica_count: u32,
+    /// If the node is unreachable, the timelines that have a replica on it.
+    #[serde(default)]
+    pub affected_timelines: Vec<TimelineId>,
     /// The remaining fields are `None` if the node is unreachable.
     pub leader_count: Option<u32>,
+    /// The release of the node's binary.
+    pub version: Option<String>,
     pub degradation: Option<Degradation>,
     pub deploy: Option<DeployNumber>,
     pub transactions: Option<TransactionReport>,
