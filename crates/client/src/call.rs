@@ -1,7 +1,10 @@
 //! Calls whose id is known before they are sent.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -16,6 +19,7 @@ use crate::{
     Client, Error,
     client::{check_request_size, decode_result, encode_timeout},
     delivery::Delivery,
+    retry_budget::BudgetKey,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,10 +43,13 @@ impl Default for CallOptions {
 /// A call with a fixed id. However often it is sent, it takes effect at most once.
 pub struct PreparedCall {
     client: Client,
+    /// Each [`Self::send`] sets its id.
     request: RequestBody,
     timeout: Duration,
-    /// The number that this call took from the client's session.
-    session_number: Option<u64>,
+    /// A number of the session is held only while it is revealed or a node may have it. Calls that wait to be sent
+    /// again would otherwise split the runs that the root stores.
+    id: OnceLock<TransactionId>,
+    is_numbered_by_session: bool,
     /// The id is new or was refused. Any other may have an outcome, so the retry budget does not apply to it.
     is_unstarted: bool,
     may_be_proposed: bool,
@@ -78,22 +85,17 @@ impl Client {
     ) -> Result<PreparedCall, Error> {
         let arguments = Value::encode_array(arguments)?;
         check_request_size(method.len() + arguments.len())?;
-        let session = &self.shared.session;
-        let (id, session_number, acknowledged) = match options.id {
-            Some(id) => validate_transaction_id(&id).map(|()| (id, None, Vec::new()))?,
-            None => {
-                let (number, acknowledged) = session.allocate_number(target.reference.timeline);
-                (TransactionId::Numbered { session: session.id, number }, Some(number), acknowledged)
-            }
-        };
+        options.id.iter().try_for_each(validate_transaction_id)?;
+        let (id, acknowledged) = (TransactionId::Keyed(String::new()), Vec::new());
         let call = Call { kind: options.kind, id, target, method: method.to_owned(), arguments, acknowledged };
         let timeout = options.timeout.unwrap_or(self.timeout);
         Ok(PreparedCall {
             client: self.clone(),
             request: RequestBody::TimedCall { call, timeout_ms: encode_timeout(timeout) },
             timeout,
-            is_unstarted: session_number.is_some(),
-            session_number,
+            is_unstarted: options.id.is_none(),
+            is_numbered_by_session: options.id.is_none(),
+            id: options.id.map(OnceLock::from).unwrap_or_default(),
             may_be_proposed: false,
             is_answered: false,
             acknowledged_response: None,
@@ -105,7 +107,7 @@ impl Client {
 impl PreparedCall {
     pub fn id(&self) -> &TransactionId {
         self.is_id_revealed.store(true, Ordering::Relaxed);
-        &self.call().id
+        self.allocate_id()
     }
 
     /// Sends the call, and repeats it through failovers until it has an answer or the timeout expires.
@@ -125,12 +127,10 @@ impl PreparedCall {
 
     async fn fetch_response(&mut self) -> Result<ResponseBody, Error> {
         let root = self.call().target.reference.timeline;
-        let (router, retry_budget) = (&self.client.shared.router, &self.client.shared.retry_budget);
-        if self.is_unstarted && !self.may_be_proposed {
-            retry_budget.acquire_token(Instant::now().into(), root, &self.call().method)?;
+        let answer = self.deliver_request().await;
+        if answer.as_ref().is_err_and(|error| error.code() != ErrorCode::Timeout) {
+            self.release_unused_number();
         }
-        let answer = Delivery::new(router, root, &self.request, &mut self.may_be_proposed).run(self.timeout).await;
-        retry_budget.record_answer(Instant::now().into(), root, &self.call().method, &answer);
         self.is_unstarted |= answer.as_ref().is_err_and(|error| error.get_retry_delay().is_some());
         let response = answer.map_err(|error| match error {
             // The node has the same timeout, and can notice it first.
@@ -144,13 +144,55 @@ impl PreparedCall {
         self.is_answered = true;
         if let ResponseBody::Committed { is_retained: true, .. } | ResponseBody::Aborted { is_retained: true, .. } =
             response
-            && let Some(number) = self.session_number
+            && let Some(number) = self.get_session_number()
             && self.call().kind != CallKind::Retained
         {
             self.client.acknowledge_result(root, number);
             self.acknowledged_response = Some(response.clone());
         }
         Ok(response)
+    }
+
+    async fn deliver_request(&mut self) -> Result<ResponseBody, Error> {
+        let (shared, timeline) = (&*self.client.shared, self.call().target.reference.timeline);
+        let find_leader = &|timeline| shared.find_leader(timeline);
+        if self.is_unstarted && !self.may_be_proposed {
+            let key = BudgetKey { timeline, method: &self.call().method, find_leader };
+            shared.retry_budget.acquire_token(Instant::now().into(), &key)?;
+        }
+        let id = self.allocate_id().clone();
+        let RequestBody::TimedCall { call, .. } = &mut self.request else { unreachable!("prepare_call creates one") };
+        call.id = id;
+        if self.is_numbered_by_session && !self.is_answered {
+            shared.session.drain_acknowledgements(timeline, &mut call.acknowledged);
+        }
+        let answer =
+            Delivery::new(&shared.router, timeline, &self.request, &mut self.may_be_proposed).run(self.timeout).await;
+        let key = BudgetKey { timeline, method: &self.call().method, find_leader };
+        shared.retry_budget.record_result(Instant::now().into(), &key, answer.as_ref().err());
+        answer
+    }
+
+    fn allocate_id(&self) -> &TransactionId {
+        let (session, root) = (&self.client.shared.session, self.call().target.reference.timeline);
+        self.id.get_or_init(|| TransactionId::Numbered { session: session.id, number: session.allocate_number(root) })
+    }
+
+    fn get_session_number(&self) -> Option<u64> {
+        match self.id.get() {
+            Some(&TransactionId::Numbered { number, .. }) if self.is_numbered_by_session => Some(number),
+            _ => None,
+        }
+    }
+
+    fn release_unused_number(&mut self) {
+        if let Some(number) = self.get_session_number()
+            && !self.may_be_proposed
+            && !self.is_id_revealed.load(Ordering::Relaxed)
+        {
+            self.id.take();
+            self.client.shared.session.release_number(self.call().target.reference.timeline, number);
+        }
     }
 
     fn call(&self) -> &Call {
@@ -161,15 +203,10 @@ impl PreparedCall {
 /// Returns to the session what the cluster has not received.
 impl Drop for PreparedCall {
     fn drop(&mut self) {
-        let (session, root) = (&self.client.shared.session, self.call().target.reference.timeline);
         if !self.is_answered {
-            session.queue_acknowledgements(root, &self.call().acknowledged);
+            let Call { target, acknowledged, .. } = self.call();
+            self.client.shared.session.queue_acknowledgements(target.reference.timeline, acknowledged);
         }
-        if let Some(number) = self.session_number
-            && !self.may_be_proposed
-            && !self.is_id_revealed.load(Ordering::Relaxed)
-        {
-            session.release_number(root, number);
-        }
+        self.release_unused_number();
     }
 }

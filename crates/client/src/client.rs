@@ -16,8 +16,12 @@ use vatline_model::{
 use vatline_value::{Value, validate_transaction_id};
 
 use crate::{
-    CallOptions, ClientConfig, ConfigError, Error, Seed, connection::Connector, delivery::Delivery,
-    retry_budget::RetryBudget, router::Router, session::Session,
+    CallOptions, ClientConfig, ConfigError, Error, Seed,
+    connection::Connector,
+    delivery::Delivery,
+    retry_budget::{BudgetKey, RetryBudget},
+    router::Router,
+    session::Session,
 };
 
 /// The limit of a request, including its repeats, unless [`Client::with_timeout`] changes it.
@@ -42,6 +46,12 @@ pub(crate) struct Shared {
     pub session: Session,
     pub retry_budget: RetryBudget,
     acknowledger_start: Once,
+}
+
+impl Shared {
+    pub fn find_leader(&self, timeline: TimelineId) -> Option<NodeId> {
+        self.router.get_leader(timeline).map(|leader| leader.node)
+    }
 }
 
 /// A session with a cluster. Clones share the session and the connections.
@@ -113,10 +123,11 @@ impl Client {
         let arguments = Value::encode_array(arguments)?;
         check_request_size(method.len() + arguments.len())?;
         let (timeline, timeout_ms) = (target.reference.timeline, encode_timeout(self.timeout));
-        self.shared.retry_budget.acquire_token(Instant::now().into(), timeline, method)?;
         let request = RequestBody::Query { target, method: method.to_owned(), arguments, timeout_ms };
+        let key = BudgetKey { timeline, method, find_leader: &|timeline| self.shared.find_leader(timeline) };
+        self.shared.retry_budget.acquire_token(Instant::now().into(), &key)?;
         let answer = self.send_to_leader(timeline, &request).await;
-        self.shared.retry_budget.record_answer(Instant::now().into(), timeline, method, &answer);
+        self.shared.retry_budget.record_result(Instant::now().into(), &key, answer.as_ref().err());
         match answer {
             Ok(ResponseBody::QueryResult(result)) => Ok(result),
             Ok(response) => Err(Error::from_response(response)),

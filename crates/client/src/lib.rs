@@ -43,7 +43,7 @@ pub use error::Error;
 pub use record::{CallMatches, RecordCursor, RecordFollower, TimelineScan};
 /// For the simulator's client.
 #[doc(hidden)]
-pub use retry_budget::RetryBudget;
+pub use retry_budget::{BudgetKey, RetryBudget};
 pub use vatline_model::{
     ErrorCode, Failure, NodeId, ThrownError, TimelineId, Token, TransactionId,
     admin::record::{Change, ChangeAction, RecordedTurn, TurnFilter, TurnKind},

@@ -1,116 +1,189 @@
-//! Limits the requests for a vat or a method while its node refuses them, because a refusal also costs the node time.
+//! Limits the requests for a method, a vat or a node while they are refused, because a refusal also costs the node time.
 //!
-//! After a refusal with a retry hint, a request needs a token or must come after the hinted delay. Each answer earns two
-//! tokens, so a client offers at most twice what the node accepts. Other requests are refused without being sent.
+//! After a refusal with a retry hint, a request in its [`OverloadScope`] needs a token or must come after the hinted
+//! delay. Other requests are refused without being sent. An answer earns a little more than its token and a refusal
+//! nothing, so the tokens are a congestion window, which settles where the node refuses one request in nine.
 
 use std::{
-    collections::HashMap,
     hash::BuildHasher,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use vatline_model::{Failure, TimelineId, client::ResponseBody};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use vatline_model::{Failure, NodeId, OverloadScope, TimelineId};
 
 use crate::Error;
 
-const INITIAL_TOKEN_COUNT: u32 = 8;
-const MAX_TOKEN_COUNT: u32 = 1024;
-const TOKENS_PER_ANSWER: u32 = 2;
+const INITIAL_TOKEN_COUNT: f64 = 8.0;
+const MAX_TOKEN_COUNT: f64 = 1024.0;
+const TOKENS_PER_ANSWER: f64 = 1.125;
 /// Each request without a token doubles the delay before the next, up to this, until one is answered.
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
 /// The limit ends this long after the hinted delay of the last refusal.
 const RECOVERY_TIME: Duration = Duration::from_millis(500);
+/// [`Demand`] halves its counts when the node has answered this many requests per vat.
+const MAX_ANSWERS_PER_VAT: usize = 64;
+
+/// The recent requests for each vat of one node.
+#[derive(Default)]
+struct Demand {
+    request_counts: FxHashMap<TimelineId, usize>,
+    answer_count: usize,
+}
+
+impl Demand {
+    /// Returns true if the vat asks for at most half of an equal share of the answers, and so does not cause the overload.
+    fn record_request(&mut self, timeline: TimelineId) -> bool {
+        if self.answer_count > MAX_ANSWERS_PER_VAT * self.request_counts.len() {
+            self.answer_count /= 2;
+            self.request_counts.values_mut().for_each(|count| *count /= 2);
+            self.request_counts.retain(|_, count| *count > 0);
+        }
+        let request_count = *self.request_counts.entry(timeline).and_modify(|count| *count += 1).or_insert(1);
+        2 * request_count * self.request_counts.len() <= self.answer_count
+    }
+}
 
 struct Throttle {
     refusal: Failure,
+    hinted_delay: Duration,
     retry_delay: Duration,
     retry_time: Instant,
     expiry_time: Instant,
-    token_count: u32,
+    /// Negative if requests that needed no token have taken one.
+    token_count: f64,
+    /// Only for [`OverloadScope::Node`].
+    demand: Option<Demand>,
 }
 
-/// The key is a hash of the timeline and, unless the refusal concerned the whole vat, of the method.
-#[derive(Default)]
-pub struct RetryBudget(Mutex<HashMap<u64, Throttle>>);
-
-impl RetryBudget {
-    /// Fails with the node's last refusal if the request must not be sent.
-    pub fn acquire_token(&self, now: Instant, timeline: TimelineId, method: &str) -> Result<(), Error> {
-        let mut throttles = self.0.lock();
-        if throttles.is_empty() {
-            return Ok(());
+impl Throttle {
+    fn new(now: Instant, refusal: &Failure) -> Self {
+        Self {
+            refusal: refusal.clone(),
+            hinted_delay: Duration::ZERO,
+            retry_delay: Duration::ZERO,
+            retry_time: now,
+            expiry_time: now,
+            token_count: INITIAL_TOKEN_COUNT,
+            demand: (refusal.get_scope() == OverloadScope::Node).then(Demand::default),
         }
-        for scope in [Some(method), None] {
-            let key = throttles.hasher().hash_one((timeline, scope));
-            match throttles.get_mut(&key) {
-                None => {}
-                Some(throttle) if now >= throttle.expiry_time => drop(throttles.remove(&key)),
-                Some(throttle) if throttle.token_count > 0 => throttle.token_count -= 1,
-                Some(throttle) if now >= throttle.retry_time => {
-                    throttle.retry_delay = (throttle.retry_delay * 2).min(MAX_BACKOFF);
-                    throttle.retry_time = now + throttle.retry_delay;
-                }
-                Some(throttle) => return Err(Error::Refused(throttle.refusal.clone())),
-            }
+    }
+
+    fn take_token(&mut self, now: Instant, timeline: TimelineId) -> Result<(), Error> {
+        let is_exempt = self.demand.as_mut().is_some_and(|demand| demand.record_request(timeline));
+        if is_exempt || self.token_count >= 1.0 {
+            self.add_tokens(-1.0);
+        } else if now >= self.retry_time {
+            self.retry_delay = (self.retry_delay * 2).min(MAX_BACKOFF);
+            self.retry_time = now + self.retry_delay;
+        } else {
+            return Err(Error::Refused(self.refusal.clone()));
         }
         Ok(())
     }
 
-    pub fn record_answer(
-        &self,
-        now: Instant,
-        timeline: TimelineId,
-        method: &str,
-        answer: &Result<ResponseBody, Error>,
-    ) {
-        let mut throttles = self.0.lock();
-        if throttles.is_empty() && answer.is_ok() {
-            return;
+    fn add_tokens(&mut self, count: f64) {
+        self.token_count = (self.token_count + count).clamp(-MAX_TOKEN_COUNT, MAX_TOKEN_COUNT);
+    }
+
+    fn record_answer(&mut self) {
+        self.add_tokens(TOKENS_PER_ANSWER);
+        self.retry_delay = self.hinted_delay;
+        self.demand.iter_mut().for_each(|demand| demand.answer_count += 1);
+    }
+
+    fn record_refusal(&mut self, now: Instant, refusal: &Failure, hinted_delay: Duration) {
+        self.refusal.clone_from(refusal);
+        self.hinted_delay = hinted_delay;
+        self.retry_delay = self.retry_delay.max(hinted_delay);
+        self.retry_time = now + self.retry_delay;
+        self.expiry_time = self.retry_time + RECOVERY_TIME;
+    }
+}
+
+/// Identifies the throttles of a request.
+pub struct BudgetKey<'a> {
+    pub timeline: TimelineId,
+    pub method: &'a str,
+    /// Called only under overload.
+    pub find_leader: &'a (dyn Fn(TimelineId) -> Option<NodeId> + Sync),
+}
+
+impl BudgetKey<'_> {
+    /// Returns one key for each of [`OverloadScope::ALL`].
+    fn compute_hashes(&self) -> [(OverloadScope, u64); 3] {
+        OverloadScope::ALL.map(|scope| match scope {
+            OverloadScope::Method => (scope, FxBuildHasher.hash_one((self.timeline, self.method))),
+            OverloadScope::Vat => (scope, FxBuildHasher.hash_one(self.timeline)),
+            OverloadScope::Node => (scope, FxBuildHasher.hash_one((self.find_leader)(self.timeline))),
+        })
+    }
+}
+
+#[derive(Default)]
+struct Throttles {
+    by_key: FxHashMap<(OverloadScope, u64), Throttle>,
+    sweep_time: Option<Instant>,
+}
+
+impl Throttles {
+    fn find_throttle(&mut self, now: Instant, key: (OverloadScope, u64)) -> Option<&mut Throttle> {
+        if self.sweep_time.is_none_or(|time| now >= time) {
+            self.sweep_time = Some(now + RECOVERY_TIME);
+            self.by_key.retain(|_, throttle| now < throttle.expiry_time);
         }
-        let keys = [Some(method), None].map(|scope| throttles.hasher().hash_one((timeline, scope)));
-        if let Err(Error::Refused(refusal)) = answer
-            && let Some(retry_delay) = refusal.get_retry_delay()
+        self.by_key.get_mut(&key).filter(|throttle| now < throttle.expiry_time)
+    }
+
+    fn return_tokens(&mut self, now: Instant, keys: impl Iterator<Item = (OverloadScope, u64)>) {
+        for key in keys {
+            self.find_throttle(now, key).into_iter().for_each(|throttle| throttle.add_tokens(1.0));
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct RetryBudget(Mutex<Throttles>);
+
+impl RetryBudget {
+    /// Fails with the node's last refusal if the request must not be sent.
+    pub fn acquire_token(&self, now: Instant, request: &BudgetKey) -> Result<(), Error> {
+        let mut throttles = self.0.lock();
+        if throttles.by_key.is_empty() {
+            return Ok(());
+        }
+        let keys = request.compute_hashes();
+        for (index, key) in keys.into_iter().enumerate() {
+            let Some(throttle) = throttles.find_throttle(now, key) else { continue };
+            throttle
+                .take_token(now, request.timeline)
+                .inspect_err(|_| throttles.return_tokens(now, keys.into_iter().take(index)))?;
+        }
+        Ok(())
+    }
+
+    /// `error` is `None` if the leader has answered, also with an abort.
+    pub fn record_result(&self, now: Instant, request: &BudgetKey, error: Option<&Error>) {
+        let mut throttles = self.0.lock();
+        if let Some(Error::Refused(refusal)) = error
+            && let Some(hinted_delay) = refusal.get_retry_delay()
         {
-            let key = keys[usize::from(refusal.has_vat_scope())];
-            if throttles.len() == throttles.capacity() {
-                throttles.retain(|_, throttle| now < throttle.expiry_time);
+            let keys = request.compute_hashes();
+            let refused_key = keys[refusal.get_scope() as usize];
+            throttles.return_tokens(now, keys.into_iter().filter(|key| *key != refused_key));
+            if throttles.find_throttle(now, refused_key).is_none() {
+                throttles.by_key.remove(&refused_key);
             }
-            let throttle = throttles.get(&key).filter(|throttle| now < throttle.expiry_time);
-            let (token_count, retry_delay) = match throttle {
-                Some(throttle) => (throttle.token_count, retry_delay.max(throttle.retry_delay)),
-                None => (INITIAL_TOKEN_COUNT, retry_delay),
-            };
-            let (retry_time, expiry_time) = (now + retry_delay, now + retry_delay + RECOVERY_TIME);
-            throttles
-                .insert(key, Throttle { refusal: refusal.clone(), retry_delay, retry_time, expiry_time, token_count });
-        } else if answer.is_ok() {
-            for key in keys {
-                let Some(throttle) = throttles.get_mut(&key) else { continue };
-                throttle.token_count = MAX_TOKEN_COUNT.min(throttle.token_count + TOKENS_PER_ANSWER);
-                throttle.retry_delay = throttle.refusal.get_retry_delay().unwrap_or_default();
+            let throttle = throttles.by_key.entry(refused_key).or_insert_with(|| Throttle::new(now, refusal));
+            throttle.record_refusal(now, refusal, hinted_delay);
+        } else if error.is_none() && !throttles.by_key.is_empty() {
+            for key in request.compute_hashes() {
+                throttles.find_throttle(now, key).into_iter().for_each(Throttle::record_answer);
             }
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use vatline_model::ErrorCode;
-
-    use super::*;
-
-    #[test]
-    fn all_methods_share_the_budget_of_a_refusal_for_the_whole_vat() {
-        let (budget, now, timeline) = (RetryBudget::default(), Instant::now(), TimelineId(1));
-        let refusal = Failure::new(ErrorCode::Overloaded, "busy").with_retry_delay(Duration::from_millis(50));
-        budget.record_answer(now, timeline, "buy", &Err(Error::Refused(refusal.with_vat_scope())));
-        let count_tokens = |delay_ms| {
-            let time = now + Duration::from_millis(delay_ms);
-            (0..100).filter(|_| budget.acquire_token(time, timeline, "play").is_ok()).count()
-        };
-        assert_eq!([0, 49, 50, 149, 150].map(count_tokens), [8, 0, 1, 0, 1]);
-        budget.record_answer(now, timeline, "rate", &Ok(ResponseBody::Done));
-        assert_eq!([151, 550].map(count_tokens), [2, 100]);
-    }
-}
+mod tests;

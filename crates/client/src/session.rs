@@ -3,21 +3,22 @@
 //! Numbers count from 0 per root timeline. A number that was never proposed and never revealed is used again, so
 //! refusals leave no gaps in the runs that the root stores.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use vatline_model::{SessionId, TimelineId};
 
 #[derive(Default)]
 struct RootState {
     next_number: u64,
-    released_numbers: Vec<u64>,
+    released_numbers: BTreeSet<u64>,
     unacknowledged_numbers: Vec<u64>,
 }
 
 pub(crate) struct Session {
     pub id: SessionId,
-    roots: Mutex<HashMap<TimelineId, RootState>>,
+    roots: Mutex<FxHashMap<TimelineId, RootState>>,
 }
 
 impl Session {
@@ -27,21 +28,20 @@ impl Session {
         Self { id: SessionId(id), roots: Mutex::default() }
     }
 
-    /// Returns an unused number, and the acknowledgements that its call carries.
-    pub fn allocate_number(&self, root: TimelineId) -> (u64, Vec<u64>) {
+    /// Returns the lowest unused number.
+    pub fn allocate_number(&self, root: TimelineId) -> u64 {
         let mut roots = self.roots.lock();
         let state = roots.entry(root).or_default();
-        let number = state.released_numbers.pop().unwrap_or_else(|| {
+        state.released_numbers.pop_first().unwrap_or_else(|| {
             state.next_number += 1;
             state.next_number - 1
-        });
-        (number, std::mem::take(&mut state.unacknowledged_numbers))
+        })
     }
 
     pub fn release_number(&self, root: TimelineId, number: u64) {
         let mut roots = self.roots.lock();
         let state = roots.entry(root).or_default();
-        state.released_numbers.push(number);
+        state.released_numbers.insert(number);
         // Calls with invalid tokens must not accumulate state.
         if state.released_numbers.len() as u64 == state.next_number {
             roots.remove(&root);
@@ -51,6 +51,13 @@ impl Session {
     pub fn queue_acknowledgements(&self, root: TimelineId, numbers: &[u64]) {
         if !numbers.is_empty() {
             self.roots.lock().entry(root).or_default().unacknowledged_numbers.extend_from_slice(numbers);
+        }
+    }
+
+    /// Moves the acknowledgements for `root` to the end of `numbers`.
+    pub fn drain_acknowledgements(&self, root: TimelineId, numbers: &mut Vec<u64>) {
+        if let Some(state) = self.roots.lock().get_mut(&root) {
+            numbers.append(&mut state.unacknowledged_numbers);
         }
     }
 

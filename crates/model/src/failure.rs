@@ -7,8 +7,30 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Precedes the retry hint, which ends a message so that the layout of [`Failure`] stays that of stored data.
 const RETRY_DELAY_PREFIX: &str = "; retry_after_ms=";
-/// Ends the cause of a refusal that any method of the target's vat would have received.
-const VAT_SCOPE_MARKER: &str = "; scope=vat";
+const SCOPE_PREFIX: &str = "; scope=";
+
+/// The requests that a client should limit after a refusal with a retry hint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum OverloadScope {
+    /// Those for the same method in the same vat.
+    #[default]
+    Method,
+    Vat,
+    /// Those for every vat that the node leads.
+    Node,
+}
+
+impl OverloadScope {
+    pub const ALL: [Self; 3] = [Self::Method, Self::Vat, Self::Node];
+
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Method => "method",
+            Self::Vat => "vat",
+            Self::Node => "node",
+        }
+    }
+}
 
 /// The order of the variants is part of the wire and disk formats: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -117,15 +139,17 @@ impl Failure {
         self
     }
 
-    /// Marks a refusal with a retry hint as one that does not depend on the method.
-    pub fn with_vat_scope(mut self) -> Self {
+    /// Names the scope of a refusal, before its retry hint.
+    pub fn with_scope(mut self, scope: OverloadScope) -> Self {
         let offset = self.message.rfind(RETRY_DELAY_PREFIX).unwrap_or(self.message.len());
-        self.message.insert_str(offset, VAT_SCOPE_MARKER);
+        self.message.insert_str(offset, scope.get_name());
+        self.message.insert_str(offset, SCOPE_PREFIX);
         self
     }
 
-    pub fn has_vat_scope(&self) -> bool {
-        self.message.contains(VAT_SCOPE_MARKER)
+    pub fn get_scope(&self) -> OverloadScope {
+        let suffix = self.message.rsplit_once(SCOPE_PREFIX).map_or("", |(_, suffix)| suffix);
+        OverloadScope::ALL.into_iter().find(|scope| suffix.starts_with(scope.get_name())).unwrap_or_default()
     }
 
     /// Returns how long an overloaded node asks the client to wait.

@@ -73,7 +73,8 @@ export class Client {
     const session = new Session();
     const router = new Router(validateClientConfig(config), session.id, operatorCredential);
     const decodeResult = (encoded: Buffer) => decodeValue(encoded, (token) => this.#createReference(token));
-    this.#context = { session, router, retryBudget: new RetryBudget(), decodeResult };
+    const retryBudget = new RetryBudget((timeline) => router.findLeader(timeline));
+    this.#context = { session, router, retryBudget, decodeResult };
     this.#timeoutMs = validateTimeout(timeoutMs);
     this.#acknowledgementTimer = setInterval(() => this.#flushAcknowledgements(), ACKNOWLEDGEMENT_INTERVAL_MS).unref();
   }
@@ -145,7 +146,7 @@ export class Client {
 
   #createReference<Target>(token: Token): Ref<Target> {
     return createStub(token, async (method, args) => {
-      return new Call(this.#context, createInvocation(token, method, args), this.#timeoutMs).sendOnce();
+      return new Call(this.#context, createInvocation(token, method, args), this.#timeoutMs).send();
     });
   }
 

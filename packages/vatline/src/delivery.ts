@@ -26,7 +26,7 @@ export interface Request {
   timeline: number;
   body: Buffer;
   /** Present for a call, the only request with an effect that a refusal would deny. */
-  call?: { id: string; mayBeProposed: boolean };
+  call?: { getId(): string; mayBeProposed: boolean };
 }
 
 /** Resolves to the leader's answer. Rejects with a `RefusedError` or a `TimeoutError`. */
@@ -80,7 +80,7 @@ class Delivery {
     const { isClosed } = this.router;
     if (this.#outstanding.size > 0 || !this.#canRefuse()) {
       const cause = isClosed ? "the client is closed" : `no answer within timeout_ms=${this.timeoutMs}`;
-      return new TimeoutError(cause, this.request.call?.id);
+      return new TimeoutError(cause, this.request.call?.getId());
     }
     return new RefusedError(
       isClosed ? { code: "invalid_request", message: "the client is closed" } : this.router.describeOutage(this.#route),
@@ -178,7 +178,7 @@ class Delivery {
       isResendDelayed = false;
     } else if (response.failure.code === "timeout") {
       // The node has the same timeout, and can notice it first.
-      return this.#finish(new TimeoutError(response.failure.message, this.request.call?.id));
+      return this.#finish(new TimeoutError(response.failure.message, this.request.call?.getId()));
     } else {
       this.router.forgetUnknownRoute(this.#route);
       return this.#finish(new RefusedError(response.failure));

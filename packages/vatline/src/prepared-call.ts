@@ -37,32 +37,40 @@ export interface CallContext {
 }
 
 export class Call implements PreparedCall<unknown> {
-  readonly id: string;
   readonly #context: CallContext;
   readonly #invocation: Invocation;
-  readonly #transactionId: TransactionId;
   readonly #isRetained: boolean;
   readonly #timeoutMs: number;
-  /** The number that this call took from the session. */
-  readonly #sessionNumber: number | undefined;
-  readonly #progress: { id: string; mayBeProposed: boolean };
+  readonly #callerId: TransactionId | undefined;
+  /**
+   * Held only while it is revealed or a node may have it. Calls that wait to be sent again would otherwise split the runs
+   * that the root stores.
+   */
+  #sessionNumber: number | undefined;
+  #isIdRevealed = false;
+  readonly #progress = { getId: () => this.id, mayBeProposed: false };
   /** The id is new or was refused. Any other may have an outcome, so the retry budget does not apply to it. */
   #isUnstarted: boolean;
   /** The `send` that is in progress or has a final answer. */
   #answer: Promise<unknown> | undefined;
 
   constructor(context: CallContext, invocation: Invocation, timeoutMs: number, id?: string, isRetained = false) {
-    const { session } = context;
-    this.#sessionNumber = id === undefined ? session.allocateNumber(invocation.target.timeline) : undefined;
-    this.#transactionId =
-      id === undefined ? { session: session.id, number: this.#sessionNumber! } : parseTransactionId(id);
-    this.id = formatTransactionId(this.#transactionId);
-    this.#progress = { id: this.id, mayBeProposed: false };
+    this.#callerId = id === undefined ? undefined : parseTransactionId(id);
     this.#isUnstarted = id === undefined;
     this.#context = context;
     this.#invocation = invocation;
     this.#isRetained = isRetained;
     this.#timeoutMs = timeoutMs;
+  }
+
+  get id(): string {
+    this.#isIdRevealed = true;
+    return formatTransactionId(this.#allocateId());
+  }
+
+  /** `id` is not an own property, so `JSON.stringify` would omit it. */
+  toJSON(): { id: string } {
+    return { id: this.id };
   }
 
   send(): Promise<unknown> {
@@ -73,29 +81,31 @@ export class Call implements PreparedCall<unknown> {
     return this.#answer;
   }
 
-  /** Sends a call whose id the caller has not seen, so that a refusal can return its number to the session. */
-  async sendOnce(): Promise<unknown> {
-    try {
-      return await this.#fetchResult();
-    } catch (error) {
-      if (error instanceof RefusedError && !this.#progress.mayBeProposed) {
-        this.#context.session.releaseNumber(this.#invocation.target.timeline, this.#sessionNumber!);
-      }
-      throw error;
-    }
+  #allocateId(): TransactionId {
+    if (this.#callerId !== undefined) return this.#callerId;
+    const { session } = this.#context;
+    this.#sessionNumber ??= session.allocateNumber(this.#invocation.target.timeline);
+    return { session: session.id, number: this.#sessionNumber };
+  }
+
+  #releaseUnusedNumber(): void {
+    if (this.#sessionNumber === undefined || this.#isIdRevealed || this.#progress.mayBeProposed) return;
+    this.#context.session.releaseNumber(this.#invocation.target.timeline, this.#sessionNumber);
+    this.#sessionNumber = undefined;
   }
 
   async #fetchResult(): Promise<unknown> {
     const { session, router, retryBudget, decodeResult } = this.#context;
     if (this.#isUnstarted && !this.#progress.mayBeProposed) retryBudget.acquireToken(this.#invocation);
     const { timeline } = this.#invocation.target;
-    const acknowledged = this.#sessionNumber === undefined ? [] : session.takeAcknowledgements(timeline);
-    const body = encodeCall(this.#invocation, this.#transactionId, this.#isRetained, acknowledged, this.#timeoutMs);
+    const acknowledged = this.#callerId === undefined ? session.takeAcknowledgements(timeline) : [];
+    const body = encodeCall(this.#invocation, this.#allocateId(), this.#isRetained, acknowledged, this.#timeoutMs);
     let response: Response;
     try {
       response = await deliverRequest(router, { timeline, body, call: this.#progress }, this.#timeoutMs);
     } catch (error) {
       session.queueAcknowledgements(timeline, acknowledged);
+      if (error instanceof RefusedError) this.#releaseUnusedNumber();
       retryBudget.recordError(this.#invocation, error);
       this.#isUnstarted ||= error instanceof RefusedError && error.retryDelayMs !== undefined;
       throw error;
@@ -103,7 +113,7 @@ export class Call implements PreparedCall<unknown> {
     retryBudget.recordAnswer(this.#invocation);
     const isOwnResult = this.#sessionNumber !== undefined && !this.#isRetained;
     if (isOwnResult && "isRetained" in response && response.isRetained) {
-      session.queueAcknowledgements(timeline, [this.#sessionNumber]);
+      session.queueAcknowledgements(timeline, [this.#sessionNumber!]);
     }
     if (response.type !== "committed") throw convertFailedResponse(response, this.id);
     if (response.result !== undefined) return decodeResult(response.result);

@@ -1,75 +1,136 @@
-// Limits the requests for a vat or a method while its node refuses them, because a refusal also costs the node time.
+// Limits the requests for a method, a vat or a node while they are refused, because a refusal also costs the node time.
 //
-// After a refusal with a retry hint, a request needs a token or must come after the hinted delay. Each answer earns two
-// tokens, so a client offers at most twice what the node accepts. Other requests are refused without being sent.
+// After a refusal with a retry hint, a request in its scope needs a token or must come after the hinted delay. Other
+// requests are refused without being sent. An answer earns a little more than its token and a refusal nothing, so the
+// tokens are a congestion window, which settles where the node refuses one request in nine.
 
 import { RefusedError } from "./errors.js";
 import type { Invocation } from "./protocol.js";
 
 const INITIAL_TOKEN_COUNT = 8;
 const MAX_TOKEN_COUNT = 1024;
-const TOKENS_PER_ANSWER = 2;
+const TOKENS_PER_ANSWER = 1.125;
 /** Each request without a token doubles the delay before the next, up to this, until one is answered. */
 const MAX_BACKOFF_MS = 800;
 /** The limit ends this long after the hinted delay of the last refusal. */
 const RECOVERY_TIME_MS = 500;
+/** `Demand` halves its counts when the node has answered this many requests per vat. */
+const MAX_ANSWERS_PER_VAT = 64;
 
-interface Throttle {
-  refusal: RefusedError;
-  retryDelayMs: number;
-  retryTime: number;
-  expiryTime: number;
-  tokenCount: number;
+type Scope = "method" | "vat" | "node";
+
+/** The recent requests for each vat of one node. */
+class Demand {
+  answerCount = 0;
+  readonly #requestCounts = new Map<number, number>();
+
+  /** Returns true if the vat asks for at most half of an equal share of the answers, and so does not cause the overload. */
+  recordRequest(timeline: number): boolean {
+    const counts = this.#requestCounts;
+    if (this.answerCount > MAX_ANSWERS_PER_VAT * counts.size) {
+      this.answerCount >>= 1;
+      counts.forEach((count, key) => (count > 1 ? counts.set(key, count >> 1) : counts.delete(key)));
+    }
+    const requestCount = (counts.get(timeline) ?? 0) + 1;
+    counts.set(timeline, requestCount);
+    return 2 * requestCount * counts.size <= this.answerCount;
+  }
 }
 
-function createKey({ target, method }: Invocation, hasVatScope: boolean): string {
-  return hasVatScope ? `${target.timeline}` : `${target.timeline}/${method}`;
+class Throttle {
+  expiryTime = 0;
+  #refusal: RefusedError;
+  #retryDelayMs = 0;
+  #retryTime = 0;
+  /** Negative if requests that needed no token have taken one. */
+  #tokenCount = INITIAL_TOKEN_COUNT;
+  readonly #demand: Demand | undefined;
+
+  constructor(refusal: RefusedError, scope: Scope) {
+    this.#refusal = refusal;
+    this.#demand = scope === "node" ? new Demand() : undefined;
+  }
+
+  /** Returns the last refusal if there is no token. */
+  takeToken(now: number, timeline: number): RefusedError | undefined {
+    if (this.#demand?.recordRequest(timeline) || this.#tokenCount >= 1) {
+      this.addTokens(-1);
+    } else if (now >= this.#retryTime) {
+      this.#retryDelayMs = Math.min(this.#retryDelayMs * 2, MAX_BACKOFF_MS);
+      this.#retryTime = now + this.#retryDelayMs;
+    } else {
+      return this.#refusal;
+    }
+    return undefined;
+  }
+
+  addTokens(count: number): void {
+    this.#tokenCount = Math.max(-MAX_TOKEN_COUNT, Math.min(MAX_TOKEN_COUNT, this.#tokenCount + count));
+  }
+
+  recordAnswer(): void {
+    this.addTokens(TOKENS_PER_ANSWER);
+    this.#retryDelayMs = this.#refusal.retryDelayMs!;
+    if (this.#demand) this.#demand.answerCount++;
+  }
+
+  recordRefusal(now: number, refusal: RefusedError): void {
+    this.#refusal = refusal;
+    this.#retryDelayMs = Math.max(this.#retryDelayMs, refusal.retryDelayMs!);
+    this.#retryTime = now + this.#retryDelayMs;
+    this.expiryTime = this.#retryTime + RECOVERY_TIME_MS;
+  }
 }
 
 export class RetryBudget {
-  /** In the order of their last refusals. */
   readonly #throttles = new Map<string, Throttle>();
+  readonly #findLeader: (timeline: number) => number | undefined;
+  #sweepTime = 0;
+
+  constructor(findLeader: (timeline: number) => number | undefined) {
+    this.#findLeader = findLeader;
+  }
 
   /** Throws the node's last refusal if the request must not be sent. */
   acquireToken(invocation: Invocation): void {
-    for (const [key, throttle] of this.#listThrottles(invocation)) {
-      const now = performance.now();
-      if (now >= throttle.expiryTime) this.#throttles.delete(key);
-      else if (throttle.tokenCount > 0) throttle.tokenCount--;
-      else if (now < throttle.retryTime) throw throttle.refusal;
-      else {
-        throttle.retryDelayMs = Math.min(throttle.retryDelayMs * 2, MAX_BACKOFF_MS);
-        throttle.retryTime = now + throttle.retryDelayMs;
-      }
+    if (this.#throttles.size === 0) return;
+    const now = performance.now();
+    const throttles = this.#listThrottles(now, Object.values(this.#createKeys(invocation)));
+    for (const [index, throttle] of throttles.entries()) {
+      const refusal = throttle.takeToken(now, invocation.target.timeline);
+      if (refusal === undefined) continue;
+      for (const earlier of throttles.slice(0, index)) earlier.addTokens(1);
+      throw refusal;
     }
   }
 
   recordAnswer(invocation: Invocation): void {
-    for (const [, throttle] of this.#listThrottles(invocation)) {
-      throttle.tokenCount = Math.min(MAX_TOKEN_COUNT, throttle.tokenCount + TOKENS_PER_ANSWER);
-      throttle.retryDelayMs = throttle.refusal.retryDelayMs ?? 0;
-    }
+    if (this.#throttles.size === 0) return;
+    const keys = Object.values(this.#createKeys(invocation));
+    for (const throttle of this.#listThrottles(performance.now(), keys)) throttle.recordAnswer();
   }
 
   recordError(invocation: Invocation, refusal: unknown): void {
     if (!(refusal instanceof RefusedError) || refusal.retryDelayMs === undefined) return;
-    const [key, now] = [createKey(invocation, refusal.message.includes("; scope=vat")), performance.now()];
-    const previous = this.#throttles.get(key);
-    const tokenCount = previous?.tokenCount ?? INITIAL_TOKEN_COUNT;
-    const retryDelayMs = Math.max(refusal.retryDelayMs, previous?.retryDelayMs ?? 0);
-    this.#throttles.delete(key);
-    for (const [otherKey, { expiryTime }] of this.#throttles) {
-      if (now < expiryTime) break;
-      this.#throttles.delete(otherKey);
-    }
-    const retryTime = now + retryDelayMs;
-    const expiryTime = retryTime + RECOVERY_TIME_MS;
-    this.#throttles.set(key, { refusal, retryDelayMs, retryTime, expiryTime, tokenCount });
+    const [keys, now] = [this.#createKeys(invocation), performance.now()];
+    const scope = (/; scope=(vat|node); [^;]+$/.exec(refusal.message)?.[1] ?? "method") as Scope;
+    const otherKeys = Object.values(keys).filter((key) => key !== keys[scope]);
+    for (const other of this.#listThrottles(now, otherKeys)) other.addTokens(1);
+    const [throttle = new Throttle(refusal, scope)] = this.#listThrottles(now, [keys[scope]]);
+    throttle.recordRefusal(now, refusal);
+    this.#throttles.set(keys[scope], throttle);
   }
 
-  #listThrottles(invocation: Invocation): [string, Throttle][] {
-    if (this.#throttles.size === 0) return [];
-    const keys = [createKey(invocation, false), createKey(invocation, true)];
-    return keys.filter((key) => this.#throttles.has(key)).map((key) => [key, this.#throttles.get(key)!]);
+  #createKeys({ target: { timeline }, method }: Invocation): Record<Scope, string> {
+    return { method: `${timeline}/${method}`, vat: `${timeline}`, node: `@${this.#findLeader(timeline)}` };
+  }
+
+  #listThrottles(now: number, keys: string[]): Throttle[] {
+    if (now >= this.#sweepTime) {
+      this.#sweepTime = now + RECOVERY_TIME_MS;
+      for (const [key, { expiryTime }] of this.#throttles) if (now >= expiryTime) this.#throttles.delete(key);
+    }
+    const throttles = keys.map((key) => this.#throttles.get(key));
+    return throttles.filter((throttle): throttle is Throttle => throttle !== undefined && now < throttle.expiryTime);
   }
 }

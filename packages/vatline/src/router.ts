@@ -116,6 +116,10 @@ export class Router {
     return this.#fetchPage(0, 0);
   }
 
+  findLeader(timeline: number): number | undefined {
+    return this.#routes.get(timeline)?.leader?.node;
+  }
+
   /** Drops the route of a timeline that does not exist, so that invalid tokens do not accumulate state. */
   forgetUnknownRoute(route: Route): void {
     if (route.replicas.length === 0) this.#routes.delete(route.timeline);

@@ -22,21 +22,50 @@ function countAllowedRequests(budget: RetryBudget, invocation: Invocation): numb
   return count;
 }
 
-test("a hinted refusal limits one method of one vat to the tokens that its answers earn", () => {
-  const [budget, invocation] = [new RetryBudget(), createInvocation(1, "buy")];
-  budget.recordError(invocation, new RefusedError({ code: "overloaded", message: "no hint" }));
-  assert.equal(countAllowedRequests(budget, invocation), 100);
-  budget.recordError(invocation, new RefusedError({ code: "overloaded", message: "busy; retry_after_ms=60000" }));
-  assert.equal(countAllowedRequests(budget, invocation), 8);
-  assert.equal(countAllowedRequests(budget, createInvocation(2, "buy")), 100);
-  assert.equal(countAllowedRequests(budget, createInvocation(1, "play")), 100);
-  budget.recordAnswer(invocation);
-  assert.equal(countAllowedRequests(budget, invocation), 2);
+function createRefusal(scope: string) {
+  return new RefusedError({ code: "overloaded", message: `busy${scope}; retry_after_ms=60000` });
+}
+
+/** Node 0 leads the even timelines, and has just refused `buy` of timeline 0. */
+function createBudget(refusal: RefusedError): RetryBudget {
+  const budget = new RetryBudget((timeline) => timeline % 2);
+  budget.recordError(createInvocation(0, "buy"), refusal);
+  return budget;
+}
+
+test("a hinted refusal limits exactly its scope", () => {
+  const invocations = [createInvocation(0, "buy"), ...[0, 2, 1].map((timeline) => createInvocation(timeline, "play"))];
+  const listCounts = (refusal: RefusedError) =>
+    invocations.map((invocation) => countAllowedRequests(createBudget(refusal), invocation));
+  assert.deepEqual(listCounts(new RefusedError({ code: "overloaded", message: "no hint" })), [100, 100, 100, 100]);
+  assert.deepEqual(listCounts(createRefusal("")), [8, 100, 100, 100]);
+  assert.deepEqual(listCounts(createRefusal("; scope=vat")), [8, 8, 100, 100]);
+  assert.deepEqual(listCounts(createRefusal("; scope=node")), [8, 8, 8, 100]);
 });
 
-test("a refusal for the whole vat limits its other methods too", () => {
-  const [budget, message] = [new RetryBudget(), "busy; scope=vat; retry_after_ms=60000"];
-  budget.recordError(createInvocation(1, "buy"), new RefusedError({ code: "overloaded", message }));
-  assert.equal(countAllowedRequests(budget, createInvocation(1, "play")), 8);
-  assert.equal(countAllowedRequests(budget, createInvocation(2, "buy")), 100);
+test("eight answers earn nine tokens", () => {
+  const [budget, invocation] = [createBudget(createRefusal("")), createInvocation(0, "buy")];
+  for (let count = 0; count < 8; count++) budget.recordAnswer(invocation);
+  assert.equal(countAllowedRequests(budget, invocation), 8 + 9);
+});
+
+test("refusals of one scope cost no token of another", () => {
+  const [budget, invocation] = [createBudget(createRefusal("; scope=node")), createInvocation(0, "buy")];
+  for (let count = 0; count < 9; count++) {
+    budget.acquireToken(invocation);
+    budget.recordError(invocation, createRefusal(""));
+  }
+  assert.equal(countAllowedRequests(budget, invocation), 0);
+  assert.equal(countAllowedRequests(budget, createInvocation(2, "buy")), 8);
+});
+
+test("a quiet vat of an overloaded node needs no token", () => {
+  const [budget, busy] = [createBudget(createRefusal("; scope=node")), createInvocation(0, "buy")];
+  for (let count = 0; count < 1000; count++) {
+    budget.recordAnswer(busy);
+    countAllowedRequests(budget, busy);
+  }
+  assert.equal(countAllowedRequests(budget, busy), 0);
+  const quietCount = countAllowedRequests(budget, createInvocation(2, "buy"));
+  assert.ok(quietCount >= 8 && quietCount <= 16, `quietCount=${quietCount}`);
 });

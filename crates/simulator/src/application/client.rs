@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use vatline_bench::schedule::{ANSWER_TIMEOUT, Reply, ScheduledRequest};
-use vatline_client::{Error, RetryBudget};
+use vatline_client::{BudgetKey, Error, RetryBudget};
 use vatline_model::{
     Failure, NodeId, SessionId, TimelineId, TransactionId,
     client::{Call, CallKind, Request, RequestBody, Response, ResponseBody},
@@ -104,14 +104,15 @@ impl Client {
         ensure!(now < self.get_answer_deadline(), "no answer within {ANSWER_TIMEOUT:?}: pending_count={pending_count}");
         while let Some((_, index)) = self.send_timers.pop_until(now) {
             let (timeline, request) = (self.get_timeline(index), &self.pending[&index]);
+            let (node, method) = (self.get_route(timeline), request.scheduled.request.method);
+            let key = BudgetKey { timeline, method, find_leader: &|_| Some(node) };
             if !request.may_be_proposed
-                && let Err(Error::Refused(failure)) =
-                    self.retry_budget.acquire_token(self.clock_origin + now, timeline, request.scheduled.request.method)
+                && let Err(Error::Refused(failure)) = self.retry_budget.acquire_token(self.clock_origin + now, &key)
             {
                 self.handle_refusal(now, index, failure);
                 continue;
             }
-            let (node, request_id) = (self.get_route(timeline), self.next_request_id);
+            let request_id = self.next_request_id;
             self.next_request_id += 1;
             if cluster.send_request(node, false, Request { request_id, body: self.pending[&index].body.clone() }) {
                 self.outstanding.insert(request_id, (index, node));
@@ -163,13 +164,15 @@ impl Client {
 
     fn update_retry_budget(&self, now: Duration, index: usize, body: &ResponseBody) {
         let request = &self.pending[&index];
-        let answer = match body {
-            ResponseBody::Refused(failure) if !request.may_be_proposed => Err(Error::Refused(failure.clone())),
+        let error = match body {
+            ResponseBody::Refused(failure) if !request.may_be_proposed => Some(Error::Refused(failure.clone())),
             ResponseBody::Refused(_) | ResponseBody::NotLeader { .. } | ResponseBody::Interrupted { .. } => return,
-            body => Ok(body.clone()),
+            _ => None,
         };
         let (timeline, method) = (self.get_timeline(index), request.scheduled.request.method);
-        self.retry_budget.record_answer(self.clock_origin + now, timeline, method, &answer);
+        let node = self.get_route(timeline);
+        let key = BudgetKey { timeline, method, find_leader: &|_| Some(node) };
+        self.retry_budget.record_result(self.clock_origin + now, &key, error.as_ref());
     }
 
     fn handle_refusal(&mut self, now: Duration, index: usize, failure: Failure) {

@@ -18,8 +18,8 @@ use super::{AdmissionRule, Overload};
 
 /// The interval at which waiting entries are checked again, with what has been measured since their arrival.
 pub(crate) const REVIEW_INTERVAL: Duration = Duration::from_millis(5);
-/// A review visits every entry, so a long queue has a longer interval. Reviews then take a few percent of the time at most.
-const REVIEW_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(2);
+/// A review visits every flow, so many flows have a longer interval. Reviews then take a few percent of the time at most.
+const REVIEW_INTERVAL_PER_FLOW: Duration = Duration::from_micros(2);
 /// A longer time between two reviews is a stall of the process, which says nothing about the load.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(50);
 /// The service rate is trusted after this cost, in seconds. One slow turn must not refuse a burst of quick ones.
@@ -30,6 +30,9 @@ const INITIAL_COST_WEIGHT: f64 = 1.0 / 16.0;
 const MAX_CREDIT: Duration = Duration::from_millis(5);
 /// The mean cost of a flow is taken over at most this many turns.
 const MAX_SAMPLE_COUNT: u32 = 1024;
+/// A flow is heavy from this part of the service on, or from this mean cost in seconds, which is about 50 refusals.
+const MIN_HEAVY_SHARE: f64 = 1.0 / 8.0;
+const MIN_HEAVY_COST: f64 = 250e-6;
 
 /// A vat's messages and its requests are separate flows, so that neither waits behind the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,14 +45,14 @@ struct Entry<T> {
     item: T,
     /// The age of the backlog at its arrival.
     queued_at: Duration,
-    /// It has waited for too long to be refused quickly, so only a long pause of its flow refuses it.
-    is_accepted: bool,
 }
 
 struct Flow<T> {
     /// Work that cannot be refused. It runs first.
     required: VecDeque<T>,
     refusable: VecDeque<Entry<T>>,
+    /// The first entries of `refusable` that have waited for too long to be refused quickly. Only a long pause refuses them.
+    accepted_count: usize,
     virtual_time: Duration,
     /// In seconds.
     mean_cost: f64,
@@ -66,6 +69,7 @@ impl<T> Flow<T> {
         Self {
             required: VecDeque::new(),
             refusable: VecDeque::new(),
+            accepted_count: 0,
             virtual_time,
             mean_cost,
             sample_count: 0,
@@ -81,6 +85,11 @@ impl<T> Flow<T> {
 
     fn get_finish_time(&self) -> Duration {
         self.virtual_time + Duration::from_nanos((self.mean_cost * 1e9) as u64)
+    }
+
+    fn remove_refusable(&mut self, index: usize) -> Option<T> {
+        self.accepted_count -= usize::from(index < self.accepted_count);
+        self.refusable.remove(index).map(|entry| entry.item)
     }
 
     fn get_front(&self) -> Option<&T> {
@@ -107,6 +116,8 @@ pub(crate) struct FairQueue<T> {
     /// The time since the queue was last empty, without stalls.
     backlog_age: Duration,
     reviewed_at: Duration,
+    /// The backlog's age at its first refusal, which shows that it is no mere burst. Later entries have no allowance.
+    first_refusal_at: Duration,
     /// The monotonic time of the last review.
     passed_at: Duration,
 }
@@ -126,6 +137,7 @@ impl<T> FairQueue<T> {
             initial_cost: 0.0,
             backlog_age: Duration::ZERO,
             reviewed_at: Duration::ZERO,
+            first_refusal_at: Duration::MAX,
             passed_at: Duration::ZERO,
         }
     }
@@ -153,15 +165,25 @@ impl<T> FairQueue<T> {
         self.flows.get(&id).map_or(Duration::ZERO, |flow| flow.virtual_time.saturating_sub(self.virtual_time))
     }
 
+    /// Returns true if clients should limit this flow alone: either that frees a notable share, or its refusals cost little
+    /// beside its entries. Otherwise the overload is the sum of many cheap flows, each too sparse for a client to limit.
+    pub fn is_heavy_flow(&self, id: FlowId, overload: Overload) -> bool {
+        self.flows.get(&id).is_some_and(|flow| {
+            let own_delay = self.rule.estimate_delay(flow.mean_cost * (flow.len() + 1) as f64);
+            flow.mean_cost >= MIN_HEAVY_COST || own_delay >= overload.limit.mul_f64(MIN_HEAVY_SHARE)
+        })
+    }
+
     /// Queues `item`, or returns it if the rule refuses it.
     pub fn offer(&mut self, id: FlowId, item: T) -> Result<(), (T, Overload)> {
         let queued_at = self.backlog_age;
         if let Some(flow) = self.flows.get(&id).filter(|flow| flow.len() > 0)
-            && let Err(overload) = self.rule.check_delay(self.estimate_delay(flow, flow.len()), self.length, queued_at)
+            && let Err(overload) = self.check_delay(self.estimate_delay(flow, flow.len()), self.length, queued_at)
         {
+            self.first_refusal_at = self.first_refusal_at.min(queued_at);
             return Err((item, overload));
         }
-        self.grow_flow(id).refusable.push_back(Entry { item, queued_at, is_accepted: false });
+        self.grow_flow(id).refusable.push_back(Entry { item, queued_at });
         Ok(())
     }
 
@@ -186,7 +208,7 @@ impl<T> FairQueue<T> {
             flow.virtual_time = flow.virtual_time.max(self.virtual_time);
             self.served.push(Reverse((flow.virtual_time, id)));
         }
-        let interval = REVIEW_INTERVAL.max(REVIEW_INTERVAL_PER_ENTRY * self.length as u32);
+        let interval = REVIEW_INTERVAL.max(REVIEW_INTERVAL_PER_FLOW * (self.fresh.len() + self.served.len()) as u32);
         if self.backlog_age < self.reviewed_at + interval { Vec::new() } else { self.review_entries() }
     }
 
@@ -215,7 +237,7 @@ impl<T> FairQueue<T> {
                     if flow.is_scheduled {
                         self.served.push(Reverse((flow.virtual_time, id)));
                     }
-                    let item = flow.required.pop_front().or_else(|| Some(flow.refusable.pop_front()?.item))?;
+                    let item = flow.required.pop_front().or_else(|| flow.remove_refusable(0))?;
                     return Some((id, item));
                 }
             }
@@ -255,7 +277,7 @@ impl<T> FairQueue<T> {
         self.paused.clear();
         self.rule.reset_rate();
         (self.queued_cost, self.observed_cost) = (0.0, 0.0);
-        (self.backlog_age, self.reviewed_at) = (Duration::ZERO, Duration::ZERO);
+        (self.backlog_age, self.reviewed_at, self.first_refusal_at) = (Duration::ZERO, Duration::ZERO, Duration::MAX);
     }
 
     /// Accounts for an entry that the caller adds to the returned flow.
@@ -276,6 +298,10 @@ impl<T> FairQueue<T> {
         flow
     }
 
+    fn check_delay(&self, delay: Duration, length: usize, queued_at: Duration) -> Result<(), Overload> {
+        self.rule.check_delay(delay, length, if queued_at > self.first_refusal_at { Duration::MAX } else { queued_at })
+    }
+
     /// Returns the time until the entry at `position` of `flow` starts.
     fn estimate_delay(&self, flow: &Flow<T>, position: usize) -> Duration {
         let pause_delay = (flow.paused_time / (flow.departure_count + 1)).saturating_mul(position as u32);
@@ -290,31 +316,40 @@ impl<T> FairQueue<T> {
 
     fn review_entries(&mut self) -> Vec<(T, Overload)> {
         self.reviewed_at = self.backlog_age;
-        let (decision_time, longest_limit) = (self.rule.get_limit(Duration::MAX), self.rule.get_limit(Duration::ZERO));
-        let ids: Vec<_> = self.iter_ready_flows().collect();
         let mut refused = Vec::new();
-        for id in ids {
-            // From the back, because each refusal shortens the queue for those before it.
-            for index in (0..self.flows[&id].refusable.len()).rev() {
-                let flow = &self.flows[&id];
-                let Entry { queued_at, is_accepted, .. } = flow.refusable[index];
-                let waiting_time = self.backlog_age - queued_at;
-                let delay = if is_accepted {
-                    waiting_time.min(flow.paused_time).saturating_sub(longest_limit)
-                } else {
-                    waiting_time + self.estimate_delay(flow, flow.required.len() + index)
-                };
+        for id in self.iter_ready_flows().collect::<Vec<_>>() {
+            while let Some((index, overload)) = self.find_late_entry(id) {
+                self.first_refusal_at = self.first_refusal_at.min(self.backlog_age);
                 let flow = self.flows.get_mut(&id).expect("a scheduled flow exists");
-                match self.rule.check_delay(delay, self.length - 1, queued_at) {
-                    Ok(()) => flow.refusable[index].is_accepted = waiting_time > decision_time,
-                    Err(overload) => {
-                        refused.extend(flow.refusable.remove(index).map(|entry| (entry.item, overload)));
-                        self.length -= 1;
-                        self.queued_cost -= flow.mean_cost;
-                    }
-                }
+                refused.extend(flow.remove_refusable(index).map(|item| (item, overload)));
+                self.length -= 1;
+                self.queued_cost -= flow.mean_cost;
             }
         }
         refused
+    }
+
+    /// Accepts the entries of a flow whose decision is due, and returns the index of one that the rule refuses.
+    fn find_late_entry(&mut self, id: FlowId) -> Option<(usize, Overload)> {
+        let (decision_time, longest_limit) = (self.rule.get_limit(Duration::MAX), self.rule.get_limit(Duration::ZERO));
+        let flow = &self.flows[&id];
+        let last_index = flow.refusable.len().checked_sub(1)?;
+        let get_waiting_time = |index: usize| self.backlog_age - flow.refusable[index].queued_at;
+        let check_entry = |index: usize| {
+            let delay = if index < flow.accepted_count {
+                get_waiting_time(index).min(flow.paused_time).saturating_sub(longest_limit)
+            } else {
+                get_waiting_time(index) + self.estimate_delay(flow, flow.required.len() + index)
+            };
+            Some((index, self.check_delay(delay, self.length - 1, flow.refusable[index].queued_at).err()?))
+        };
+        let due_end = (flow.accepted_count..=last_index).find(|&index| get_waiting_time(index) <= decision_time);
+        let due_indexes = flow.accepted_count..due_end.unwrap_or(last_index + 1);
+        let late_entry = due_indexes.clone().chain([last_index, 0]).find_map(check_entry);
+        let accepted_count = late_entry.map_or(due_indexes.end, |(index, _)| index.min(due_indexes.end));
+        if accepted_count > due_indexes.start {
+            self.flows.get_mut(&id).expect("a scheduled flow exists").accepted_count = accepted_count;
+        }
+        late_entry
     }
 }

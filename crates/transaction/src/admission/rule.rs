@@ -6,6 +6,9 @@ use std::time::Duration;
 const RATE_WINDOW: Duration = Duration::from_millis(200);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A longer queue has no burst allowance. Cheap requests arrive faster than a node can read them, so clients must hear
+/// of the overload before they wait in its sockets.
+const MAX_BURST_LENGTH: usize = 10_000;
 
 /// The reason for a refusal: the work would wait for `delay`, which exceeds `limit`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,7 +72,7 @@ impl AdmissionRule {
 
     /// Decides on work that waits for `delay` in a queue with `length` other entries.
     pub fn check_delay(&self, delay: Duration, length: usize, backlog_age: Duration) -> Result<(), Overload> {
-        let limit = self.get_limit(backlog_age);
+        let limit = if length < MAX_BURST_LENGTH { self.get_limit(backlog_age) } else { self.max_delay };
         if delay <= limit || length < self.min_length { Ok(()) } else { Err(Overload { delay, limit }) }
     }
 }

@@ -26,6 +26,7 @@ struct Tally {
     /// The arrival and the delay of each request that ran.
     started: Vec<(Duration, Duration)>,
     refusal_delays: Vec<Duration>,
+    heavy_refusal_count: usize,
 }
 
 impl Tally {
@@ -54,14 +55,18 @@ fn run_loads(loads: &[Load], can_start: impl Fn(Duration, FlowId) -> bool) -> Ve
                     break;
                 }
                 let timeline = TimelineId(load.timelines.start + sent_counts[index] % load.timelines.len() as u32);
-                refused.extend(queue.offer(FlowId { timeline, is_message: false }, (index, arrival)).err());
+                refused.extend(queue.offer(FlowId { timeline, is_message: false }, (index, arrival, timeline)).err());
                 sent_counts[index] += 1;
             }
         }
-        refused.into_iter().for_each(|((index, arrival), _)| tallies[index].refusal_delays.push(now - arrival));
+        for ((index, arrival, timeline), overload) in refused {
+            tallies[index].refusal_delays.push(now - arrival);
+            let flow = FlowId { timeline, is_message: false };
+            tallies[index].heavy_refusal_count += usize::from(queue.is_heavy_flow(flow, overload));
+        }
         let run_end = now + RUN_TIME;
         while now < run_end {
-            let Some((flow, (index, arrival))) = queue.pop(|flow, _| can_start(now, flow)) else {
+            let Some((flow, (index, arrival, _))) = queue.pop(|flow, _| can_start(now, flow)) else {
                 queue.end_backlog();
                 now = run_end;
                 break;
@@ -103,6 +108,15 @@ fn overloaded_vats_neither_delay_nor_refuse_a_vat_below_its_share() {
 }
 
 #[test]
+fn only_many_cheap_vats_are_limited_together() {
+    for (timeline_count, cost_us, is_heavy) in [(1, 50, true), (4, 50, true), (300, 900, true), (300, 50, false)] {
+        let tally = &run_loads(&[create_load(0..timeline_count, cost_us, 3.0, 0..2)], |_, _| true)[0];
+        let heavy_fraction = tally.heavy_refusal_count as f64 / tally.refusal_delays.len() as f64;
+        assert_eq!(heavy_fraction, f64::from(is_heavy), "timeline_count={timeline_count} cost_us={cost_us}");
+    }
+}
+
+#[test]
 fn overloaded_vats_get_equal_execution_time() {
     let loads = [create_load(0..1, 2000, 10.0, 0..3), create_load(1..2, 100, 1.0, 0..3)];
     let tallies = run_loads(&loads, |_, _| true);
@@ -116,6 +130,13 @@ fn burst_that_drains_within_the_allowance_is_not_refused() {
     let tallies = run_loads(&[create_load(0..100, 50, 0.4, 0..3), burst], |_, _| true);
     assert_eq!(tallies[1].started.len(), 8000);
     assert_eq!(tallies[0].refusal_delays.len(), 0);
+}
+
+#[test]
+fn first_refusal_ends_the_burst_allowance() {
+    let tally = &run_loads(&[create_load(0..1, 20, 10.0, 0..1)], |_, _| true)[0];
+    assert!(tally.get_max_delay(Duration::ZERO) > MAX_DELAY * 2);
+    assert!(tally.get_max_delay(SECOND / 10) < Duration::from_millis(100));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_model::{ErrorCode, Failure, Lane};
+use vatline_model::{ErrorCode, Failure, Lane, OverloadScope};
 
 use super::{Executor, Origin, Transaction};
 use crate::{
@@ -84,12 +84,15 @@ impl Executor {
         }
         let is_paused = leader.is_some() && context.host.timelines.is_backlogged(transaction.get_root());
         let memory = &context.services.settings.memory;
+        let is_caused_by_vat =
+            is_paused || memory.is_exhausted() || self.turns.is_heavy_flow(transaction.get_flow(), overload);
         let failure = if memory.is_exhausted() {
             context.describe_overload(&memory.describe_shortage().message).with_retry_delay(overload.get_retry_delay())
         } else {
             context.describe_delay(if is_paused { "replication" } else { "execution" }, overload)
         };
-        self.refuse(context, transaction, failure.with_vat_scope());
+        let scope = if is_caused_by_vat { OverloadScope::Vat } else { OverloadScope::Node };
+        self.refuse(context, transaction, failure.with_scope(scope));
     }
 
     /// Runs the next transaction that is ready. Returns false if there is none.
