@@ -41,8 +41,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 pub struct BackupOptions {
     /// Authenticates the manifest.
     pub cluster_key: [u8; 32],
-    /// Whether a backup in a directory also holds the key, readable by its owner alone.
-    pub is_key_stored: bool,
+    /// The text of `cluster.key`, which a backup in a directory then holds, readable by its owner alone.
+    pub stored_key_file: Option<String>,
     /// Takes each timeline that has no majority from its most recent replica, at the risk of partial transactions.
     pub is_salvage: bool,
 }
@@ -116,9 +116,9 @@ fn prepare_directory(path: &std::path::Path, options: &BackupOptions) -> Result<
     DirBuilder::new().recursive(true).mode(0o700).create(path.join(CHUNK_DIRECTORY))?;
     path.canonicalize()?.ancestors().take(2).try_for_each(vatline_storage::sync_directory)?;
     let key_path = path.join(CLUSTER_KEY_FILE);
-    if options.is_key_stored {
+    if let Some(text) = &options.stored_key_file {
         let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(key_path)?;
-        writeln!(file, "{}", hex::encode(options.cluster_key))?;
+        file.write_all(text.as_bytes())?;
         file.sync_all()?;
     }
     Ok(())

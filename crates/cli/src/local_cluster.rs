@@ -24,6 +24,7 @@ use vatline_model::{
     },
 };
 use vatline_server::{ClusterDirectory, ManifestNode, NodePlan, check_listen_address, config::Config};
+use vatline_value::KeyRing;
 
 use crate::{
     commands::status::describe_lost_timelines,
@@ -43,7 +44,7 @@ pub fn create_directory(
     path: &Path,
     node_count: u16,
     base_port: u16,
-    cluster_key: Option<[u8; 32]>,
+    key_ring: Option<KeyRing>,
 ) -> anyhow::Result<ClusterDirectory> {
     let mut nodes = Vec::new();
     for index in 0..u32::from(node_count) {
@@ -54,7 +55,7 @@ pub fn create_directory(
         }
         nodes.push(node);
     }
-    ClusterDirectory::create(path, &nodes, cluster_key)
+    ClusterDirectory::create(path, &nodes, key_ring)
 }
 
 pub struct LocalCluster {

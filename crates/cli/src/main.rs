@@ -67,6 +67,9 @@ enum Command {
     Backup(commands::backup::Arguments),
     /// Create a cluster of any size from a backup.
     Restore(commands::restore::Arguments),
+    /// Replace a token, the cluster key, the certificates or the operator's credential, without downtime.
+    #[command(subcommand)]
+    Rotate(commands::rotate::Command),
     /// Measure a cluster under load, and verify every answer.
     #[command(subcommand)]
     Bench(commands::bench::Command),
@@ -94,6 +97,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::DeadLetters(command) => block_on(commands::dead_letters::run(command)),
         Command::Backup(arguments) => block_on(commands::backup::run(arguments)),
         Command::Restore(arguments) => block_on(commands::restore::run(arguments)),
+        Command::Rotate(command) => block_on(commands::rotate::run(command)),
         Command::Bench(command) => commands::bench::run(command),
         Command::Completions(arguments) => commands::completions::run(arguments),
     }

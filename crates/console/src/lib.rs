@@ -35,13 +35,13 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
 
+/// Returns the configuration of a client with the given credential, if that is the operator's. It compares in constant time.
+pub type OperatorAuthorizer = Box<dyn Fn(&str) -> Option<ClientConfig> + Send + Sync>;
+
 pub struct ConsoleConfig {
-    /// The node that serves the console. It must be a seed of `client`.
+    /// The node that serves the console. It must be a seed of the client.
     pub node: NodeId,
-    /// Without a credential: the console uses the one that a request presents.
-    pub client: ClientConfig,
-    /// Compares in constant time.
-    pub is_operator_credential: Box<dyn Fn(&str) -> bool + Send + Sync>,
+    pub authorize_operator: OperatorAuthorizer,
 }
 
 /// Returns the routes under `/console`, and a redirect to them from `/`.

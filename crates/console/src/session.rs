@@ -35,8 +35,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
 
 pub struct Sessions {
     config: ConsoleConfig,
-    /// The sampling task owns the session.
-    current: Mutex<Weak<Session>>,
+    /// The sampling task owns a session. There is more than one only around a rotation.
+    current: Mutex<Vec<(ClientConfig, Weak<Session>)>>,
 }
 
 pub struct Session {
@@ -53,8 +53,8 @@ pub async fn authenticate_request(
 ) -> Result<Response, ApiError> {
     let session = (request.headers().get(header::AUTHORIZATION))
         .and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "))
-        .filter(|credential| (sessions.config.is_operator_credential)(credential))
-        .map(|credential| sessions.join_session(credential))
+        .and_then(&sessions.config.authorize_operator)
+        .map(|config| sessions.join_session(config))
         .ok_or_else(|| {
             let message = "the Authorization header must be \"Bearer\" and the contents of operator.credential";
             ApiError(Failure::new(ErrorCode::PermissionDenied, message))
@@ -68,20 +68,22 @@ impl Sessions {
         Self { config, current: Mutex::default() }
     }
 
-    fn join_session(&self, credential: &str) -> Arc<Session> {
+    fn join_session(&self, config: ClientConfig) -> Arc<Session> {
         let mut current = self.current.lock();
-        if let Some(session) = current.upgrade() {
+        current.retain(|(_, session)| session.strong_count() > 0);
+        if let Some(session) =
+            current.iter().find(|(other, _)| *other == config).and_then(|(_, session)| session.upgrade())
+        {
             *session.last_request_time.lock() = Instant::now();
             return session;
         }
-        let config = ClientConfig { operator_credential: Some(credential.to_owned()), ..self.config.client.clone() };
-        let client = Client::new(config).expect("the node's own client has the same seeds and certificate");
+        let client = Client::new(config.clone()).expect("the node's own client has the same seeds and certificate");
         let session = Arc::new(Session {
             cluster: Cluster::new(client, self.config.node),
             last_request_time: Mutex::new(Instant::now()),
             overview: watch::Sender::new(None),
         });
-        *current = Arc::downgrade(&session);
+        current.push((config, Arc::downgrade(&session)));
         tokio::spawn(session.clone().sample_until_idle());
         session
     }

@@ -38,7 +38,7 @@ pub fn get_frame_length(input: &[u8]) -> Option<usize> {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub protocol_version: u32,
-    /// Required for [`RequestBody::Admin`] and for [`CallKind::CreateRoot`].
+    /// Required for [`RequestBody::Admin`], [`CallKind::CreateRoot`] and [`CallKind::ReplaceReference`].
     pub operator_credential: Option<String>,
 }
 
@@ -92,6 +92,8 @@ pub enum CallKind {
     Retained,
     /// Creates the root object after the first deploy.
     CreateRoot,
+    /// See [`crate::InvocationKind::ReplaceReference`].
+    ReplaceReference { revokes_facets: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

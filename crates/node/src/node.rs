@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use vatline_directory::{Directory, NodeProfile, UnknownVatRequest};
 use vatline_model::{
-    ConnectionId, DeployNumber, Engine, NodeId, Now, ObjectId, TimelineEvent, TimelineId, Timestamp,
+    ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId, TimelineEvent,
+    TimelineId, Timelines, Timestamp,
     admin::backup::BackupRequest,
     client::{Request, Response, ResponseBody},
     prefetch::PREFETCH_GROUP_SIZE,
@@ -18,7 +19,10 @@ use vatline_value::ClusterKey;
 use crate::{
     Config, Effect, FrameError, NodeReport, StartError, Storage,
     frame::{Message, Outbox, decode_frame},
-    request::{AuthorizedRequest, authorize_request, build_absence_response, export_response, get_target_vat},
+    keys::KeyTable,
+    request::{
+        AuthorizedRequest, authorize_request, build_absence_response, export_response, get_claimed_vat, get_target_vat,
+    },
 };
 
 const DEPLOY_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -34,7 +38,7 @@ struct PendingDeploy {
 
 pub struct Node {
     id: NodeId,
-    cluster_key: ClusterKey,
+    keys: KeyTable,
     replicator: Replicator,
     directory: Directory,
     transactions: Transactions,
@@ -66,7 +70,7 @@ impl Node {
         if storage.has_founding_permit {
             replicator.cover_directory();
         }
-        let signing_key = cluster_key.clone();
+        let keys = KeyTable::new(cluster_key);
         let directory_config = vatline_directory::Config {
             node_id,
             initial_members,
@@ -74,11 +78,11 @@ impl Node {
             settings: settings.directory,
             seed: u64::from_le_bytes(derive_seed(&seed, "directory")),
             root_object: ObjectId(derive_seed(&seed, "root object")),
-            sign_reference: Box::new(move |reference| signing_key.issue_token(reference)),
+            sign_reference: keys.create_signer(),
         };
         let mut node = Self {
             id: node_id,
-            cluster_key,
+            keys,
             directory: Directory::new(now, directory_config, &mut replicator)?,
             replicator,
             is_time_virtual: settings.transaction.is_time_virtual,
@@ -133,7 +137,9 @@ impl Node {
     /// `is_operator` says that the connection presented the operator's credential.
     pub fn handle_request(&mut self, now: Now, connection: ConnectionId, is_operator: bool, request: Request) {
         let Request { request_id, body } = request;
-        let body = match authorize_request(&self.cluster_key, is_operator, body) {
+        let claimed_vat = get_claimed_vat(&body);
+        let (authorized, key_id) = self.keys.verify_request(|verifier| authorize_request(verifier, is_operator, body));
+        let body = match authorized {
             Ok(AuthorizedRequest::Transaction(request)) => {
                 let is_unknown =
                     |vat: &TimelineId| !self.directory.has_timeline(*vat) && self.replicator.is_replica_missing(*vat);
@@ -142,7 +148,7 @@ impl Node {
                     let request = UnknownVatRequest { connection, request_id, vat, absence_response };
                     return self.directory.handle_unknown_vat(now, request);
                 }
-                return self.transactions.queue_request(Requester { connection, request_id }, request);
+                return self.transactions.queue_request(Requester { connection, request_id, key_id }, request);
             }
             Ok(AuthorizedRequest::Directory(request)) => {
                 return self.directory.handle_request(now, connection, request_id, request);
@@ -172,9 +178,31 @@ impl Node {
                 ResponseBody::Admin(serde_json::to_string(&self.get_report(now)).expect("a report is serializable"))
             }
             Ok(AuthorizedRequest::Ping) => ResponseBody::Done,
+            Err(failure) if failure.code == ErrorCode::InvalidReference => self.refuse_token(claimed_vat, failure),
             Err(failure) => ResponseBody::Refused(failure),
         };
         self.responses.push((connection, Response { request_id, body }));
+    }
+
+    /// A node that has been down or cut off may not have the token's key yet. So the refusal, which is final, is left to
+    /// the leader of the `vat`.
+    fn refuse_token(&self, vat: Option<TimelineId>, failure: Failure) -> ResponseBody {
+        match vat.map_or(LeaderStatus::NotHosted, |vat| self.replicator.get_leader_status(vat)) {
+            LeaderStatus::Known(leader) if leader != self.id => ResponseBody::NotLeader { leader: Some(leader) },
+            LeaderStatus::Known(_) => ResponseBody::Refused(failure),
+            LeaderStatus::NotHosted if self.is_ready() => ResponseBody::Refused(failure),
+            _ => ResponseBody::NotLeader { leader: None },
+        }
+    }
+
+    /// Replaces the keys of tokens. They are tried in order, and the first is the current one.
+    pub fn set_cluster_keys(&mut self, keys: Vec<ClusterKey>) {
+        self.keys.set_keys(keys);
+    }
+
+    /// Returns the number of requests so far that have had a token of another key than the current one.
+    pub fn count_earlier_token_requests(&self) -> u64 {
+        self.keys.earlier_key_request_count
     }
 
     /// Reports that all records up to and including `durable_sequence` are on disk.
@@ -349,8 +377,8 @@ impl Node {
                 Output::Send { node, message, is_deferrable: true } => {
                     self.outbox.push_deferrable(now.monotonic, node, &Message::Transaction(message));
                 }
-                Output::Respond { requester: Requester { connection, request_id }, body } => {
-                    let response = Response { request_id, body: export_response(&self.cluster_key, body) };
+                Output::Respond { requester: Requester { connection, request_id, key_id }, body } => {
+                    let response = Response { request_id, body: export_response(self.keys.find_key(key_id), body) };
                     perform(Effect::Respond { connection, response });
                 }
                 Output::StartJob(job) => perform(Effect::StartJob(job)),

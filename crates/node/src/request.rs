@@ -8,7 +8,7 @@ use vatline_model::{
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
 use vatline_transaction::ClientRequest;
-use vatline_value::{ClusterKey, validate_transaction_id};
+use vatline_value::{ClusterKey, TokenVerifier, ValueError, validate_transaction_id};
 
 /// The maximum length of a method's name, in bytes. The name is stored with each turn.
 const MAX_METHOD_BYTES: usize = 1024;
@@ -26,22 +26,22 @@ pub(crate) enum AuthorizedRequest {
 }
 
 pub(crate) fn authorize_request(
-    key: &ClusterKey,
+    verifier: &TokenVerifier,
     is_operator: bool,
     body: RequestBody,
 ) -> Result<AuthorizedRequest, Failure> {
     let request = match body {
-        RequestBody::Call(call) => authorize_call(key, is_operator, call, Duration::MAX)?,
+        RequestBody::Call(call) => authorize_call(verifier, is_operator, call, Duration::MAX)?,
         RequestBody::TimedCall { call, timeout_ms } => {
-            authorize_call(key, is_operator, call, Duration::from_millis(timeout_ms.into()))?
+            authorize_call(verifier, is_operator, call, Duration::from_millis(timeout_ms.into()))?
         }
         RequestBody::Query { target, method, arguments, timeout_ms } => {
-            let (target, timeout) = (key.verify_token(&target)?, Duration::from_millis(timeout_ms.into()));
+            let (target, timeout) = (verifier.verify_token(&target)?, Duration::from_millis(timeout_ms.into()));
             check_method(&method)?;
-            ClientRequest::Query { target, method, arguments: key.import_arguments(arguments)?, timeout }
+            ClientRequest::Query { target, method, arguments: verifier.import_arguments(arguments)?, timeout }
         }
         RequestBody::Outcome { target, id } => {
-            let target = key.verify_token(&target)?;
+            let target = verifier.verify_token(&target)?;
             validate_transaction_id(&id)?;
             ClientRequest::Outcome { target, id }
         }
@@ -77,16 +77,16 @@ pub(crate) fn authorize_request(
 }
 
 fn authorize_call(
-    key: &ClusterKey,
+    verifier: &TokenVerifier,
     is_operator: bool,
     call: Call,
     timeout: Duration,
 ) -> Result<ClientRequest, Failure> {
     let Call { kind, id, target, method, arguments, acknowledged } = call;
-    if kind == CallKind::CreateRoot {
+    if matches!(kind, CallKind::CreateRoot | CallKind::ReplaceReference { .. }) {
         check_operator(is_operator)?;
     }
-    let target = key.verify_token(&target)?;
+    let target = verifier.verify_token(&target)?;
     validate_transaction_id(&id)?;
     check_method(&method)?;
     Ok(ClientRequest::Call {
@@ -94,7 +94,7 @@ fn authorize_call(
         id,
         target,
         method,
-        arguments: key.import_arguments(arguments)?,
+        arguments: verifier.import_arguments(arguments)?,
         acknowledged,
         timeout,
     })
@@ -113,6 +113,14 @@ fn check_method(method: &str) -> Result<(), Failure> {
     }
     let message = format!("method name of byte_count={} exceeds max_method_bytes={MAX_METHOD_BYTES}", method.len());
     Err(Failure::new(ErrorCode::LimitExceeded, message))
+}
+
+/// Returns the vat that the request's token claims to be for.
+pub(crate) fn get_claimed_vat(body: &RequestBody) -> Option<TimelineId> {
+    match body {
+        RequestBody::Query { target, .. } | RequestBody::Outcome { target, .. } => Some(target.reference.timeline),
+        body => body.get_call().map(|call| call.target.reference.timeline),
+    }
 }
 
 /// Returns the vat of the request's token, if it has one.
@@ -136,10 +144,13 @@ pub(crate) fn build_absence_response(request: &ClientRequest, vat: TimelineId) -
     ResponseBody::Aborted { failure: Failure::new(ErrorCode::ObjectDestroyed, message), is_retained: false }
 }
 
-/// Replaces the references in a result with tokens.
-pub(crate) fn export_response(key: &ClusterKey, body: ResponseBody) -> ResponseBody {
-    let export_value = |value| {
-        key.export_value(value).inspect_err(|error| tracing::error!(%error, "the engine returned an invalid value"))
+/// Replaces the references in a result with tokens. Without a `key`, a result that has references is withheld.
+pub(crate) fn export_response(key: Option<&ClusterKey>, body: ResponseBody) -> ResponseBody {
+    let export_value = |value| match key {
+        Some(key) => {
+            key.export_value(value).inspect_err(|error| tracing::error!(%error, "the engine returned an invalid value"))
+        }
+        None => TokenVerifier::new(&[]).import_value(value).map_err(|_| ValueError::ForgedToken),
     };
     match body {
         // The commit is reported even if its result cannot be.
@@ -180,13 +191,14 @@ mod tests {
     }
 
     fn get_refusal(is_operator: bool, body: RequestBody) -> Option<ErrorCode> {
-        authorize_request(&get_key(), is_operator, body).err().map(|failure| failure.code)
+        authorize_request(&TokenVerifier::new(&[get_key()]), is_operator, body).err().map(|failure| failure.code)
     }
 
     #[test]
     fn tokens_become_references_and_references_become_tokens() {
         let token = Value::Token(get_key().issue_token(REFERENCE));
-        let request = authorize_request(&get_key(), false, RequestBody::Call(create_call(token.clone())));
+        let request =
+            authorize_request(&TokenVerifier::new(&[get_key()]), false, RequestBody::Call(create_call(token.clone())));
         let Ok(AuthorizedRequest::Transaction(ClientRequest::Call { target, arguments, .. })) = request else {
             panic!("unexpected request={request:?}");
         };
@@ -194,7 +206,7 @@ mod tests {
         assert_eq!(arguments, Value::encode_array(&[Value::Reference(REFERENCE)]).unwrap());
 
         let exported = Value::encode_array(&[token]).unwrap();
-        let export = |body| export_response(&get_key(), body);
+        let export = |body| export_response(Some(&get_key()), body);
         assert_eq!(export(ResponseBody::QueryResult(arguments.clone())), ResponseBody::QueryResult(exported.clone()));
         assert_eq!(
             export(ResponseBody::Committed { result: Some(arguments), is_retained: true }),
@@ -220,7 +232,9 @@ mod tests {
     #[test]
     fn operator_requests_need_the_credential() {
         let create_root = RequestBody::Call(Call { kind: CallKind::CreateRoot, ..create_call(Value::Null) });
-        for body in [create_root, RequestBody::Admin("\"get_node_report\"".into())] {
+        let kind = CallKind::ReplaceReference { revokes_facets: false };
+        let replace_reference = RequestBody::Call(Call { kind, ..create_call(Value::Null) });
+        for body in [create_root, replace_reference, RequestBody::Admin("\"get_node_report\"".into())] {
             assert_eq!(get_refusal(false, body.clone()), Some(ErrorCode::PermissionDenied));
             assert_eq!(get_refusal(true, body), None);
         }

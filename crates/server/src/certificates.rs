@@ -9,26 +9,33 @@ use std::sync::Arc;
 use anyhow::Context;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-    PKCS_ECDSA_P256_SHA256,
+    PKCS_ECDSA_P256_SHA256, SigningKey,
 };
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
     version::TLS13,
 };
+use serde::{Deserialize, Serialize};
 use vatline_model::NodeId;
 
-/// A certificate and its private key, in PEM.
-#[derive(Clone)]
+/// A certificate chain and its private key, in PEM.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub certificate: String,
     pub private_key: String,
 }
 
-/// Signs node certificates. Only the operator holds it.
+impl Identity {
+    pub(crate) fn verify_issuer(&self, authority_certificate: &str) -> anyhow::Result<()> {
+        Ok(verify_chain(&parse_identity(self)?.0[..1], &parse_roots(authority_certificate)?)?)
+    }
+}
+
+/// Signs node certificates and the cluster's secrets. Only the operator holds it.
 pub struct CertificateAuthority(pub Identity);
 
 impl CertificateAuthority {
@@ -38,11 +45,33 @@ impl CertificateAuthority {
         Ok(Self(Identity { certificate: certificate.pem(), private_key: key.serialize_pem() }))
     }
 
+    /// Returns a certificate with which those who trust only this authority can verify what `successor` issues. Both have
+    /// the same name, so it does not count toward the limit of the path length (RFC 5280, section 4.2.1.9).
+    pub fn sign_successor(&self, successor: &Self) -> anyhow::Result<String> {
+        let mut parameters = build_authority_parameters();
+        parameters.use_authority_key_identifier_extension = true;
+        // webpki counts every certificate toward the limit of an intermediate one.
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        // The default is derived from the public key, and would equal that of the successor's own certificate.
+        parameters.serial_number = Some(crate::credential::generate_random_bytes::<16>().to_vec().into());
+        Ok(parameters.signed_by(&successor.parse_key()?, &self.create_issuer()?)?.pem())
+    }
+
+    /// See [`verify_signature`].
+    pub fn sign_message(&self, message: &[u8]) -> anyhow::Result<Vec<u8>> {
+        Ok(self.parse_key()?.sign(message)?)
+    }
+
+    fn create_issuer(&self) -> anyhow::Result<Issuer<'static, KeyPair>> {
+        Ok(Issuer::new(build_authority_parameters(), self.parse_key()?))
+    }
+
+    fn parse_key(&self) -> anyhow::Result<KeyPair> {
+        KeyPair::from_pem(&self.0.private_key).context("invalid certificate authority key")
+    }
+
     /// Issues the certificate of `node`, which is also valid for the host names or IP addresses in `hosts`.
     pub fn issue_certificate(&self, node: NodeId, hosts: &[&str]) -> anyhow::Result<Identity> {
-        let authority_key = KeyPair::from_pem(&self.0.private_key).context("invalid certificate authority key")?;
-        let issuer = Issuer::new(build_authority_parameters(), authority_key);
-
         let node_name = format_node_name(node);
         let mut names = vec![node_name.clone()];
         for &host in hosts {
@@ -54,7 +83,7 @@ impl CertificateAuthority {
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-        let certificate = parameters.signed_by(&key, &issuer)?;
+        let certificate = parameters.signed_by(&key, &self.create_issuer()?)?;
         Ok(Identity { certificate: certificate.pem(), private_key: key.serialize_pem() })
     }
 }
@@ -81,20 +110,48 @@ pub(crate) fn verify_node_name(certificate: &CertificateDer<'_>, node: NodeId) -
     rustls::client::verify_server_name(&ParsedCertificate::try_from(certificate)?, &get_server_name(node))
 }
 
+pub(crate) fn verify_signature(authority_certificate: &str, message: &[u8], signature: &[u8]) -> anyhow::Result<()> {
+    let certificate = CertificateDer::from_pem_slice(authority_certificate.as_bytes())?;
+    Ok(webpki::EndEntityCert::try_from(&certificate)?.verify_signature(
+        webpki::ring::ECDSA_P256_SHA256,
+        message,
+        signature,
+    )?)
+}
+
+fn verify_chain(chain: &[CertificateDer<'_>], roots: &RootCertStore) -> Result<(), rustls::Error> {
+    let (certificate, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+    let (certificate, algorithms) = (certificate.try_into()?, build_provider().signature_verification_algorithms.all);
+    rustls::client::verify_server_cert_signed_by_trust_anchor(
+        &certificate,
+        roots,
+        intermediates,
+        UnixTime::now(),
+        algorithms,
+    )
+}
+
+fn parse_roots(authority_certificates: &str) -> anyhow::Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(authority_certificates.as_bytes()) {
+        roots.add(certificate.context("invalid CA certificate")?)?;
+    }
+    anyhow::ensure!(!roots.is_empty(), "invalid CA certificate: the file holds no PEM certificate");
+    Ok(roots)
+}
+
 /// The TLS configurations of the node's port.
 #[derive(Clone)]
 pub(crate) struct NodeTls {
     /// Accepts peers, which present a certificate, and clients, which do not.
     pub acceptor: Arc<ServerConfig>,
     pub connector: Arc<ClientConfig>,
+    roots: Arc<RootCertStore>,
 }
 
 impl NodeTls {
-    pub fn new(node: NodeId, authority_certificate: &str, identity: &Identity) -> anyhow::Result<Self> {
-        let mut roots = RootCertStore::empty();
-        roots
-            .add(CertificateDer::from_pem_slice(authority_certificate.as_bytes()).context("invalid CA certificate")?)?;
-        let roots = Arc::new(roots);
+    pub fn new(node: NodeId, authority_certificates: &str, identity: &Identity) -> anyhow::Result<Self> {
+        let roots = Arc::new(parse_roots(authority_certificates)?);
         let (chain, key) = parse_identity(identity)?;
         verify_node_name(&chain[0], node).with_context(|| format!("the certificate is not for node_id={node}"))?;
 
@@ -113,12 +170,20 @@ impl NodeTls {
 
         let mut connector = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots)
+            .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain, key)?;
         connector.resumption = Resumption::disabled();
         acceptor.alpn_protocols = vec![vatline_link::ALPN_PROTOCOL.into()];
         connector.alpn_protocols = acceptor.alpn_protocols.clone();
-        Ok(Self { acceptor: Arc::new(acceptor), connector: Arc::new(connector) })
+        Ok(Self { acceptor: Arc::new(acceptor), connector: Arc::new(connector), roots })
+    }
+
+    pub fn trusts_chain(&self, chain: &[CertificateDer<'_>]) -> bool {
+        verify_chain(chain, &self.roots).is_ok()
+    }
+
+    pub fn has_only_authorities_of(&self, other: &Self) -> bool {
+        self.roots.roots.iter().all(|root| other.roots.roots.contains(root))
     }
 }
 

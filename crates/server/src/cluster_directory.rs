@@ -5,10 +5,12 @@
 //! client.json           what a client needs; no secret
 //! operator.credential   the credential of operator commands
 //! ca.pem, ca.key        the certificate authority
-//! cluster.key           the key that authenticates tokens
+//! cluster.key           the keys that authenticate tokens
+//! rotation.json         after a rotation: the latest version of all secrets, from which the files above are written
 //! founding.toml         the cluster's id and its founding members
 //! nodes/<id>/           everything that one node needs, and nothing else: node.toml, ca.pem, node.pem, node.key,
-//!                       cluster.key and founding.permit; later data/, and node.log if `cluster start` started it
+//!                       cluster.key and founding.permit; later data/, secrets-<id>.json after a rotation, and
+//!                       node.log if `cluster start` started it
 //! ```
 
 use std::{
@@ -23,19 +25,21 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use vatline_client::{CLIENT_CONFIG_FILE, ClientConfig, OPERATOR_CREDENTIAL_FILE, Seed};
 use vatline_model::NodeId;
+use vatline_value::KeyRing;
 
 use crate::{
-    certificates::{CertificateAuthority, Identity},
+    Rotation,
+    certificates::CertificateAuthority,
     config::{Address, ArchiveConfig, Config, MemberConfig, read_text_file},
-    credential::{CredentialDigest, generate_random_bytes, read_cluster_key},
+    credential::{generate_operator_credential, generate_random_bytes, read_key_ring},
     founding_permit::{FOUNDING_PERMIT_FILE, delete_permit, format_permit},
     known_members::{KNOWN_MEMBERS_FILE, write_known_members},
 };
 
 const MANIFEST_FILE: &str = "cluster.json";
 const FOUNDING_FILE: &str = "founding.toml";
-const PUBLIC_MODE: u32 = 0o644;
-const SECRET_MODE: u32 = 0o600;
+pub(crate) const PUBLIC_MODE: u32 = 0o644;
+pub(crate) const SECRET_MODE: u32 = 0o600;
 
 /// A node whose files are to be written.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,9 +87,7 @@ struct NodeTemplate {
     /// The founding members as the lines of a TOML array.
     member_lines: String,
     founders: HashSet<NodeId>,
-    authority: CertificateAuthority,
-    cluster_key: [u8; 32],
-    operator_digest: CredentialDigest,
+    rotation: Rotation,
 }
 
 #[derive(Clone, Debug)]
@@ -109,9 +111,9 @@ impl ClusterDirectory {
         Ok(Self { path: std::path::absolute(path)? })
     }
 
-    /// Writes a new cluster into `path`, which must not hold one. `cluster_key` is that of a cluster whose tokens must
+    /// Writes a new cluster into `path`, which must not hold one. `key_ring` is that of a cluster whose tokens must
     /// stay valid, as for a restore; `None` generates one.
-    pub fn create(path: &Path, nodes: &[NodePlan], cluster_key: Option<[u8; 32]>) -> anyhow::Result<Self> {
+    pub fn create(path: &Path, nodes: &[NodePlan], key_ring: Option<KeyRing>) -> anyhow::Result<Self> {
         ensure!(!nodes.is_empty(), "a cluster needs at least one node");
         check_distinct(nodes)?;
         let directory = Self { path: std::path::absolute(path)? };
@@ -126,9 +128,9 @@ impl ClusterDirectory {
         let CertificateAuthority(authority) = CertificateAuthority::generate()?;
         let members = nodes.iter().map(|node| node.member.clone()).collect();
         let founding = Founding { cluster_id: hex::encode(generate_random_bytes::<8>()), members };
-        let cluster_key = hex::encode(cluster_key.unwrap_or_else(generate_random_bytes));
-        let credential = format!("vto1_{}\n", hex::encode(generate_random_bytes::<32>()));
-        write_file(&path.join("cluster.key"), &format!("{cluster_key}\n"), SECRET_MODE)?;
+        let key_ring = key_ring.unwrap_or_else(|| KeyRing::new(generate_random_bytes()));
+        let credential = generate_operator_credential() + "\n";
+        write_file(&path.join("cluster.key"), &key_ring.format_text(), SECRET_MODE)?;
         write_file(&path.join("ca.key"), &authority.private_key, SECRET_MODE)?;
         write_file(&path.join("ca.pem"), &authority.certificate, PUBLIC_MODE)?;
         write_file(&path.join(OPERATOR_CREDENTIAL_FILE), &credential, SECRET_MODE)?;
@@ -173,8 +175,8 @@ impl ClusterDirectory {
         let mut config: toml_edit::DocumentMut = read_text_file(&self.get_config_path(*id))?.parse()?;
         config["address"] = toml_edit::value(address.to_string());
         config["http"]["address"] = toml_edit::value(http_address.to_string());
-        self.read_template()?.write_certificate(&self.get_node_directory(*id), node)?;
-        replace_file(&self.get_config_path(*id), &config.to_string())?;
+        Rotation::load(self)?.provision_node(&self.get_node_directory(*id), *id, http_address.host())?;
+        replace_file(&self.get_config_path(*id), &config.to_string(), PUBLIC_MODE)?;
         for listed in &manifest.nodes {
             write_known_members(&self.get_node_directory(listed.id).join(KNOWN_MEMBERS_FILE), &members)?;
         }
@@ -218,19 +220,13 @@ impl ClusterDirectory {
     }
 
     fn read_template(&self) -> anyhow::Result<NodeTemplate> {
-        let read_file = |name: &str| read_text_file(&self.path.join(name));
-        let Founding { cluster_id, members } = toml::from_str(&read_file(FOUNDING_FILE)?)?;
+        let Founding { cluster_id, members } = toml::from_str(&read_text_file(&self.path.join(FOUNDING_FILE))?)?;
         let member_lines = members.iter().map(|member| Ok(format!("  {},\n", toml::Value::try_from(member)?)));
         Ok(NodeTemplate {
             cluster_id,
             member_lines: member_lines.collect::<anyhow::Result<_>>()?,
             founders: members.iter().map(|member| member.id).collect(),
-            authority: CertificateAuthority(Identity {
-                certificate: read_file("ca.pem")?,
-                private_key: read_file("ca.key")?,
-            }),
-            cluster_key: self.read_cluster_key()?,
-            operator_digest: CredentialDigest::from_credential(read_file(OPERATOR_CREDENTIAL_FILE)?.trim()),
+            rotation: Rotation::load(self)?,
         })
     }
 
@@ -260,8 +256,8 @@ impl ClusterDirectory {
         self.get_node_directory(node).join("node.toml")
     }
 
-    pub fn read_cluster_key(&self) -> anyhow::Result<[u8; 32]> {
-        read_cluster_key(&self.path.join("cluster.key"))
+    pub fn read_key_ring(&self) -> anyhow::Result<KeyRing> {
+        read_key_ring(&self.path.join("cluster.key"))
     }
 
     /// Keeps other processes from changing `cluster.json` until the returned file is dropped.
@@ -285,8 +281,8 @@ impl ClusterDirectory {
 impl NodeTemplate {
     fn write_node(&self, directory: &Path, node: &NodePlan, archive: Option<&ArchiveConfig>) -> anyhow::Result<()> {
         let NodePlan { member: MemberConfig { id, address, .. }, http_address } = node;
-        let Self { cluster_id, member_lines, operator_digest, .. } = self;
-        let operator_digest = toml::Value::try_from(operator_digest)?;
+        let Self { cluster_id, member_lines, rotation, .. } = self;
+        let operator_digest = toml::Value::try_from(rotation.secrets.operator_digests[0])?;
         let mut config = format!(
             r#"# One Vatline node: `vatline node --config node.toml`. Relative paths start from this file's directory.
 cluster_id = "{cluster_id}"
@@ -298,6 +294,7 @@ data_directory = "data"
 members = [
 {member_lines}]
 
+# After `vatline rotate`, secrets-{id}.json takes precedence.
 [security]
 authority_certificate_file = "ca.pem"
 certificate_file = "node.pem"
@@ -315,19 +312,11 @@ address = "{http_address}"
         (DirBuilder::new().recursive(true).mode(0o700).create(directory))
             .with_context(|| format!("cannot create {}", directory.display()))?;
         write_file(&directory.join("node.toml"), &config, PUBLIC_MODE)?;
-        write_file(&directory.join("ca.pem"), &self.authority.0.certificate, PUBLIC_MODE)?;
-        self.write_certificate(directory, node)?;
-        write_file(&directory.join("cluster.key"), &format!("{}\n", hex::encode(self.cluster_key)), SECRET_MODE)?;
+        rotation.provision_node(directory, *id, http_address.host())?;
         if self.founders.contains(id) {
             write_file(&directory.join(FOUNDING_PERMIT_FILE), &format_permit(cluster_id, *id), PUBLIC_MODE)?;
         }
         sync_directories(directory.ancestors().take(2))
-    }
-
-    fn write_certificate(&self, directory: &Path, node: &NodePlan) -> anyhow::Result<()> {
-        let identity = self.authority.issue_certificate(node.member.id, &[node.http_address.host()])?;
-        write_file(&directory.join("node.pem"), &identity.certificate, PUBLIC_MODE)?;
-        write_file(&directory.join("node.key"), &identity.private_key, SECRET_MODE)
     }
 }
 
@@ -351,8 +340,8 @@ fn check_distinct(nodes: &[NodePlan]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Writes durably: the keys cannot be replaced, and must survive a power loss as the data does.
-fn write_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
+/// Writes durably: the keys must survive a power loss as the data does.
+pub(crate) fn write_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
     let write_contents = || {
         let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
         file.write_all(contents.as_bytes())?;
@@ -368,12 +357,12 @@ pub(crate) fn check_replaceable(path: &Path) -> std::io::Result<()> {
 }
 
 pub(crate) fn replace_json_file(path: &Path, document: &impl Serialize) -> anyhow::Result<()> {
-    replace_file(path, &(serde_json::to_string_pretty(document)? + "\n"))
+    replace_file(path, &(serde_json::to_string_pretty(document)? + "\n"), PUBLIC_MODE)
 }
 
-fn replace_file(path: &Path, contents: &str) -> anyhow::Result<()> {
+pub(crate) fn replace_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
     let temporary_path = path.with_added_extension("new");
-    write_file(&temporary_path, contents, PUBLIC_MODE)?;
+    write_file(&temporary_path, contents, mode)?;
     fs::rename(&temporary_path, path).with_context(|| format!("cannot replace {}", path.display()))?;
     // The parent of a bare file name is the empty path, which cannot be opened.
     sync_directories(std::path::absolute(path)?.parent())

@@ -2,15 +2,20 @@
 
 use std::path::Path;
 
-use hex::FromHex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use vatline_value::KeyRing;
 
 use crate::config::read_text_file;
 
-/// Reads the key that authenticates tokens.
-pub fn read_cluster_key(path: &Path) -> anyhow::Result<[u8; 32]> {
-    FromHex::from_hex(read_text_file(path)?.trim())
-        .map_err(|_| anyhow::anyhow!("{} must hold 64 hexadecimal digits", path.display()))
+/// Reads the keys that authenticate tokens.
+pub fn read_key_ring(path: &Path) -> anyhow::Result<KeyRing> {
+    KeyRing::parse_text(&read_text_file(path)?).ok_or_else(|| {
+        anyhow::anyhow!("{} must hold 64 hexadecimal digits, or what `vatline rotate` has written", path.display())
+    })
+}
+
+pub(crate) fn generate_operator_credential() -> String {
+    format!("vto1_{}", hex::encode(generate_random_bytes::<32>()))
 }
 
 /// Returns bytes from the operating system's cryptographic random number generator.
@@ -21,18 +26,13 @@ pub(crate) fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
 }
 
 /// The BLAKE3 hash of the operator's credential. Nodes hold only this. The credential has 256 random bits, so a fast
-/// hash is enough.
+/// hash is enough. Digests compare in constant time, as `blake3::Hash` does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CredentialDigest(blake3::Hash);
 
 impl CredentialDigest {
     pub fn from_credential(credential: &str) -> Self {
         Self(blake3::hash(credential.as_bytes()))
-    }
-
-    /// Compares in constant time, as `blake3::Hash` does.
-    pub fn is_digest_of(&self, credential: &str) -> bool {
-        *self == Self::from_credential(credential)
     }
 }
 

@@ -7,6 +7,7 @@
 //! | `checkpoint` | Applies checkpoints to the state store. |
 //! | `archive` | Uploads spooled turns, if an archive is configured. |
 //! | `backup` | Reads rows for backups. Started on demand. |
+//! | `secrets` | Stores the keys and the certificate after a rotation. Started on demand. |
 //! | `background` | Run the turns that exceed the inline budget. Started on demand. |
 //! | `http` | Serve the HTTP API as a client of the cluster, and health checks and metrics. |
 //!
@@ -43,14 +44,16 @@ mod record;
 mod reply_thread;
 mod request_sampler;
 mod sealed_id;
+mod secrets;
 mod server;
 mod step_meter;
 mod transport;
 
 pub use cluster_directory::{ClusterDirectory, Manifest, ManifestNode, NodePlan};
 pub use console_log::ConsoleLog;
-pub use credential::{CredentialDigest, read_cluster_key};
+pub use credential::{CredentialDigest, read_key_ring};
 pub use http::{ApiError, convert_result, describe_commit};
 pub use known_members::{KNOWN_MEMBERS_FILE, write_known_members};
 pub use process::{get_process_cpu_seconds, get_resident_memory_bytes, raise_file_descriptor_limit};
+pub use secrets::{Rotation, Secrets, format_secrets_file_name};
 pub use server::{EngineFactory, Server, ServerHandle, ServerOptions, check_listen_address};

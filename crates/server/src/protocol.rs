@@ -3,6 +3,8 @@
 //! Each iteration reads everything that is ready and runs a few turns. A flush then writes each socket once, and hands
 //! one batch to the log thread. On a busy node, [`Pacer`] lets several iterations share a flush.
 
+mod rotation;
+
 use std::time::{Duration, Instant};
 
 use vatline_model::{
@@ -16,6 +18,7 @@ use vatline_model::{
 use vatline_node::{Effect, Node};
 use vatline_storage::{LogBatch, LogHandle};
 
+use self::rotation::HeldRequests;
 use crate::{
     background::BackgroundPool,
     clock::Clock,
@@ -29,7 +32,8 @@ use crate::{
     record::{RecordService, Sources},
     reply_thread::ReplyThread,
     request_sampler::RequestSampler,
-    sealed_id::IdKey,
+    sealed_id::{IdKey, select_calls},
+    secrets::{Gossip, InstalledSecrets},
     step_meter::StepMeter,
     transport::{Handler, PeerEvent, Transport},
 };
@@ -38,14 +42,19 @@ use crate::{
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// An operator request that the server answers is at most this long, so that it need not parse a deploy.
 const MAX_SERVER_REQUEST_BYTES: usize = 256;
-/// Starts a request that can be longer, because it lists timelines.
-const RECORD_REQUEST_PREFIX: &str = r#"{"record":"#;
+/// Each starts a request that can be longer, because it has timelines or secrets.
+const LONG_REQUEST_PREFIXES: [&str; 2] = [r#"{"record":"#, r#"{"server":"#];
 
 /// Passes the transport's events to the node.
 pub struct Dispatcher {
     node: Node,
     clock: Clock,
-    id_key: IdKey,
+    secrets: InstalledSecrets,
+    gossip: Gossip,
+    /// One for each secret that the cluster key has had.
+    id_keys: Vec<IdKey>,
+    /// `None` once the node has started.
+    held_requests: Option<HeldRequests>,
     sampler: RequestSampler,
     /// Operator requests that the server answers once the transport is no longer borrowed.
     server_requests: Vec<(ConnectionId, u64, AdminRequest)>,
@@ -53,10 +62,17 @@ pub struct Dispatcher {
 
 impl Handler for Dispatcher {
     fn handle_peer_frame(&mut self, now: Instant, peer: NodeId, frame: &[u8]) -> Result<(), String> {
+        if Gossip::owns_frame(frame) {
+            return self.gossip.handle_frame(peer, frame, &mut self.secrets);
+        }
         self.node.handle_frame(self.clock.advance_to(now), peer, frame).map_err(|error| error.to_string())
     }
 
     fn handle_peer_event(&mut self, now: Instant, peer: NodeId, event: PeerEvent) {
+        match event {
+            PeerEvent::Connected => self.gossip.handle_connect(peer, self.secrets.secrets().version),
+            PeerEvent::Reset | PeerEvent::Failed => self.gossip.handle_disconnect(peer),
+        }
         match event {
             PeerEvent::Connected => self.node.handle_peer_connect(self.clock.advance_to(now), peer),
             PeerEvent::Reset => self.node.handle_peer_disconnect(self.clock.advance_to(now), peer),
@@ -68,21 +84,34 @@ impl Handler for Dispatcher {
     fn handle_request(&mut self, now: Instant, connection: ConnectionId, is_operator: bool, mut request: Request) {
         if let RequestBody::Admin(json) = &request.body
             && is_operator
-            && (json.len() <= MAX_SERVER_REQUEST_BYTES || json.starts_with(RECORD_REQUEST_PREFIX))
+            && (json.len() <= MAX_SERVER_REQUEST_BYTES
+                || LONG_REQUEST_PREFIXES.iter().any(|prefix| json.starts_with(prefix)))
             && let Ok(admin_request @ (AdminRequest::GetNodeReport | AdminRequest::Server(_) | AdminRequest::Record(_))) =
                 serde_json::from_str(json)
         {
             return self.server_requests.push((connection, request.request_id, admin_request));
         }
-        self.id_key.unseal_request(&mut request.body);
+        if is_operator && let Some(held) = &mut self.held_requests {
+            return held.requests.push((connection, request));
+        }
+        self.id_keys.iter().for_each(|key| key.unseal_request(&mut request.body));
         self.sampler.record_request(now, connection, &request);
         self.node.handle_request(self.clock.advance_to(now), connection, is_operator, request);
     }
 }
 
 impl Dispatcher {
-    pub fn new(node: Node, clock: Clock, id_key: IdKey) -> Self {
-        Self { node, clock, id_key, sampler: RequestSampler::new(), server_requests: Vec::new() }
+    pub fn new(node: Node, clock: Clock, secrets: InstalledSecrets) -> Self {
+        Self {
+            node,
+            clock,
+            secrets,
+            gossip: Gossip::default(),
+            id_keys: Vec::new(),
+            held_requests: Some(HeldRequests::new()),
+            sampler: RequestSampler::new(),
+            server_requests: Vec::new(),
+        }
     }
 }
 
@@ -129,6 +158,7 @@ impl ProtocolThread {
         let (mut pacer, mut step_meter) = (Pacer::new(Instant::now()), StepMeter::new(Instant::now()));
         self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
         loop {
+            self.poll_secrets();
             self.run_node(&mut pacer, &mut batches);
             if self.known_members.take_update_flag() {
                 self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
@@ -269,11 +299,17 @@ impl ProtocolThread {
                 AdminRequest::Server(ServerRequest::GetArchiveConfig) => {
                     serde_json::json!(self.disk.archive.get_config())
                 }
+                AdminRequest::Server(ServerRequest::GetSecretsReport) => serde_json::json!(self.build_secrets_report()),
+                AdminRequest::Server(ServerRequest::InstallSecrets { update }) => {
+                    let body = self.install_secrets(&update);
+                    self.transport.send_response(connection, &Response { request_id, body });
+                    continue;
+                }
                 AdminRequest::Record(request) => {
                     let sources = Sources {
                         replicator: self.dispatcher.node.replicator(),
                         archiver: self.disk.archive.get_archiver(),
-                        resolve_id: &|text| self.dispatcher.id_key.select_calls(text),
+                        resolve_id: &|text| select_calls(&self.dispatcher.id_keys, text),
                     };
                     self.record.handle_request(connection, request_id, request, sources);
                     continue;

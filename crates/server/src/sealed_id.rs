@@ -6,6 +6,7 @@
 //!
 //! To every client a sealed id is an idempotency key. The node that receives one turns it back into the numbered id,
 //! so it works on any node and through either protocol. A text that fails authentication stays an ordinary key.
+//! An outcome never expires, so a node also unseals with the retired cluster keys.
 
 use vatline_model::{
     Reference, SessionId, TransactionId,
@@ -18,7 +19,7 @@ const TAG_BYTES: usize = 16;
 /// The session and the number.
 const PLAINTEXT_BYTES: usize = 24;
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct IdKey {
     authentication_key: [u8; 32],
     encryption_key: [u8; 32],
@@ -44,12 +45,6 @@ impl IdKey {
     fn unseal_id(&self, target: &Reference, text: &str) -> Option<TransactionId> {
         let (tag, bytes) = self.decrypt_text(text)?;
         constant_time_eq::constant_time_eq_16(&tag, &self.compute_tag(target, &bytes)).then(|| decode_id(&bytes))?
-    }
-
-    pub fn select_calls(&self, text: &str) -> Box<dyn CallSelector> {
-        let decrypted = self.decrypt_text(text).and_then(|(_, bytes)| decode_id(&bytes));
-        let ids = vatline_value::parse_transaction_id(text).into_iter().chain(decrypted).collect();
-        Box::new(IdText { key: self.clone(), text: text.into(), ids })
     }
 
     /// Returns the tag and the plaintext, without authenticating them.
@@ -93,7 +88,7 @@ impl IdKey {
 
 /// An id that a reader of the record searches for, without the reference that would unseal it.
 struct IdText {
-    key: IdKey,
+    keys: Vec<IdKey>,
     text: String,
     /// The text as an ordinary id, and then what it is if it is sealed.
     ids: Vec<TransactionId>,
@@ -105,8 +100,14 @@ impl CallSelector for IdText {
     }
 
     fn allows_target(&self, id: &TransactionId, target: &Reference) -> bool {
-        self.key.unseal_id(target, &self.text).as_ref().or(self.ids.first()) == Some(id)
+        self.keys.iter().find_map(|key| key.unseal_id(target, &self.text)).as_ref().or(self.ids.first()) == Some(id)
     }
+}
+
+pub fn select_calls(keys: &[IdKey], text: &str) -> Box<dyn CallSelector> {
+    let decrypted = keys.iter().filter_map(|key| decode_id(&key.decrypt_text(text)?.1));
+    let ids = vatline_value::parse_transaction_id(text).into_iter().chain(decrypted).collect();
+    Box::new(IdText { keys: keys.to_vec(), text: text.into(), ids })
 }
 
 fn decode_id(bytes: &[u8; PLAINTEXT_BYTES]) -> Option<TransactionId> {

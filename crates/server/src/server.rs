@@ -3,41 +3,37 @@
 use std::{
     io,
     net::{SocketAddr, TcpListener},
-    path::Path,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime::Runtime, sync::watch};
-use vatline_client::{Client, ClientConfig, Seed};
 use vatline_directory::NodeProfile;
 use vatline_model::{Engine, Lane, MemoryBudget, admin::server::ServerReport};
 use vatline_node::{Node, Storage};
 use vatline_record::RecordWriter;
 use vatline_script::{ConsoleSink, Limits, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
 use vatline_storage::{DataDirectory, DataDirectoryOptions, StorageError};
-use vatline_value::ClusterKey;
 
 use crate::{
     background::{BackgroundPool, CreateEngine},
-    certificates::{Identity, NodeTls, build_https_config},
     clock::Clock,
-    config::{Config, read_text_file},
+    config::Config,
     console_log::ConsoleLog,
-    credential::{generate_random_bytes, read_cluster_key},
+    credential::generate_random_bytes,
     disk_threads::DiskThreads,
     founding_permit::FoundingPermit,
-    http::{Gateway, OperatorClient, build_router, serve_http},
+    http::{Gateway, build_router, serve_http},
     inbox::{Inbox, Input},
     known_members::KnownMembers,
     process,
     protocol::{Dispatcher, ProtocolThread, Shutdown},
     record::RecordService,
     reply_thread::ReplyThread,
-    sealed_id::IdKey,
+    secrets::InstalledSecrets,
     transport::Transport,
 };
 
@@ -117,20 +113,8 @@ impl Server {
         let network = &mut config.network;
         network.max_client_buffer_bytes = network.max_client_buffer_bytes.min(options.memory.get_limit_bytes() / 8);
         process::raise_file_descriptor_limit();
-        let security = &config.security;
-        let ca_certificate = read_text_file(&security.authority_certificate_file)?;
-        let identity = read_identity(&security.certificate_file, &security.private_key_file)?;
-        let tls = NodeTls::new(config.node_id, &ca_certificate, &identity)
-            .with_context(|| format!("cannot use {}", security.certificate_file.display()))?;
-        let https = match (config.http.is_tls_enabled(), &config.http.certificate_file, &config.http.private_key_file) {
-            (false, ..) => None,
-            (true, Some(certificate), Some(key)) => Some(build_https_config(&read_identity(certificate, key)?)?),
-            (true, ..) => Some(build_https_config(&identity)?),
-        };
-        let cluster_key = read_cluster_key(&security.cluster_key_file)?;
-        let seeds = vec![Seed { id: config.node_id, address: config.address.to_string() }];
-        let client_config = ClientConfig { seeds, ca_certificate, operator_credential: None };
-        let client = Client::new(client_config.clone())?;
+        let secrets = InstalledSecrets::load(&config)?;
+        let http_secrets = secrets.watch_http_secrets();
 
         // Both ports are bound now, so that a conflict is reported at once, and listen only after recovery, so that
         // clients and peers are refused instead of kept waiting.
@@ -141,8 +125,7 @@ impl Server {
 
         // The engine, and so the node, cannot move between threads.
         let (inbox_sender, inbox_receiver) = mpsc::channel();
-        let startup =
-            Startup { config: config.clone(), options, cluster_key, tls, node_socket, console: console.clone() };
+        let startup = Startup { config: config.clone(), options, secrets, node_socket, console: console.clone() };
         let protocol_thread = thread::Builder::new()
             .name("protocol".into())
             .stack_size(REQUIRED_THREAD_STACK_BYTES)
@@ -169,20 +152,15 @@ impl Server {
             let _context = runtime.enter();
             tokio::net::TcpListener::from_std(listener)?
         };
-        let scheme = if https.is_some() { "https" } else { "http" };
-        let operator_digest = security.operator_credential_digest;
-        let operator =
-            OperatorClient::new(client_config.clone(), move |credential| operator_digest.is_digest_of(credential));
+        let scheme = if config.http.is_tls_enabled() { "https" } else { "http" };
+        let console_secrets = http_secrets.clone();
         let web_console = vatline_console::build_router(vatline_console::ConsoleConfig {
             node: config.node_id,
-            client: client_config,
-            is_operator_credential: Box::new(move |credential| operator_digest.is_digest_of(credential)),
+            authorize_operator: Box::new(move |credential| console_secrets.borrow().authorize_operator(credential)),
         });
-        let router =
-            build_router(Gateway::new(client, operator, IdKey::new(&cluster_key), inbox.clone(), memory.clone()))
-                .merge(web_console);
+        let router = build_router(Gateway::new(http_secrets.clone(), inbox.clone(), memory.clone())).merge(web_console);
         runtime.spawn(async move {
-            serve_http(listener, https, router, memory, stop_receiver).await;
+            serve_http(listener, || http_secrets.borrow().https.clone(), router, memory, stop_receiver).await;
             inbox.send_input(Input::HttpStopped);
         });
         let http_url = format!("{scheme}://{}", config.http.address);
@@ -220,15 +198,14 @@ fn join_protocol_thread(thread: JoinHandle<anyhow::Result<()>>) -> anyhow::Resul
 struct Startup {
     config: Config,
     options: ServerOptions,
-    cluster_key: [u8; 32],
-    tls: NodeTls,
+    secrets: InstalledSecrets,
     node_socket: Socket,
     console: ConsoleLog,
 }
 
 impl Startup {
     fn recover_node(self) -> anyhow::Result<ProtocolThread> {
-        let Self { config, options, cluster_key, tls, node_socket, console } = self;
+        let Self { config, options, secrets, node_socket, console } = self;
         let mut clock = Clock::new();
         let mut directory_options = DataDirectoryOptions::new(&config.cluster_id, config.node_id);
         directory_options.cache_bytes = config.storage.block_cache_bytes;
@@ -258,7 +235,7 @@ impl Startup {
             node_id: config.node_id,
             initial_members: config.members.iter().map(Into::into).collect(),
             last_known_members: known_members.members().to_vec(),
-            cluster_key: ClusterKey::new(cluster_key),
+            cluster_key: secrets.secrets().key_ring.current().clone(),
             seed: generate_random_bytes(),
             settings: config.apply_to_settings(options.settings).with_memory_budget(&options.memory),
         };
@@ -278,11 +255,11 @@ impl Startup {
         tracing::info!(%data_directory, ?condition, ?duration, version = env!("CARGO_PKG_VERSION"), "recovered");
 
         let listener = start_listening(node_socket, config.get_listen_address())?;
-        let operator_digest = config.security.operator_credential_digest;
-        let transport = Transport::new(config.node_id, listener, tls, operator_digest, config.network.clone())?;
+        let (tls, operator_digests) = (secrets.tls().clone(), secrets.secrets().operator_digests.clone());
+        let transport = Transport::new(config.node_id, listener, tls, operator_digests, config.network.clone())?;
         let inbox = Inbox::new(transport.get_waker());
         Ok(ProtocolThread {
-            dispatcher: Dispatcher::new(node, clock, IdKey::new(&cluster_key)),
+            dispatcher: Dispatcher::new(node, clock, secrets),
             transport,
             known_members,
             founding_permit,
@@ -303,10 +280,6 @@ impl Startup {
             shutdown: Shutdown::default(),
         })
     }
-}
-
-fn read_identity(certificate_file: &Path, private_key_file: &Path) -> anyhow::Result<Identity> {
-    Ok(Identity { certificate: read_text_file(certificate_file)?, private_key: read_text_file(private_key_file)? })
 }
 
 /// Fails with the error that a node would have if it listened on `address`.

@@ -26,6 +26,8 @@ pub struct Host<'a> {
 pub struct Requester {
     pub connection: ConnectionId,
     pub request_id: u64,
+    /// Names the key with which the node issues the tokens of the response.
+    pub key_id: u32,
 }
 
 /// A client's request after the node has checked its tokens and credential. `arguments` hold references, not tokens.

@@ -26,7 +26,7 @@ pub enum ValueError {
     InvalidTag { tag: &'static str, expected: &'static str },
     #[error("malformed token: expected the unmodified text of a reference, which starts with \"vt1_\"")]
     MalformedToken,
-    #[error("token was not issued by this cluster")]
+    #[error("token was not issued by this cluster, or has been replaced")]
     ForgedToken,
     #[error("reference has no authentication code: only tokens are accepted from outside the cluster")]
     BareReference,

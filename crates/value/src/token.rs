@@ -1,14 +1,15 @@
 //! Tokens: references that are authenticated with the cluster's key.
 
-use std::fmt;
+use std::{cell::Cell, fmt};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use vatline_model::{Reference, Token};
 
 use crate::{Item, MAX_VALUE_BYTES, Reader, ValueError, Writer};
 
-const TOKEN_PREFIX: &str = "vt1_";
+pub const TOKEN_PREFIX: &str = "vt1_";
 /// No token has fewer characters after its prefix.
 const MIN_TOKEN_LENGTH: usize = 40;
 
@@ -44,23 +45,53 @@ pub fn redact_tokens(text: &str) -> String {
     redacted + rest
 }
 
-/// The secret that all nodes share. A token's code is the first 128 bits of the keyed BLAKE3 of its reference.
-#[derive(Clone)]
-pub struct ClusterKey([u8; 32]);
+/// The secret that all nodes share. A token's code is the first 128 bits of the keyed BLAKE3 of its reference and, if an
+/// operator has replaced the token, of a salt.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterKey {
+    #[serde(with = "hex")]
+    pub(crate) secret: [u8; 32],
+    /// Sorted.
+    pub(crate) salts: Vec<(Reference, u32)>,
+}
 
 impl ClusterKey {
     /// `secret` must come from a cryptographic random number generator.
     pub fn new(secret: [u8; 32]) -> Self {
-        Self(secret)
+        Self { secret, salts: Vec::new() }
+    }
+
+    pub fn secret(&self) -> &[u8; 32] {
+        &self.secret
+    }
+
+    pub fn count_salts(&self) -> usize {
+        self.salts.len()
+    }
+
+    pub fn get_salt(&self, reference: &Reference) -> Option<u32> {
+        self.search_salts(reference).ok().map(|index| self.salts[index].1)
+    }
+
+    pub(crate) fn set_salt(&mut self, reference: Reference, salt: u32) {
+        match self.search_salts(&reference) {
+            Ok(index) => self.salts[index].1 = salt,
+            Err(index) => self.salts.insert(index, (reference, salt)),
+        }
+    }
+
+    fn search_salts(&self, reference: &Reference) -> Result<usize, usize> {
+        self.salts.binary_search_by(|(other, _)| other.cmp(reference))
     }
 
     pub fn issue_token(&self, reference: Reference) -> Token {
-        let mut message = [0; 28];
+        let (mut message, salt) = ([0; 32], self.get_salt(&reference));
         message[..4].copy_from_slice(&reference.timeline.0.to_le_bytes());
         message[4..16].copy_from_slice(&reference.object.0);
         message[16..20].copy_from_slice(&reference.class.0.to_le_bytes());
-        message[20..].copy_from_slice(&reference.facet.map_or(0, |facet| facet.0.get()).to_le_bytes());
-        let hash = blake3::keyed_hash(&self.0, &message);
+        message[20..28].copy_from_slice(&reference.facet.map_or(0, |facet| facet.0.get()).to_le_bytes());
+        message[28..].copy_from_slice(&salt.unwrap_or(0).to_le_bytes());
+        let hash = blake3::keyed_hash(&self.secret, if salt.is_some() { &message } else { &message[..28] });
         Token { reference, mac: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes") }
     }
 
@@ -70,8 +101,44 @@ impl ClusterKey {
         if is_authentic { Ok(token.reference) } else { Err(ValueError::ForgedToken) }
     }
 
-    /// Validates a value from outside the cluster and replaces its tokens with references. A bare reference is
-    /// refused. A value without tokens is returned as it is, without allocating.
+    /// See [`TokenVerifier::import_value`].
+    pub fn import_value(&self, encoded: Bytes) -> Result<Bytes, ValueError> {
+        TokenVerifier::new(std::slice::from_ref(self)).import_value(encoded)
+    }
+
+    /// Replaces the references of a value with tokens. A value without references is returned as it is.
+    pub fn export_value(&self, encoded: Bytes) -> Result<Bytes, ValueError> {
+        replace_scalars(encoded, Writer::write_token, |item| match item {
+            Item::Reference(reference) => Ok(Some(self.issue_token(reference))),
+            _ => Ok(None),
+        })
+    }
+}
+
+/// Verifies the tokens of one request with all keys that the cluster accepts.
+pub struct TokenVerifier<'a> {
+    keys: &'a [ClusterKey],
+    last_key_index: Cell<usize>,
+}
+
+impl<'a> TokenVerifier<'a> {
+    pub fn new(keys: &'a [ClusterKey]) -> Self {
+        Self { keys, last_key_index: Cell::new(0) }
+    }
+
+    /// Returns the highest index of a key that a token has needed.
+    pub fn get_last_key_index(&self) -> usize {
+        self.last_key_index.get()
+    }
+
+    pub fn verify_token(&self, token: &Token) -> Result<Reference, ValueError> {
+        let index = self.keys.iter().position(|key| key.verify_token(token).is_ok()).ok_or(ValueError::ForgedToken)?;
+        self.last_key_index.update(|last_index| last_index.max(index));
+        Ok(token.reference)
+    }
+
+    /// Validates a value from outside the cluster and replaces its tokens with references. A bare reference is refused.
+    /// A value without tokens is returned as it is, without allocating.
     pub fn import_value(&self, encoded: Bytes) -> Result<Bytes, ValueError> {
         let imported = replace_scalars(encoded, Writer::write_reference, |item| match item {
             Item::Token(token) => self.verify_token(&token).map(Some),
@@ -88,14 +155,6 @@ impl ClusterKey {
             Item::Array(_) => self.import_value(encoded),
             _ => Err(ValueError::ArgumentsNotArray),
         }
-    }
-
-    /// Replaces the references of a value with tokens. A value without references is returned as it is.
-    pub fn export_value(&self, encoded: Bytes) -> Result<Bytes, ValueError> {
-        replace_scalars(encoded, Writer::write_token, |item| match item {
-            Item::Reference(reference) => Ok(Some(self.issue_token(reference))),
-            _ => Ok(None),
-        })
     }
 }
 

@@ -142,9 +142,10 @@ fn only_authentic_tokens_are_imported() {
         assert!(key.import_value(damaged.into()).is_err(), "bit={bit}");
     }
     assert_eq!(ClusterKey::new([8; 32]).import_value(encoded.clone()), Err(ValueError::ForgedToken));
-    assert_eq!(key.import_arguments(encoded), Err(ValueError::ArgumentsNotArray));
+    let verifier = vatline_value::TokenVerifier::new(std::slice::from_ref(&key));
+    assert_eq!(verifier.import_arguments(encoded), Err(ValueError::ArgumentsNotArray));
     let bare = Value::encode_array(&[Value::Set(vec![token.reference.into()])]).unwrap();
-    assert_eq!(key.import_arguments(bare), Err(ValueError::BareReference));
+    assert_eq!(verifier.import_arguments(bare), Err(ValueError::BareReference));
 
     let text = format_token(&token);
     assert_eq!(parse_token(&text), Ok(token));
@@ -154,7 +155,10 @@ fn only_authentic_tokens_are_imported() {
 #[test]
 fn value_without_references_is_not_copied() {
     let encoded: Bytes = Value::from(vec!["a", "b"]).encode().unwrap();
-    assert_eq!(create_key().import_arguments(encoded.clone()).unwrap().as_ptr(), encoded.as_ptr());
+    assert_eq!(
+        vatline_value::TokenVerifier::new(&[create_key()]).import_arguments(encoded.clone()).unwrap().as_ptr(),
+        encoded.as_ptr()
+    );
     assert_eq!(create_key().export_value(encoded.clone()).unwrap().as_ptr(), encoded.as_ptr());
 }
 

@@ -30,7 +30,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { location, is_key_omitted, is_salvage, cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
-    let cluster_key = ClusterDirectory::open(&cluster.directory)?.read_cluster_key()?;
+    let key_ring = ClusterDirectory::open(&cluster.directory)?.read_key_ring()?;
     let is_key_stored = !is_key_omitted && matches!(location, Location::Directory(_));
     let (bar, start_time) = (create_progress_bar("timelines")?, Instant::now());
     let report_progress = |progress: BackupProgress| match progress {
@@ -40,7 +40,8 @@ pub async fn run(Arguments { location, is_key_omitted, is_salvage, cluster }: Ar
         }
         BackupProgress::Retrying(error) => bar.suspend(|| eprintln!("warning: starting again: {error:#}")),
     };
-    let options = BackupOptions { cluster_key, is_key_stored, is_salvage };
+    let stored_key_file = is_key_stored.then(|| key_ring.format_text());
+    let options = BackupOptions { cluster_key: *key_ring.current().secret(), stored_key_file, is_salvage };
     let result = take_backup(&client, &location, &options, &report_progress).await;
     bar.finish_and_clear();
     let manifest = result.context("no backup was made")?;

@@ -145,7 +145,7 @@ fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
     print_table(&["NODE", "ADDRESS", "HTTP", "DOMAIN", "DIRECTORY"], rows)?;
     eprintln!(
         "Copy each node's directory to its host, and run `vatline node --config DIRECTORY` there.\n\
-         Keep {} private, and back it up: its keys cannot be replaced.",
+         Keep {} private, and back it up: a restore, `node add` and `rotate` need its keys.",
         directory.path().display()
     );
     Ok(())

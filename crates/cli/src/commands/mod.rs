@@ -16,6 +16,7 @@ pub mod node_membership;
 pub mod record;
 pub mod request;
 pub mod restore;
+pub mod rotate;
 pub mod status;
 pub mod test;
 pub mod timeline;

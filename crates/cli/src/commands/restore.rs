@@ -12,9 +12,9 @@ use vatline_backup::{Backup, CLUSTER_KEY_FILE, Location, RestoredNode};
 use vatline_server::{
     ClusterDirectory,
     config::{Config, read_text_file},
-    read_cluster_key,
+    read_key_ring,
 };
-use vatline_value::ClusterKey;
+use vatline_value::KeyRing;
 
 use super::{
     backup::{create_progress_bar, print_summary},
@@ -42,7 +42,7 @@ pub struct Arguments {
     /// The first port. Each node takes two.
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
-    /// The cluster.key of the backed-up cluster [default: the one in the backup].
+    /// The cluster.key of the backed-up cluster, best the latest [default: the one in the backup].
     #[arg(long = "cluster-key", value_name = "FILE")]
     cluster_key_path: Option<PathBuf>,
     /// Generate a key, so that old tokens do not work, and new ones do not work on the old cluster.
@@ -58,13 +58,13 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { location, cluster, .. } = &arguments;
     let backup = Backup::open(location).await?;
-    let cluster_key = find_cluster_key(&arguments, &backup)?;
+    let key_ring = find_key_ring(&arguments, &backup)?;
     let bar = create_progress_bar("chunks")?;
     bar.set_length(backup.manifest().chunks.len() as u64);
     let result = if arguments.is_verification {
         backup.verify(&|| bar.inc(1)).await
     } else {
-        write_cluster(&arguments, &backup, cluster_key, &|| bar.inc(1)).await
+        write_cluster(&arguments, &backup, key_ring, &|| bar.inc(1)).await
     };
     bar.finish_and_clear();
     result?;
@@ -83,7 +83,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Returns `None` if the old key is not needed.
-fn find_cluster_key(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Option<[u8; 32]>> {
+fn find_key_ring(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Option<KeyRing>> {
     let Arguments { location, cluster_key_path, is_key_replaced, is_verification, .. } = arguments;
     let stored_path = match location {
         Location::Directory(path) if !is_key_replaced => Some(path.join(CLUSTER_KEY_FILE)).filter(|path| path.exists()),
@@ -97,19 +97,19 @@ fn find_cluster_key(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Op
         );
         return Ok(None);
     };
-    let cluster_key = read_cluster_key(&path)?;
+    let key_ring = read_key_ring(&path)?;
     ensure!(
-        backup.is_authenticated_by(&cluster_key),
+        key_ring.iter_all_keys().any(|key| backup.is_authenticated_by(key.secret())),
         "{} is not the key of the backed-up cluster, or the backup was altered",
         path.display()
     );
-    Ok(Some(cluster_key))
+    Ok(Some(key_ring))
 }
 
 async fn write_cluster(
     arguments: &Arguments,
     backup: &Backup,
-    cluster_key: Option<[u8; 32]>,
+    key_ring: Option<KeyRing>,
     report_progress: &dyn Fn(),
 ) -> anyhow::Result<()> {
     let path = &std::path::absolute(&arguments.cluster.directory)?;
@@ -128,7 +128,7 @@ async fn write_cluster(
     if staging_path.exists() {
         fs::remove_dir_all(&staging_path)?;
     }
-    match write_staged_cluster(arguments, backup, cluster_key, &staging_path, report_progress).await {
+    match write_staged_cluster(arguments, backup, key_ring, &staging_path, report_progress).await {
         Ok(staged) => staged.move_into(path),
         Err(error) => {
             // The next restore removes whatever remains.
@@ -141,16 +141,16 @@ async fn write_cluster(
 async fn write_staged_cluster(
     arguments: &Arguments,
     backup: &Backup,
-    cluster_key: Option<[u8; 32]>,
+    key_ring: Option<KeyRing>,
     path: &Path,
     report_progress: &dyn Fn(),
 ) -> anyhow::Result<ClusterDirectory> {
     let directory = match &arguments.hosts_file {
         Some(hosts_path) => {
             let nodes = plan_nodes(&read_text_file(hosts_path)?, 1, arguments.base_port)?;
-            ClusterDirectory::create(path, &nodes, cluster_key)?
+            ClusterDirectory::create(path, &nodes, key_ring)?
         }
-        None => local_cluster::create_directory(path, arguments.node_count, arguments.base_port, cluster_key)?,
+        None => local_cluster::create_directory(path, arguments.node_count, arguments.base_port, key_ring)?,
     };
     directory.delete_founding_permits()?;
     let listed_nodes = directory.read_manifest()?.nodes;
@@ -160,7 +160,7 @@ async fn write_staged_cluster(
         nodes.map(|(member, listed)| RestoredNode { member: member.into(), data_directory: listed.data_directory });
     backup.write_data_directories(&cluster_id, &nodes.collect::<Vec<_>>(), report_progress).await?;
     if let Some(code) = &backup.manifest().code {
-        write_root_token(path, &ClusterKey::new(directory.read_cluster_key()?).issue_token(code.root))?;
+        write_root_token(path, &directory.read_key_ring()?.current().issue_token(code.root))?;
     }
     Ok(directory)
 }

@@ -19,7 +19,7 @@ use serde_json::json;
 use crate::harness::{BINARY, TestCluster, exchange_http, reserve_ports, send_signal, wait_until};
 
 /// A process that is killed when it is dropped.
-struct Process(Child);
+pub struct Process(pub Child);
 
 impl Drop for Process {
     fn drop(&mut self) {

@@ -13,5 +13,6 @@ mod membership;
 #[cfg(target_os = "linux")]
 mod memory;
 mod record;
+mod rotation;
 mod undecided;
 mod upgrades;

@@ -144,7 +144,7 @@ async fn call_that_may_have_been_proposed_is_never_refused() {
     while send_call(&client).await.is_err() {
         sleep(Duration::from_millis(10)).await;
     }
-    for code in [ErrorCode::Overloaded, ErrorCode::TimelineUnavailable] {
+    for code in [ErrorCode::Overloaded, ErrorCode::TimelineUnavailable, ErrorCode::InvalidReference] {
         cluster.set_roles([Refusing(code); 3]);
         assert_eq!(call.send().await, expected);
         assert!(matches!(send_call(&client).await, Err(Error::Refused(failure)) if failure.code == code));

@@ -13,6 +13,26 @@ pub enum ServerRequest {
     UploadArchive,
     /// Answered with the `[archive]` section that the node uses, or `null`.
     GetArchiveConfig,
+    /// Answered with a [`SecretsReport`].
+    GetSecretsReport,
+    /// Installs a version of the secrets that the cluster's authority has signed. Answered with a [`SecretsReport`].
+    InstallSecrets { update: String },
+}
+
+/// How far a node is in the rotation of the cluster's secrets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecretsReport {
+    pub version: u64,
+    /// A hash of the secrets.
+    pub fingerprint: String,
+    /// `None` while the node writes them to its disk.
+    pub write_result: Option<Result<(), String>>,
+    /// Whether the newest authority has issued the node's certificate.
+    pub has_current_certificate: bool,
+    /// The connections that a retired authority may have authenticated, and that the node has yet to close.
+    pub outdated_connection_count: usize,
+    /// Requests since the start of the process with a token that a rotation was about to refuse.
+    pub earlier_token_requests_total: u64,
 }
 
 /// One call of a `console` method by application code.

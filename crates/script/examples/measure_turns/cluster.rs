@@ -198,8 +198,11 @@ impl Cluster {
     /// Queues a call, which must commit.
     pub fn submit_call(&mut self, kind: CallKind, target: Reference, method: &str, arguments: &[Value]) {
         let session = &mut self.sessions[target.timeline.0 as usize];
-        let requester =
-            Requester { connection: ConnectionId(target.timeline.0.into()), request_id: session.next_number };
+        let requester = Requester {
+            connection: ConnectionId(target.timeline.0.into()),
+            request_id: session.next_number,
+            key_id: 0,
+        };
         let request = ClientRequest::Call {
             timeout: std::time::Duration::MAX,
             kind,

@@ -107,7 +107,8 @@ pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Api
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
     let (id_text, id) = request.id.unzip();
     let options = CallOptions { id, kind: CallKind::Retained, timeout: Some(request.timeout) };
-    let mut call = (gateway.client.prepare_call(request.target, &method, &request.arguments, options))
+    let secrets = gateway.get_secrets();
+    let mut call = (secrets.client.prepare_call(request.target, &method, &request.arguments, options))
         .map_err(|error| ApiError::from_client_error(error, || None))?;
     drop(request.arguments);
 
@@ -115,7 +116,7 @@ pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Api
     let get_id = || {
         id_text.unwrap_or_else(|| match *call.id() {
             TransactionId::Numbered { session, number } => {
-                gateway.id_key.seal_id(&request.target.reference, session, number)
+                secrets.id_key.seal_id(&request.target.reference, session, number)
             }
             TransactionId::Keyed(_) => unreachable!("the client numbers a call that has no id"),
         })
@@ -129,8 +130,8 @@ pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Api
 pub async fn handle_query(State(gateway): State<Arc<Gateway>>, body: Body) -> Result<Response, ApiError> {
     let (request, _permit) = read_request(body, &gateway).await?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
-    match gateway.client.with_timeout(request.timeout).query_encoded(request.target, &method, &request.arguments).await
-    {
+    let client = gateway.get_secrets().client.with_timeout(request.timeout);
+    match client.query_encoded(request.target, &method, &request.arguments).await {
         Ok(result) => Ok(Json(BTreeMap::from([("result", JsonStream::new(&result))])).into_response()),
         Err(error) => Err(ApiError::from_client_error(error, || None)),
     }
@@ -139,7 +140,7 @@ pub async fn handle_query(State(gateway): State<Arc<Gateway>>, body: Body) -> Re
 pub async fn handle_outcome(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
     let (request, _permit) = read_request(body, &gateway).await?;
     let (id_text, id) = request.id.ok_or_else(|| refuse_request("id is required"))?;
-    match gateway.client.with_timeout(request.timeout).get_outcome(request.target, &id).await {
+    match gateway.get_secrets().client.with_timeout(request.timeout).get_outcome(request.target, &id).await {
         Ok(Outcome::Committed) => Ok(Json(json!({"outcome": "committed", "id": id_text}))),
         Ok(Outcome::Aborted) => Ok(Json(json!({"outcome": "aborted", "id": id_text}))),
         // The request failed, which says nothing about the call, so it must not be answered as `aborted`.

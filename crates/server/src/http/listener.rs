@@ -29,7 +29,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Serves until `is_stopping` becomes true, and returns when the running requests have been answered.
 pub async fn serve_http(
     listener: TcpListener,
-    tls: Option<Arc<rustls::ServerConfig>>,
+    get_tls_config: impl Fn() -> Option<Arc<rustls::ServerConfig>>,
     router: Router,
     memory: MemoryBudget,
     is_stopping: watch::Receiver<bool>,
@@ -42,7 +42,7 @@ pub async fn serve_http(
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < max_connection_count => match accepted {
                 Ok((socket, _)) => {
-                    connections.spawn(serve_socket(socket, tls.clone(), router.clone(), memory.clone(), is_stopping.clone()));
+                    connections.spawn(serve_socket(socket, get_tls_config(), router.clone(), memory.clone(), is_stopping.clone()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");

@@ -20,20 +20,16 @@ use axum::{
     routing::{get, post},
 };
 pub use listener::serve_http;
-pub use record::OperatorClient;
-use tokio::sync::Semaphore;
-use vatline_client::Client;
+use tokio::sync::{Semaphore, watch};
 use vatline_model::{ErrorCode, Failure, MemoryBudget};
 
-use self::monitoring::ResponseCounts;
-use crate::{inbox::Inbox, sealed_id::IdKey};
+use self::{monitoring::ResponseCounts, record::OperatorClients};
+use crate::{inbox::Inbox, secrets::HttpSecrets};
 
 /// The state that all handlers share.
 pub struct Gateway {
-    /// A session without the operator's credential.
-    client: Client,
-    operator: OperatorClient,
-    id_key: IdKey,
+    secrets: watch::Receiver<Arc<HttpSecrets>>,
+    operators: OperatorClients,
     inbox: Inbox,
     /// One permit per byte of the bodies of running requests.
     body_budget: Semaphore,
@@ -42,9 +38,20 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn new(client: Client, operator: OperatorClient, id_key: IdKey, inbox: Inbox, memory: MemoryBudget) -> Self {
+    pub fn new(secrets: watch::Receiver<Arc<HttpSecrets>>, inbox: Inbox, memory: MemoryBudget) -> Self {
         let body_budget = Semaphore::new(body::MAX_TOTAL_BODY_BYTES);
-        Self { client, operator, id_key, inbox, body_budget, memory, response_counts: ResponseCounts::default() }
+        Self {
+            secrets,
+            operators: OperatorClients::default(),
+            inbox,
+            body_budget,
+            memory,
+            response_counts: ResponseCounts::default(),
+        }
+    }
+
+    fn get_secrets(&self) -> Arc<HttpSecrets> {
+        self.secrets.borrow().clone()
     }
 }
 

@@ -21,6 +21,7 @@ use super::{
     api::ApiError,
     body::{read_body, refuse_request},
 };
+use crate::secrets::HttpSecrets;
 
 const DEFAULT_LIMIT: usize = 1000;
 const MAX_LIMIT: usize = 10_000;
@@ -44,32 +45,26 @@ struct Reply<'a> {
 }
 
 /// A node has only the digest of the operator's credential, so it asks its peers with the one that a request presents.
-pub struct OperatorClient {
-    config: ClientConfig,
-    is_operator_credential: Box<dyn Fn(&str) -> bool + Send + Sync>,
-    latest: Mutex<Option<(String, Client)>>,
-}
+#[derive(Default)]
+pub struct OperatorClients(Mutex<Vec<(ClientConfig, Client)>>);
 
-impl OperatorClient {
-    pub fn new(config: ClientConfig, is_operator_credential: impl Fn(&str) -> bool + Send + Sync + 'static) -> Self {
-        Self { config, is_operator_credential: Box::new(is_operator_credential), latest: Mutex::default() }
-    }
-
-    fn authenticate_request(&self, headers: &HeaderMap) -> Result<Client, Failure> {
+impl OperatorClients {
+    fn authenticate_request(&self, secrets: &HttpSecrets, headers: &HeaderMap) -> Result<Client, Failure> {
         let credential =
             headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
-        let credential =
-            credential.filter(|credential| (self.is_operator_credential)(credential)).ok_or_else(|| {
-                let message = "the Authorization header must be \"Bearer\" and the contents of operator.credential";
-                Failure::new(ErrorCode::PermissionDenied, message)
-            })?;
-        let mut latest = self.latest.lock().expect("no holder of the lock panics");
-        latest.take_if(|(known, _)| known != credential);
-        let create_client = || {
-            let config = ClientConfig { operator_credential: Some(credential.into()), ..self.config.clone() };
-            (credential.into(), Client::new(config).expect("the node's own client has the same seeds and certificate"))
-        };
-        Ok(latest.get_or_insert_with(create_client).1.clone())
+        let authorize_operator = |credential: Option<&str>| secrets.authorize_operator(credential?);
+        let config = authorize_operator(credential).ok_or_else(|| {
+            let message = "the Authorization header must be \"Bearer\" and the contents of operator.credential";
+            Failure::new(ErrorCode::PermissionDenied, message)
+        })?;
+        let mut clients = self.0.lock().expect("no holder of the lock panics");
+        clients.retain(|(known, _)| authorize_operator(known.operator_credential.as_deref()).as_ref() == Some(known));
+        if let Some((_, client)) = clients.iter().find(|(known, _)| *known == config) {
+            return Ok(client.clone());
+        }
+        let client = Client::new(config.clone()).expect("the node's own client has the same seeds and certificate");
+        clients.push((config, client.clone()));
+        Ok(client)
     }
 }
 
@@ -79,7 +74,7 @@ pub async fn handle_read(
     body: Body,
 ) -> Result<Response, ApiError> {
     let (bytes, _permit) = read_body(body, &gateway).await?;
-    let client = gateway.operator.authenticate_request(&headers)?;
+    let client = gateway.operators.authenticate_request(&gateway.get_secrets(), &headers)?;
     let request = serde_json::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes));
     let Request { cursor, timelines, limit, wait_ms, skip_to_end } =
         request.map_err(|error| refuse_request(vatline_value::redact_tokens(&format!("invalid body: {error}"))))?;

@@ -14,6 +14,7 @@ use super::{
     CLIENT_TIME_BUDGET, Connection, Handler, MAX_HELLO_BYTES, Role, StreamError, Transport, get_index,
     stream::decode_message,
 };
+use crate::credential::CredentialDigest;
 
 /// The `request_id` of the refusal that precedes closing a connection, when no id could be decoded.
 pub const CONNECTION_ERROR_REQUEST_ID: u64 = u64::MAX;
@@ -74,14 +75,15 @@ impl Transport {
         };
         let connection = &mut self.connections[get_index(id)];
         connection.stream.output.push_message::<Welcome>(&result.clone().map(|_| self.node));
-        connection.role = result.map_err(|failure| StreamError::Protocol(failure.message))?;
+        (connection.role, connection.operator_digest) =
+            result.map_err(|failure| StreamError::Protocol(failure.message))?;
         connection.stream.consume_frame();
         self.report.client_connection_count += 1;
         self.report.connections_established_total += 1;
         Ok(())
     }
 
-    fn check_hello(&self, frame: &[u8]) -> Result<Role, Failure> {
+    fn check_hello(&self, frame: &[u8]) -> Result<(Role, Option<CredentialDigest>), Failure> {
         let build_failure = |error| Failure::new(ErrorCode::InvalidRequest, format!("malformed hello: {error}"));
         // The version comes first, because another version may lay out the rest differently.
         let (protocol_version, _) =
@@ -94,15 +96,15 @@ impl Transport {
         }
         let hello: Hello = decode_message(frame).map_err(build_failure)?;
         let max_count = self.config.max_client_connections;
-        match hello.operator_credential {
-            Some(credential) if self.operator_digest.is_digest_of(&credential) => {
-                Ok(Role::Client { is_operator: true, protocol_version })
+        match hello.operator_credential.as_deref().map(CredentialDigest::from_credential) {
+            Some(digest) if self.operator_digests.contains(&digest) => {
+                Ok((Role::Client { is_operator: true, protocol_version }, Some(digest)))
             }
             Some(_) => Err(Failure::new(ErrorCode::PermissionDenied, "operator_credential is not this cluster's")),
             None if self.report.client_connection_count >= max_count => {
                 Err(Failure::new(ErrorCode::Overloaded, format!("the node has max_client_connections={max_count}")))
             }
-            None => Ok(Role::Client { is_operator: false, protocol_version }),
+            None => Ok((Role::Client { is_operator: false, protocol_version }, None)),
         }
     }
 

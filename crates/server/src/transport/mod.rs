@@ -15,6 +15,7 @@
 mod clients;
 mod datagrams;
 mod peers;
+mod renewal;
 mod resolver;
 mod stream;
 #[cfg(test)]
@@ -40,6 +41,7 @@ use vatline_model::{ConnectionId, NodeId, admin::server::TransportReport, client
 use self::{
     datagrams::{DATAGRAM_TOKEN, Datagrams},
     peers::PeerTable,
+    renewal::Renewal,
     resolver::Resolver,
     stream::{FramedStream, StreamError},
 };
@@ -101,6 +103,8 @@ enum Role {
 struct Connection {
     id: ConnectionId,
     role: Role,
+    /// That of the credential which an operator has presented.
+    operator_digest: Option<CredentialDigest>,
     stream: FramedStream,
     remote_address: SocketAddr,
     created_at: Instant,
@@ -117,7 +121,8 @@ pub struct Transport {
     node: NodeId,
     config: NetworkConfig,
     tls: NodeTls,
-    operator_digest: CredentialDigest,
+    operator_digests: Vec<CredentialDigest>,
+    renewal: Renewal,
     poll: Poll,
     events: Events,
     waker: Arc<Waker>,
@@ -158,7 +163,7 @@ impl Transport {
         node: NodeId,
         listener: std::net::TcpListener,
         tls: NodeTls,
-        operator_digest: CredentialDigest,
+        operator_digests: Vec<CredentialDigest>,
         mut config: NetworkConfig,
     ) -> io::Result<Self> {
         let quota = get_connection_quota();
@@ -173,7 +178,8 @@ impl Transport {
             node,
             config,
             tls,
-            operator_digest,
+            operator_digests,
+            renewal: Renewal::default(),
             datagrams: Datagrams::bind(listener.local_addr()?, poll.registry()),
             poll,
             events: Events::with_capacity(1024),
@@ -413,6 +419,7 @@ impl Transport {
             id,
             role,
             stream: FramedStream::new(socket, tls, id.0, side, self.datagrams.losses.clone()),
+            operator_digest: None,
             remote_address,
             created_at: self.now,
             last_received_at: self.now,
@@ -488,6 +495,7 @@ impl Transport {
         let elapsed = self.now - mem::replace(&mut self.last_sweep_at, self.now);
         self.is_accept_suspended = false;
         self.sweep_peers(elapsed);
+        self.renew_connections();
         self.delay_acknowledgements();
         if self.now >= self.last_buffer_release_at + BUFFER_RELEASE_INTERVAL {
             self.last_buffer_release_at = self.now;

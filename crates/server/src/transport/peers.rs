@@ -66,6 +66,8 @@ struct Peer {
     /// Established connections that are only read.
     duplicates: Vec<ConnectionId>,
     dialing: Option<ConnectionId>,
+    /// One dial may start although there is an `active` connection.
+    is_replacing: bool,
     /// Frames that wait for a connection. A failed dial drops them.
     pending: FrameQueue,
     failure_count: u32,
@@ -106,6 +108,7 @@ impl PeerTable {
             active: None,
             duplicates: Vec::new(),
             dialing: None,
+            is_replacing: false,
             pending: FrameQueue::default(),
             failure_count: 0,
             next_dial_at: now,
@@ -126,7 +129,7 @@ impl Peer {
     }
 
     fn can_dial(&self, now: Instant) -> bool {
-        self.active.is_none()
+        (self.active.is_none() || self.is_replacing)
             && self.dialing.is_none()
             && self.address.is_some()
             && !(self.is_resolving && self.socket_addresses.is_empty())
@@ -140,7 +143,7 @@ impl Peer {
 }
 
 /// Returns true for exactly one node of each pair, and for about half of every node's pairs.
-fn is_warming_side(node: NodeId, peer: NodeId) -> bool {
+pub(super) fn is_warming_side(node: NodeId, peer: NodeId) -> bool {
     (node < peer) == (node.0 ^ peer.0).is_multiple_of(2)
 }
 
@@ -189,6 +192,15 @@ impl Transport {
         }
     }
 
+    /// Dials `node` if `id` is still the connection on which frames are sent. It remains that until the dial succeeds.
+    pub(super) fn replace_peer_connection(&mut self, node: NodeId, id: ConnectionId) {
+        let peer = self.peers.get_or_insert(node, self.now);
+        if peer.active == Some(id) && peer.dialing.is_none() && peer.address.is_some() {
+            peer.is_replacing = true;
+            self.dial_peer(node);
+        }
+    }
+
     fn dial_peer(&mut self, node: NodeId) {
         if let Err(error) = self.start_dial(node) {
             self.handle_dial_failure(node, &error);
@@ -204,6 +216,7 @@ impl Transport {
             peer.is_resolving = true;
         }
         let Some(&address) = peer.socket_addresses.first() else { return Ok(()) };
+        peer.is_replacing = false;
 
         let tls = rustls::ClientConnection::new(self.tls.connector.clone(), get_server_name(node))?;
         let side = Side::Dialer {

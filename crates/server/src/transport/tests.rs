@@ -56,7 +56,7 @@ impl Endpoint {
         let identity = authority.issue_certificate(node, &[]).unwrap();
         let tls = NodeTls::new(node, &authority.0.certificate, &identity).unwrap();
         let digest = CredentialDigest::from_credential(OPERATOR_CREDENTIAL);
-        let transport = Transport::new(node, listener, tls, digest, config).unwrap();
+        let transport = Transport::new(node, listener, tls, vec![digest], config).unwrap();
         Self { transport, recorder: Recorder::default(), address }
     }
 
@@ -231,6 +231,34 @@ fn refuses_a_node_of_another_cluster() {
     endpoints[1].transport.send_frame(NodeId(1), b"frame");
     run_until(&mut endpoints, |endpoints| endpoints[1].has_event(1, PeerEvent::Failed));
     assert!(endpoints[0].recorder.frames.is_empty() && endpoints[0].recorder.peer_events.is_empty());
+}
+
+#[test]
+fn a_new_authority_replaces_the_connections_of_renewed_peers_and_ends_the_others() {
+    let mut endpoints = create_mesh(3, &NetworkConfig::default());
+    run_until(&mut endpoints, |endpoints| {
+        endpoints.iter().all(|endpoint| endpoint.transport.report.peer_connection_count == 2)
+    });
+    let authority = CertificateAuthority::generate().unwrap();
+    for Endpoint { transport, .. } in &mut endpoints[..2] {
+        let identity = authority.issue_certificate(transport.node, &[]).unwrap();
+        transport.set_secrets(NodeTls::new(transport.node, &authority.0.certificate, &identity).unwrap(), &[]);
+    }
+    let mut sent_count = 0;
+    run_until(&mut endpoints, |endpoints| {
+        endpoints[1..].iter_mut().for_each(|endpoint| endpoint.transport.send_frame(NodeId(1), b"frame"));
+        sent_count += 1;
+        endpoints.iter().all(|endpoint| endpoint.transport.count_outdated_connections() == 0)
+    });
+    let count_frames =
+        |endpoints: &[Endpoint], node| endpoints[0].recorder.frames.iter().filter(|(peer, _)| peer.0 == node).count();
+    let final_count = count_frames(&endpoints, 3);
+    run_until(&mut endpoints, |endpoints| {
+        endpoints[2].transport.send_frame(NodeId(1), b"frame");
+        count_frames(endpoints, 2) == sent_count && endpoints[2].has_event(1, PeerEvent::Failed)
+    });
+    assert_eq!((count_frames(&endpoints, 3), endpoints[0].transport.report.peer_connection_count), (final_count, 1));
+    assert!(!endpoints[0].has_event(2, PeerEvent::Reset) && !endpoints[1].has_event(1, PeerEvent::Reset));
 }
 
 #[test]

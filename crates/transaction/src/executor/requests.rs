@@ -46,7 +46,13 @@ impl Executor {
                     }
                     _ => (Retention::UntilExpired, None),
                 };
-                let kind = if kind == CallKind::CreateRoot { InvocationKind::CreateRoot } else { InvocationKind::Call };
+                let kind = match kind {
+                    CallKind::Acknowledging | CallKind::Retained => InvocationKind::Call,
+                    CallKind::CreateRoot => InvocationKind::CreateRoot,
+                    CallKind::ReplaceReference { revokes_facets } => {
+                        InvocationKind::ReplaceReference { revokes_facets }
+                    }
+                };
                 let origin =
                     Origin::Call { requester, claim: Claim::Outcome { id: OutcomeId::new(&id, &target), retention } };
                 let target = Target { kind, reference: target, method, arguments };

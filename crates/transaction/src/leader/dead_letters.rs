@@ -62,11 +62,16 @@ impl Leader {
         is_discarded: bool,
     ) -> bool {
         let Some(key) = parse_id(id) else { return false };
-        let Some(letter) = decode_row::<StoredDeadLetter>(&host.timelines.read_row(self.timeline, &key)) else {
+        let Some(StoredDeadLetter { mut message, .. }) = decode_row(&host.timelines.read_row(self.timeline, &key))
+        else {
             return false;
         };
         host.timelines.write_row(self.timeline, key, Row::default());
-        self.enqueue_messages(services, host, (!is_discarded).then_some(letter.message).into_iter());
+        // The operator vouches for a message to a reference that has been replaced.
+        if message.target.get_revision().is_some() {
+            message.target = message.target.with_revision(vatline_model::Revision::ANY);
+        }
+        self.enqueue_messages(services, host, (!is_discarded).then_some(message).into_iter());
         true
     }
 }

@@ -1,0 +1,162 @@
+//! Brings each version of the secrets to the nodes.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use vatline_client::{Client, Error};
+use vatline_model::{
+    ErrorCode, NodeId,
+    admin::{
+        AdminRequest,
+        server::{SecretsReport, ServerRequest},
+    },
+};
+use vatline_server::{ClusterDirectory, Rotation, Secrets};
+
+use crate::{
+    commands::deploy::write_root_token,
+    options::{ClusterOptions, ask_nodes, list_node_ids},
+    output::format_list,
+};
+
+/// How long a node may take to store a version and to replace its connections.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Publisher {
+    cluster: ClusterOptions,
+    pub directory: ClusterDirectory,
+    /// Excludes other rotations, and changes of the nodes.
+    _lock: File,
+    rotation: Rotation,
+    pub client: Client,
+    node_count: usize,
+    /// The nodes that have confirmed every version so far.
+    confirming_nodes: Vec<NodeId>,
+    pub unreachable_nodes: Vec<NodeId>,
+}
+
+impl Publisher {
+    /// Checks that the directory has the cluster's latest secrets, and completes the step of an interrupted rotation.
+    pub async fn open(cluster: &ClusterOptions) -> anyhow::Result<Self> {
+        let directory = ClusterDirectory::open(&cluster.directory)?;
+        let _lock = directory.lock_manifest()?;
+        let (rotation, client) = (Rotation::load(&directory)?, cluster.create_operator_client()?);
+        let nodes = list_node_ids(&client).await?;
+        let listed_nodes = directory.read_manifest()?.nodes;
+        if let Some(node) = nodes.iter().find(|&&node| listed_nodes.iter().all(|listed| listed.id != node)) {
+            bail!("cluster.json lacks node={node}: use the cluster directory in which that node was added");
+        }
+        let mut publisher = Self {
+            cluster: cluster.clone(),
+            directory,
+            _lock,
+            rotation,
+            client,
+            node_count: nodes.len(),
+            confirming_nodes: nodes,
+            unreachable_nodes: Vec::new(),
+        };
+        let (version, fingerprint) = (publisher.secrets().version, publisher.secrets().compute_fingerprint());
+        for (node, report) in publisher.fetch_reports(|_| ServerRequest::GetSecretsReport).await? {
+            ensure!(
+                report.version < version || report.fingerprint == fingerprint,
+                "node={node} has other secrets (version={}) than {} (version={version}): use the cluster directory in \
+                 which the last rotation ran",
+                report.version,
+                cluster.directory.display()
+            );
+        }
+        if version > 0 {
+            publisher.publish_version().await?;
+            publisher.change_secrets(|rotation| rotation.secrets.key_ring.activate_staged_keys()).await?;
+        }
+        Ok(publisher)
+    }
+
+    pub fn secrets(&self) -> &Secrets {
+        &self.rotation.secrets
+    }
+
+    pub async fn change_secrets(&mut self, change: impl FnOnce(&mut Rotation)) -> anyhow::Result<()> {
+        self.try_change_secrets(|rotation| {
+            change(rotation);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns when every reachable node has stored the effect of `change`, and refuses what it removes.
+    pub async fn try_change_secrets(
+        &mut self,
+        change: impl FnOnce(&mut Rotation) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let previous = self.secrets().clone();
+        change(&mut self.rotation)?;
+        if *self.secrets() == previous {
+            return Ok(());
+        }
+        self.rotation.store_version(&self.directory)?;
+        self.publish_version().await.context("the rotation is incomplete, and repeating the command continues it")
+    }
+
+    async fn publish_version(&mut self) -> anyhow::Result<()> {
+        let mut updates = self.rotation.write_node_files(&self.directory)?;
+        let build_request =
+            |node| ServerRequest::InstallSecrets { update: updates.remove(&node).expect("every member is listed") };
+        let mut reports = self.fetch_reports(build_request).await?;
+        let start_time = Instant::now();
+        let is_busy = |report: &SecretsReport| report.write_result.is_none() || report.outdated_connection_count > 0;
+        while let Some((node, _)) = reports.iter().find(|(_, report)| is_busy(report)) {
+            ensure!(start_time.elapsed() < COMPLETION_TIMEOUT, "node={node} is not done after {COMPLETION_TIMEOUT:?}");
+            tokio::time::sleep((start_time.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+            reports = self.fetch_reports(|_| ServerRequest::GetSecretsReport).await?;
+        }
+        for (node, report) in reports {
+            report
+                .write_result
+                .transpose()
+                .map_err(|cause| anyhow!("node={node} cannot store the secrets: {cause}"))?;
+        }
+
+        let client_config = self.cluster.load_client_config()?;
+        self.rotation.write_operator_files(&self.directory)?;
+        if let Ok(root) = self.cluster.resolve_target("root") {
+            write_root_token(self.directory.path(), &self.secrets().key_ring.current().issue_token(root.reference))?;
+        }
+        if self.cluster.load_client_config()? != client_config {
+            self.client = self.cluster.create_operator_client()?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless most nodes answer, so that a cluster which restarts without the others still has the version.
+    async fn fetch_reports(
+        &mut self,
+        mut build_request: impl FnMut(NodeId) -> ServerRequest,
+    ) -> anyhow::Result<BTreeMap<NodeId, SecretsReport>> {
+        let requests = self.confirming_nodes.iter().map(|&node| (node, AdminRequest::Server(build_request(node))));
+        let mut reports = BTreeMap::new();
+        for (node, reply) in ask_nodes(&self.client, requests).await {
+            match reply {
+                Ok(report) => drop(reports.insert(node, report)),
+                Err(Error::Refused(failure)) if failure.code == ErrorCode::InvalidRequest => {
+                    bail!("node={node} refuses the rotation: {}", failure.message)
+                }
+                Err(_) => self.unreachable_nodes.push(node),
+            }
+        }
+        self.confirming_nodes = reports.keys().copied().collect();
+        ensure!(
+            2 * reports.len() > self.node_count,
+            "a rotation needs most of the nodes, and these do not answer: {}",
+            format_list(&self.unreachable_nodes, 20)
+        );
+        Ok(reports)
+    }
+}

@@ -1,0 +1,104 @@
+//! The keys with which a node verifies and issues tokens.
+//!
+//! A result gets its tokens from the oldest key that its request needed, even if the keys have changed since. So whoever
+//! holds a leaked key or token cannot exchange it for a token that outlasts the rotation.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+use vatline_model::{Reference, Token};
+use vatline_value::{ClusterKey, TokenVerifier};
+
+/// A request that outlasts this many keys is answered without a result that has references.
+const MAX_REMOVED_KEY_COUNT: usize = 64;
+
+pub(crate) struct KeyTable {
+    /// The current key is the first.
+    accepted: Vec<ClusterKey>,
+    /// The id of each accepted key. Ids are never reused.
+    ids: Vec<u32>,
+    last_id: u32,
+    /// For the requests that were running when their key was removed.
+    removed: BTreeMap<u32, ClusterKey>,
+    /// A copy of the current key, for the directory.
+    signing_key: Arc<Mutex<ClusterKey>>,
+    pub earlier_key_request_count: u64,
+}
+
+impl KeyTable {
+    pub fn new(key: ClusterKey) -> Self {
+        Self {
+            signing_key: Arc::new(Mutex::new(key.clone())),
+            accepted: vec![key],
+            ids: vec![0],
+            last_id: 0,
+            removed: BTreeMap::new(),
+            earlier_key_request_count: 0,
+        }
+    }
+
+    pub fn create_signer(&self) -> Box<dyn Fn(Reference) -> Token + Send> {
+        let key = self.signing_key.clone();
+        Box::new(move |reference| key.lock().expect("no holder of the lock panics").issue_token(reference))
+    }
+
+    pub fn set_keys(&mut self, keys: Vec<ClusterKey>) {
+        let mut previous: Vec<_> = self.ids.drain(..).zip(self.accepted.drain(..)).collect();
+        for key in &keys {
+            self.last_id += 1;
+            let index = previous.iter().position(|(_, other)| other == key);
+            self.ids.push(index.map_or(self.last_id, |index| previous.remove(index).0));
+        }
+        while self.removed.len() > MAX_REMOVED_KEY_COUNT {
+            self.removed.pop_first();
+        }
+        self.removed.extend(previous);
+        self.signing_key.lock().expect("no holder of the lock panics").clone_from(&keys[0]);
+        self.accepted = keys;
+    }
+
+    /// Returns the result of `authorize`, and the id of the key for the request's result.
+    #[inline]
+    pub fn verify_request<T>(&mut self, authorize: impl FnOnce(&TokenVerifier) -> T) -> (T, u32) {
+        let verifier = TokenVerifier::new(&self.accepted);
+        let result = authorize(&verifier);
+        self.earlier_key_request_count += u64::from(verifier.get_last_key_index() > 0);
+        (result, self.ids[verifier.get_last_key_index()])
+    }
+
+    pub fn find_key(&self, id: u32) -> Option<&ClusterKey> {
+        let index = self.ids.iter().position(|&other| other == id);
+        index.map(|index| &self.accepted[index]).or_else(|| self.removed.get(&id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{ClassId, ObjectId, TimelineId};
+
+    use super::*;
+
+    #[test]
+    fn a_result_gets_the_oldest_key_of_its_request_through_later_changes() {
+        let reference =
+            Reference { timeline: TimelineId(1), object: ObjectId([7; 12]), class: ClassId(3), facet: None };
+        let [old_key, new_key] = [1, 2].map(|byte| ClusterKey::new([byte; 32]));
+        let verify_tokens = |table: &mut KeyTable, keys: &[&ClusterKey]| {
+            let (is_valid, id) = table.verify_request(|verifier| {
+                keys.iter().all(|key| verifier.verify_token(&key.issue_token(reference)).is_ok())
+            });
+            is_valid.then_some(id)
+        };
+        let mut table = KeyTable::new(old_key.clone());
+        let first_id = verify_tokens(&mut table, &[&old_key]).unwrap();
+        table.set_keys(vec![new_key.clone(), old_key.clone()]);
+        let mixed_id = verify_tokens(&mut table, &[&new_key, &old_key, &new_key]).unwrap();
+        let new_id = verify_tokens(&mut table, &[&new_key]).unwrap();
+        table.set_keys(vec![new_key.clone()]);
+        assert_eq!(verify_tokens(&mut table, &[&old_key]), None);
+        assert_eq!([first_id, mixed_id, new_id].map(|id| table.find_key(id).unwrap()), [&old_key, &old_key, &new_key]);
+        assert_eq!(table.earlier_key_request_count, 1);
+    }
+}

@@ -1,0 +1,270 @@
+//! The secrets of a running node.
+
+use std::{
+    mem,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
+
+use anyhow::{Context, ensure};
+use tokio::sync::watch;
+use vatline_client::{Client, ClientConfig, Seed};
+use vatline_model::{NodeId, admin::server::SecretsReport};
+
+use super::{Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, parse_secret_json, read_secret_file};
+use crate::{
+    certificates::{Identity, NodeTls, build_https_config},
+    config::{Config, HttpConfig, read_text_file},
+    credential::{CredentialDigest, read_key_ring},
+    sealed_id::IdKey,
+};
+
+/// What the HTTP threads use. Each change replaces the whole value.
+pub struct HttpSecrets {
+    /// A session without the operator's credential.
+    pub client: Client,
+    client_config: ClientConfig,
+    /// Seals the ids of the session of `client`.
+    pub id_key: IdKey,
+    pub https: Option<Arc<rustls::ServerConfig>>,
+    operator_digests: Vec<CredentialDigest>,
+}
+
+impl HttpSecrets {
+    fn new(secrets: &Secrets, seeds: Vec<Seed>, https: Option<Arc<rustls::ServerConfig>>) -> anyhow::Result<Self> {
+        let ca_certificate = secrets.get_oldest_authority().to_owned();
+        let client_config = ClientConfig { seeds, ca_certificate, operator_credential: None };
+        Ok(Self {
+            client: Client::new(client_config.clone())?,
+            client_config,
+            id_key: IdKey::new(secrets.key_ring.current().secret()),
+            https,
+            operator_digests: secrets.operator_digests.clone(),
+        })
+    }
+
+    /// Returns the configuration of a client with `credential`, if that is the operator's.
+    pub fn authorize_operator(&self, credential: &str) -> Option<ClientConfig> {
+        let is_operator = self.operator_digests.contains(&CredentialDigest::from_credential(credential));
+        is_operator.then(|| ClientConfig { operator_credential: Some(credential.into()), ..self.client_config.clone() })
+    }
+}
+
+pub struct InstalledSecrets {
+    node: NodeId,
+    path: PathBuf,
+    http_config: HttpConfig,
+    secrets: Secrets,
+    /// The content of the file at `path`, or `None` before the first rotation.
+    stored: Option<SecretsUpdate>,
+    identity: Identity,
+    tls: NodeTls,
+    http: watch::Sender<Arc<HttpSecrets>>,
+    /// Writes the latest version, after it has joined the writer before it.
+    writer: Option<JoinHandle<Result<(), String>>>,
+    write_result: Result<(), String>,
+    is_changed: bool,
+}
+
+impl InstalledSecrets {
+    pub fn load(config: &Config) -> anyhow::Result<Self> {
+        let (node, security) = (config.node_id, &config.security);
+        let path = config.known_members_file.with_file_name(format_secrets_file_name(node));
+        let stored: Option<SecretsUpdate> = read_secret_file(&path)?;
+        let secrets = match &stored {
+            Some(stored) => stored.secrets.decode_secrets().with_context(|| format!("invalid {}", path.display()))?,
+            None => Secrets::from_initial_files(
+                read_key_ring(&security.cluster_key_file)?,
+                &read_text_file(&security.authority_certificate_file)?,
+                security.operator_credential_digest,
+            ),
+        };
+        let (identity, identity_path) = match stored.as_ref().and_then(|stored| stored.identity.clone()) {
+            Some(identity) => (identity, &path),
+            None => {
+                (read_identity(&security.certificate_file, &security.private_key_file)?, &security.certificate_file)
+            }
+        };
+        let tls = NodeTls::new(node, &secrets.authority_certificates.concat(), &identity)
+            .with_context(|| format!("cannot use {}", identity_path.display()))?;
+        let seeds = vec![Seed { id: node, address: config.address.to_string() }];
+        let http = HttpSecrets::new(&secrets, seeds, load_https_config(&config.http, &identity)?)?;
+        Ok(Self {
+            node,
+            path,
+            http_config: config.http.clone(),
+            secrets,
+            stored,
+            identity,
+            tls,
+            http: watch::Sender::new(Arc::new(http)),
+            writer: None,
+            write_result: Ok(()),
+            is_changed: true,
+        })
+    }
+
+    pub fn secrets(&self) -> &Secrets {
+        &self.secrets
+    }
+
+    pub fn tls(&self) -> &NodeTls {
+        &self.tls
+    }
+
+    pub fn get_signed_secrets(&self) -> Option<&SignedSecrets> {
+        self.stored.as_ref().map(|stored| &stored.secrets)
+    }
+
+    pub fn watch_http_secrets(&self) -> watch::Receiver<Arc<HttpSecrets>> {
+        self.http.subscribe()
+    }
+
+    /// Returns true once after the start, and once after each change.
+    #[inline]
+    pub fn take_change_flag(&mut self) -> bool {
+        mem::take(&mut self.is_changed)
+    }
+
+    /// Installs the operator's [`SecretsUpdate`].
+    pub fn install_update(&mut self, json: &str) -> anyhow::Result<()> {
+        let SecretsUpdate { secrets, identity } = parse_secret_json(json)?;
+        self.install_secrets(secrets, identity)
+    }
+
+    /// Takes effect at once, and starts to write the file. After an error, nothing has changed.
+    pub fn install_secrets(&mut self, signed: SignedSecrets, new_identity: Option<Identity>) -> anyhow::Result<()> {
+        signed.verify_signature(&self.secrets.authority_certificates)?;
+        let secrets = signed.decode_secrets()?;
+        ensure!(
+            secrets.version > self.secrets.version || secrets == self.secrets,
+            "secrets with version={} cannot replace the node's version={}",
+            secrets.version,
+            self.secrets.version
+        );
+        if let Some(identity) = &new_identity {
+            identity.verify_issuer(&secrets.authority_certificates[0]).context("the certificate has another issuer")?;
+        }
+        let identity = new_identity.clone().unwrap_or_else(|| self.identity.clone());
+        if secrets == self.secrets && identity == self.identity && self.write_result.is_ok() {
+            return Ok(());
+        }
+        let tls = NodeTls::new(self.node, &secrets.authority_certificates.concat(), &identity)?;
+        let http = self.build_http_secrets(&secrets, &identity)?;
+        let stored_identity = new_identity.or_else(|| self.stored.as_ref()?.identity.clone());
+        let stored = SecretsUpdate { secrets: signed, identity: stored_identity };
+        self.start_write(stored.clone())?;
+        tracing::info!(version = secrets.version, "installed the cluster's secrets");
+        self.http.send_replace(Arc::new(http));
+        (self.secrets, self.stored, self.identity, self.tls, self.is_changed) =
+            (secrets, Some(stored), identity, tls, true);
+        Ok(())
+    }
+
+    fn build_http_secrets(&self, secrets: &Secrets, identity: &Identity) -> anyhow::Result<HttpSecrets> {
+        let previous = self.http.borrow().clone();
+        let https = load_https_config(&self.http_config, identity).unwrap_or_else(|error| {
+            tracing::error!("keeping the previous HTTPS certificate: {error:#}");
+            previous.https.clone()
+        });
+        let mut http = HttpSecrets::new(secrets, previous.client_config.seeds.clone(), https)?;
+        // Otherwise the client trusts the old authority, or the old key reveals its session.
+        if http.client_config == previous.client_config && http.id_key == previous.id_key {
+            http.client = previous.client.clone();
+        }
+        Ok(http)
+    }
+
+    fn start_write(&mut self, stored: SecretsUpdate) -> std::io::Result<()> {
+        let (previous_writer, path) = (self.writer.take(), self.path.clone());
+        self.writer = Some(thread::Builder::new().name("secrets".into()).spawn(move || {
+            previous_writer.map(JoinHandle::join);
+            stored
+                .write_file(&path)
+                .map_err(|error| format!("{error:#}"))
+                .inspect_err(|error| tracing::error!("{error}"))
+        })?);
+        Ok(())
+    }
+
+    /// Returns the report without the fields that the transport and the node know.
+    pub fn build_report(&mut self) -> SecretsReport {
+        if let Some(writer) = self.writer.take_if(|writer| writer.is_finished()) {
+            self.write_result = writer.join().expect("the writer does not panic");
+        }
+        SecretsReport {
+            version: self.secrets.version,
+            fingerprint: self.secrets.compute_fingerprint(),
+            write_result: self.writer.is_none().then(|| self.write_result.clone()),
+            has_current_certificate: self.identity.verify_issuer(&self.secrets.authority_certificates[0]).is_ok(),
+            ..SecretsReport::default()
+        }
+    }
+}
+
+impl Drop for InstalledSecrets {
+    fn drop(&mut self) {
+        self.writer.take().map(JoinHandle::join);
+    }
+}
+
+fn load_https_config(config: &HttpConfig, identity: &Identity) -> anyhow::Result<Option<Arc<rustls::ServerConfig>>> {
+    match (config.is_tls_enabled(), &config.certificate_file, &config.private_key_file) {
+        (false, ..) => Ok(None),
+        (true, Some(certificate), Some(key)) => build_https_config(&read_identity(certificate, key)?).map(Some),
+        (true, ..) => build_https_config(identity).map(Some),
+    }
+}
+
+fn read_identity(certificate_file: &Path, private_key_file: &Path) -> anyhow::Result<Identity> {
+    Ok(Identity { certificate: read_text_file(certificate_file)?, private_key: read_text_file(private_key_file)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClusterDirectory, NodePlan, Rotation};
+
+    const NODE: NodeId = NodeId(1);
+
+    fn create_cluster(path: &Path) -> ClusterDirectory {
+        ClusterDirectory::create(path, &[NodePlan::new(NODE, "127.0.0.1", 7400, "").unwrap()], None).unwrap()
+    }
+
+    fn build_update(directory: &ClusterDirectory, rotation: &mut Rotation) -> String {
+        rotation.add_operator_credential();
+        rotation.store_version(directory).unwrap();
+        rotation.write_node_files(directory).unwrap().remove(&NODE).unwrap()
+    }
+
+    #[test]
+    fn only_a_higher_version_from_the_own_authority_is_installed_and_it_outlasts_a_restart() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let [own, other] = ["own", "other"].map(|name| create_cluster(&temporary_directory.path().join(name)));
+        let config = Config::load(&own.get_config_path(NODE)).unwrap();
+        let config = Config { known_members_file: temporary_directory.path().join("members.json"), ..config };
+        let mut installed = InstalledSecrets::load(&config).unwrap();
+        let [mut rotation, mut forked] = [(); 2].map(|()| Rotation::load(&own).unwrap());
+        assert_eq!(installed.build_report().fingerprint, rotation.secrets.compute_fingerprint());
+
+        let foreign_update = build_update(&other, &mut Rotation::load(&other).unwrap());
+        let forked_updates = [(); 2].map(|()| build_update(&own, &mut forked));
+        let updates = [(); 2].map(|()| build_update(&own, &mut rotation));
+        for _ in 0..2 {
+            installed.install_update(&updates[1]).unwrap();
+        }
+        for (update, expected) in [
+            (foreign_update, "no authority"),
+            (updates[1].replace(r#"version\":2"#, r#"version\":3"#), "no authority"),
+            (updates[0].clone(), "version=1 cannot replace"),
+            (forked_updates[1].clone(), "version=2 cannot replace"),
+            ("{".into(), "malformed"),
+        ] {
+            let message = installed.install_update(&update).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+        drop(installed);
+        assert!(*InstalledSecrets::load(&config).unwrap().secrets() == rotation.secrets);
+    }
+}

@@ -1,0 +1,138 @@
+//! The rotation of the cluster key, of single tokens, of the certificates and of the operator's credential.
+//!
+//! All nodes share one versioned document, [`Secrets`]. A rotation is a few versions of it: the first adds the new secret,
+//! and the last removes the old one. The operator signs each version and sends it to every node. A node that misses one
+//! gets it from the first peer that it connects to.
+//!
+//! # Invariants
+//! - A node installs only a higher version, and only if an authority that it trusts has signed it. So neither a node's
+//!   files nor the operator's credential suffice to change the secrets.
+//! - A node's private key never passes through another node.
+//! - The operator stores a version before any node gets it, so an interrupted rotation can always continue.
+
+mod gossip;
+mod installed;
+mod rotation;
+
+use std::{fs::File, path::Path};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use vatline_model::NodeId;
+use vatline_value::KeyRing;
+
+pub use self::rotation::Rotation;
+pub(crate) use self::{
+    gossip::Gossip,
+    installed::{HttpSecrets, InstalledSecrets},
+};
+use crate::{
+    certificates::{CertificateAuthority, Identity, verify_signature},
+    cluster_directory::{SECRET_MODE, replace_file},
+    config::read_text_file,
+    credential::CredentialDigest,
+};
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secrets {
+    /// 0 for those with which the cluster was created.
+    pub version: u64,
+    pub key_ring: KeyRing,
+    /// In PEM, newest first. There are two during a rotation.
+    pub authority_certificates: Vec<String>,
+    /// Newest first. There are two during a rotation.
+    pub operator_digests: Vec<CredentialDigest>,
+}
+
+impl Secrets {
+    fn from_initial_files(key_ring: KeyRing, authority_certificate: &str, operator_digest: CredentialDigest) -> Self {
+        // The fingerprint must not depend on how a copy of the file ends its lines.
+        let certificate = authority_certificate.trim().lines().flat_map(|line| [line, "\n"]).collect();
+        Self {
+            version: 0,
+            key_ring,
+            authority_certificates: vec![certificate],
+            operator_digests: vec![operator_digest],
+        }
+    }
+
+    /// Returns the authority that verifies every node, since it has also signed its successor.
+    pub fn get_oldest_authority(&self) -> &str {
+        self.authority_certificates.last().expect("there is an authority")
+    }
+
+    pub fn compute_fingerprint(&self) -> String {
+        blake3::hash(self.encode().as_bytes()).to_string()
+    }
+
+    fn encode(&self) -> String {
+        serde_json::to_string(self).expect("the secrets have no map")
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SignedSecrets {
+    /// [`Secrets`] in JSON.
+    document: String,
+    /// In hexadecimal.
+    signature: String,
+}
+
+impl SignedSecrets {
+    fn new(secrets: &Secrets, authority: &CertificateAuthority) -> anyhow::Result<Self> {
+        let document = secrets.encode();
+        Ok(Self { signature: hex::encode(authority.sign_message(document.as_bytes())?), document })
+    }
+
+    fn verify_signature(&self, authority_certificates: &[String]) -> anyhow::Result<()> {
+        let signature = hex::decode(&self.signature)?;
+        let is_signer = |authority: &String| verify_signature(authority, self.document.as_bytes(), &signature).is_ok();
+        ensure!(
+            authority_certificates.iter().any(is_signer),
+            "no authority that this node trusts has signed the secrets"
+        );
+        Ok(())
+    }
+
+    fn decode_secrets(&self) -> anyhow::Result<Secrets> {
+        let secrets: Secrets = parse_secret_json(&self.document)?;
+        ensure!(!secrets.authority_certificates.is_empty(), "the secrets name no authority");
+        Ok(secrets)
+    }
+}
+
+/// What the operator sends to a node, and what the node stores. It takes precedence over the `[security]` section.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct SecretsUpdate {
+    secrets: SignedSecrets,
+    /// `None` keeps the node's certificate.
+    identity: Option<Identity>,
+}
+
+impl SecretsUpdate {
+    fn write_file(&self, path: &Path) -> anyhow::Result<()> {
+        // In a local cluster, the operator's copy is the node's own file.
+        let directory = File::open(std::path::absolute(path)?.parent().context("a file has a directory")?)?;
+        directory.lock()?;
+        replace_file(path, &serde_json::to_string(self)?, SECRET_MODE)
+    }
+}
+
+/// Returns the name of the file with a node's [`SecretsUpdate`], which is beside its `known_members_file`.
+pub fn format_secrets_file_name(node: NodeId) -> String {
+    format!("secrets-{node}.json")
+}
+
+/// Returns `None` if the file does not exist.
+fn read_secret_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {
+    if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+        return Ok(None);
+    }
+    parse_secret_json(&read_text_file(path)?).map(Some).with_context(|| format!("invalid {}", path.display()))
+}
+
+/// The parser's own message can quote the text.
+fn parse_secret_json<T: DeserializeOwned>(json: &str) -> anyhow::Result<T> {
+    serde_json::from_str(json)
+        .map_err(|error| anyhow::anyhow!("malformed secrets at line={}, column={}", error.line(), error.column()))
+}
