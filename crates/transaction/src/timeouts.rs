@@ -36,6 +36,8 @@ pub(crate) struct Timeouts {
     pub submission_interval: Duration,
     /// Between the inquiries of a root to the witness.
     pub witness_interval: Duration,
+    /// The latency of a streamed attempt at which the windows stop growing.
+    pub stream_latency: Duration,
     pub reservation: Duration,
     /// Until a prepared participant recovers its attempt.
     pub recovery: Duration,
@@ -66,6 +68,7 @@ impl Timeouts {
             unavailability: cover(settings.unavailability_timeout, 10),
             delivery_interval: probe_delay * 3,
             submission_interval: repeat_interval.max(recovery / 2),
+            stream_latency: probe_delay * 7 / 4,
             witness_interval: recovery / 2,
             reservation: cover(settings.reservation_timeout, 8),
             recovery,

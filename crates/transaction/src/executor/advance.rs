@@ -1,14 +1,14 @@
 //! One step of a transaction: find its outcome or execute it, and act on the result.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, client::ResponseBody};
+use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, RowAddress, client::ResponseBody};
 
-use super::{Executor, Guessing, Phase, Transaction, answers::Durability, source::LocalSource};
+use super::{Executor, Guessing, Phase, Transaction, answers::Durability, source::LocalSource, windows::WindowShare};
 use crate::{
     Output,
-    cells::{Footprint, RowBase, RowFootprint, Workspace},
+    cells::{Footprint, Needs, RowBase, RowFootprint, Workspace},
     claim::{Claim, Retention, execute_turn, is_same_request},
     context::Context,
     leader::Freshness,
@@ -66,7 +66,8 @@ impl Executor {
         }
         let Transaction { invocation, cache, sequenced_rows, guessing, .. } = &mut *transaction;
         let freshness = if sequenced_rows.is_empty() { Freshness::Current } else { Freshness::Unknown };
-        let (execution, workspace) = if claim.is_some() {
+        let mut sequencer = None;
+        let (mut execution, mut workspace) = if claim.is_some() {
             context.services.counters.executions_total += 1;
             let mut source = LocalSource {
                 leaders: &*context.leaders,
@@ -75,6 +76,7 @@ impl Executor {
                 fetched: cache,
                 read_bytes: 0,
                 hot_hints: &self.hot_hints,
+                sequencer: &mut sequencer,
                 now: context.host.now,
                 guesses: (*guessing == Guessing::Allowed).then_some((&self.guesses, &invocation.method)),
             };
@@ -83,27 +85,55 @@ impl Executor {
             self.execute_query(context, &mut transaction)
         };
         if !workspace.guessed_objects.is_empty() {
-            if !self.is_guess_usable(context, &execution, &workspace) {
+            let can_fetch = transaction.incomplete_count == 0 && transaction.is_prefetching;
+            let missing = self.check_guesses(context, &execution, &workspace);
+            let Some(missing) = missing.filter(|missing| missing.is_empty() || can_fetch) else {
                 self.guesses.record_failure(&transaction.invocation.method);
                 transaction.guessing = Guessing::Ended;
                 return self.advance(context, transaction);
+            };
+            if missing.is_empty() {
+                transaction.guessing = Guessing::Used;
+            } else {
+                workspace.needs = Needs::default();
+                workspace.needs.rows.extend(missing.into_iter().map(|address| (address, false)));
+                execution = Execution::Incomplete;
             }
-            transaction.guessing = Guessing::Used;
         } else if !workspace.remote_objects.is_empty() && execution != Execution::Incomplete {
             self.guesses.record_fetches(&transaction.invocation.method, &workspace, &transaction.cache);
+        }
+        // A call that its stream would refuse must not cost a round of fetches first.
+        if let Some(sequencer) =
+            sequencer.filter(|_| execution == Execution::Incomplete && transaction.window.is_none())
+            && self.hot_hints.is_method_streamed(context.host.now, &transaction.invocation.method)
+            && transaction.can_join_stream()
+        {
+            let mut timelines = BTreeSet::from_iter(workspace.list_timelines());
+            timelines.extend(workspace.needs.rows.keys().map(|address| address.timeline).chain([sequencer]));
+            let share = WindowShare { sequencer, width: timelines.len() as u32 };
+            let Some(admitted) = self.enter_window(context, transaction, share) else { return };
+            transaction = admitted;
         }
         self.handle_execution(context, transaction, execution, workspace, freshness);
     }
 
+    /// Returns the guessed objects that must be fetched, or `None` if the execution is of no use.
+    ///
     /// No failure may follow from a guess, not even that of a timeline to which it has led.
-    fn is_guess_usable(&self, context: &Context, execution: &Execution, workspace: &Workspace) -> bool {
+    fn check_guesses(
+        &self,
+        context: &Context,
+        execution: &Execution,
+        workspace: &Workspace,
+    ) -> Option<Vec<RowAddress>> {
         let is_healthy = |&timeline: &_| context.services.router.get_health(timeline) == Health::Healthy;
         let is_streamed = || {
             workspace.iter_row_footprints().any(|(address, row)| self.find_row_stream(context, address, row).is_some())
         };
-        matches!(execution, Execution::Returned(_))
-            && self.guesses.requires_stream(workspace).is_some_and(|is_required| !is_required || is_streamed())
-            && workspace.list_timelines().iter().all(is_healthy)
+        let is_complete = matches!(execution, Execution::Returned(_));
+        (is_complete && workspace.list_timelines().iter().all(is_healthy)).then_some(())?;
+        let uncertain = self.guesses.list_uncertain_objects(workspace)?;
+        Some(if uncertain.is_empty() || is_streamed() { Vec::new() } else { uncertain })
     }
 
     pub(super) fn handle_execution(

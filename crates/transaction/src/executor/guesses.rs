@@ -2,10 +2,11 @@
 //!
 //! Reads are validated by content, so a guess is as safe as a stale copy. It pays if the call reads only what the objects of
 //! a class have in common, such as the header and the bounds of a counter. In a stream it also pays if the call reads other
-//! numbers, because the votes bring the true rows. Any other execution is discarded, and repeated with fetches.
+//! numbers, because the votes bring the true rows. Without a stream, only those objects are fetched.
+//! Any other execution is discarded, and repeated with fetches.
 
 use rustc_hash::FxHashMap;
-use vatline_model::{ClassId, Key, Row};
+use vatline_model::{ClassId, Key, Row, RowAddress};
 
 use crate::cells::{Fetched, Workspace};
 
@@ -88,18 +89,19 @@ impl Guesses {
         }
     }
 
-    /// Returns `None` if the execution must be discarded, and otherwise whether only a stream can use it.
-    pub fn requires_stream(&self, workspace: &Workspace) -> Option<bool> {
-        let mut requires_stream = false;
+    /// Returns `None` if the execution must be discarded, and otherwise the guessed objects of which it has read a
+    /// number that varies.
+    pub fn list_uncertain_objects(&self, workspace: &Workspace) -> Option<Vec<RowAddress>> {
+        let mut addresses = Vec::new();
         for (address, class) in &workspace.guessed_objects {
             let (sample, row) =
                 (&self.samples[class], workspace.get_row_footprint(address).filter(|row| !row.is_read_whole)?);
             for cell in row.cells.iter().filter(|cell| cell.is_read && !sample.is_common(&cell.column)) {
                 sample.row.get_column(&cell.column).is_none_or(|value| value.len() <= MAX_SCALAR_BYTES).then_some(())?;
-                requires_stream = true;
+                addresses.push(address.clone());
             }
         }
-        (workspace.get_written_byte_count() <= MAX_WRITTEN_BYTES).then_some(requires_stream)
+        (workspace.get_written_byte_count() <= MAX_WRITTEN_BYTES).then_some(addresses)
     }
 
     pub fn record_success(&mut self, method: &str) {

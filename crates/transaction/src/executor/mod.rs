@@ -25,6 +25,7 @@ mod source;
 mod streaming;
 mod upgrades;
 mod waiting;
+mod windows;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -144,8 +145,7 @@ struct Transaction {
     sequenced_rows: BTreeMap<RowAddress, Row>,
     /// Its latest attempt, if that was streamed and has ended.
     last_submission: Option<std::sync::Arc<crate::stream::Submission>>,
-    /// The sequencer against whose window it counts.
-    window: Option<TimelineId>,
+    window: Option<windows::WindowShare>,
     /// The timelines where it may hold a reservation.
     reserved: Vec<TimelineId>,
     /// Rows whose counters it reserves exclusively, because an addition was refused.

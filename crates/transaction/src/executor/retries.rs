@@ -92,7 +92,7 @@ impl Executor {
         timeline: TimelineId,
     ) {
         self.release_reservations(context, &mut transaction);
-        if transaction.window != Some(timeline) {
+        if transaction.window.is_some_and(|share| share.sequencer != timeline) {
             self.leave_window(context, &mut transaction, false);
         }
         let vat_count = transaction.cache.vats.len();

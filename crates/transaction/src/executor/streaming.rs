@@ -9,7 +9,7 @@ use vatline_commit::{
 };
 use vatline_model::{Key, Lane, Row, RowAddress, TimelineId};
 
-use super::{Executor, Phase, Transaction, answers::Durability};
+use super::{Executor, Phase, Transaction, answers::Durability, windows::WindowShare};
 use crate::{
     Host,
     cells::{Footprint, Footprints, RowFootprint},
@@ -18,8 +18,8 @@ use crate::{
     router::{Health, Route},
     services::Services,
     stream::{
-        Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES, PreparedBranch, StreamWindow,
-        Submission, is_preferred,
+        Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES, PreparedBranch, Submission,
+        is_preferred,
     },
     wire::{Refusal, Request, SequencerRequest},
 };
@@ -50,7 +50,8 @@ pub(super) struct StreamedAttempt {
     verdict: Option<Verdict>,
     started_at: Duration,
     sent_at: Duration,
-    is_late: bool,
+    /// The number of target latencies that it has lasted.
+    late_count: u32,
 }
 
 impl Transaction {
@@ -113,7 +114,7 @@ impl Executor {
     pub(super) fn join_stream(
         &mut self,
         context: &mut Context,
-        mut transaction: Box<Transaction>,
+        transaction: Box<Transaction>,
         Destination { stream, hot_rows }: Destination,
         mut footprints: Footprints,
         mut inputs: Vec<(RowAddress, Row)>,
@@ -124,29 +125,9 @@ impl Executor {
             hot_rows.iter().for_each(|address| self.hot_hints.remove_hint(address));
             return self.retry(context, transaction, &footprints, vec![(sequencer, Refusal::Unready)]);
         }
-        if transaction.window != Some(sequencer) {
-            self.leave_window(context, &mut transaction, false);
-            let create_window =
-                || StreamWindow::new(&context.services.settings, context.host.placement.get_node_count());
-            let window = self.windows.entry(sequencer).or_insert_with(create_window);
-            // One that has reservations would delay others while it waits.
-            let is_new = transaction.refusal_score == 0 && transaction.reserved.is_empty();
-            match if is_new { window.admit_transaction(context.host.now.monotonic, transaction.id) } else { Ok(true) } {
-                Ok(true) => window.record_start(),
-                Ok(false) => return self.suspend(context, transaction, Phase::AwaitingWindow),
-                Err(overload) => {
-                    let failure = context.describe_delay(&format!("a hot object in timeline {sequencer}"), overload);
-                    return self.refuse(context, transaction, failure);
-                }
-            }
-            transaction.window = Some(sequencer);
-        } else if transaction.reserved.is_empty()
-            && let Some(window) = self.windows.get_mut(&sequencer)
-            && window.defer_retry(context.host.now.monotonic, transaction.id)
-        {
-            transaction.window = None;
-            return self.suspend(context, transaction, Phase::AwaitingWindow);
-        }
+        self.hot_hints.record_method(context.host.now, &transaction.invocation.method);
+        let share = WindowShare { sequencer, width: footprints.len() as u32 };
+        let Some(mut transaction) = self.enter_window(context, transaction, share) else { return };
         let range_row_count = self.widen_locks(context, &mut transaction, &mut footprints);
         inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
         if inputs.is_empty() {
@@ -209,33 +190,12 @@ impl Executor {
             hot_rows,
             routes,
             verdict: None,
-            is_late: false,
+            late_count: 0,
             started_at: context.host.now.monotonic,
             sent_at: context.host.now.monotonic,
         });
         streamed.submit_if_prepared(context.services, context.host);
         self.suspend(context, transaction, Phase::Streaming(streamed));
-    }
-
-    /// Ends the transaction's use of its window, and resumes those for which that makes room.
-    pub(super) fn leave_window(
-        &mut self,
-        context: &mut Context,
-        transaction: &mut Transaction,
-        is_timely_commit: bool,
-    ) {
-        let Some(sequencer) = transaction.window.take() else { return };
-        let Executor { windows, waiting, resumed, .. } = self;
-        let window = windows.get_mut(&sequencer).expect("a window with transactions is kept");
-        window.record_end(is_timely_commit);
-        while let Some(task) = window.pop_transaction(context.host.now.monotonic) {
-            let next = waiting.get_mut(&task).expect("a queued transaction waits until it is resumed");
-            (next.phase, next.window) = (Phase::Ready, Some(sequencer));
-            resumed.push_back(task);
-        }
-        if window.is_obsolete(context.host.now.monotonic, &context.services.settings) {
-            windows.remove(&sequencer);
-        }
     }
 
     /// Adds the locks that earlier attempts have lacked. Returns [`crate::stream::Widening::range_row_count`].
@@ -367,10 +327,10 @@ impl Executor {
         &mut self,
         context: &mut Context,
         mut transaction: Box<Transaction>,
-        StreamedAttempt { submission, mut footprints, hot_rows, mut verdict, is_late, .. }: StreamedAttempt,
+        StreamedAttempt { submission, mut footprints, hot_rows, mut verdict, late_count, .. }: StreamedAttempt,
         commit: &Commit,
     ) {
-        self.leave_window(context, &mut transaction, !is_late);
+        self.leave_window(context, &mut transaction, late_count == 0);
         for address in hot_rows.iter().filter(|address| address.timeline == submission.stream.sequencer) {
             if commit.is_contended {
                 self.hot_hints.renew_hint(context.host.now, address);
@@ -422,11 +382,10 @@ impl Executor {
         mut streamed: Box<StreamedAttempt>,
     ) {
         let (attempt, services) = (streamed.submission.attempt, &mut *context.services);
-        if context.host.now.monotonic >= streamed.started_at + StreamWindow::get_target_latency(&services.settings)
-            && !std::mem::replace(&mut streamed.is_late, true)
-            && let Some(window) = self.windows.get_mut(&streamed.submission.stream.sequencer)
-        {
-            window.record_late_attempt(context.host.now.monotonic);
+        let age = context.host.now.monotonic - streamed.started_at;
+        if age >= services.timeouts().stream_latency * (streamed.late_count + 1) {
+            streamed.late_count += 1;
+            self.shrink_window(&transaction);
         }
         let is_submitted = streamed.learner.iter_missing_votes().next().is_none();
         let has_failed = context.host.now.monotonic >= streamed.sent_at + services.timeouts().poll_interval

@@ -82,7 +82,7 @@ impl Leader {
         }
         let ranges = range_row_count.map(|row_count| self.find_ranges(host, footprint, row_count)).unwrap_or_default();
         let locks = LockRequest { footprint, ranges: &ranges, priority, stream: Some(stream.id) };
-        self.check_streamed_footprint(services, host, locks, |leader, timelines, key| {
+        self.check_streamed_footprint(services, host, stream, locks, |leader, timelines, key| {
             timelines.read_row(leader.timeline, key)
         })?;
 

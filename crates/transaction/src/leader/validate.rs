@@ -1,21 +1,28 @@
 //! Decides whether a footprint can take effect now: its locks are free, its reads still hold, and its bounds are safe.
 
-use vatline_commit::{AttemptId, stream::StreamId};
+use vatline_commit::{
+    AttemptId,
+    stream::{Stream, StreamId},
+};
 use vatline_model::{Key, Row, Scan, Timelines, decode_counter};
 
-use super::{Leader, LockRequest, locks::Owner};
+use super::{
+    Leader, LockRequest,
+    locks::{Owner, StreamLock},
+};
 use crate::{
     Host,
     cells::{Addition, Digest, Footprint, RowFootprint, Write},
     router::Health,
     services::Services,
+    stream::is_preferred,
     wire::{Priority, Refusal, Request, SequencerRequest},
 };
 
 /// Why a streamed footprint cannot go ahead.
 #[derive(Debug)]
 pub(crate) enum Obstacle {
-    /// It may wait for this prepared grant.
+    /// It may wait for the locks of this attempt.
     Lock(AttemptId),
     Refusal(Refusal),
 }
@@ -84,6 +91,7 @@ impl Leader {
         &mut self,
         services: &mut Services,
         host: &mut Host,
+        stream: &Stream,
         request: LockRequest,
         mut read_row: impl FnMut(&Self, &mut dyn Timelines, &Key) -> Row,
     ) -> Result<(), Obstacle> {
@@ -95,7 +103,13 @@ impl Leader {
         }
         if let Some(owner) = blocker {
             let grant = self.locks.get_grant(owner).expect("a blocker holds locks");
-            let is_older = grant.stream.as_ref().and_then(|lock| lock.priority) < Some(request.priority);
+            // The branches of a stream that is ending count as older. No more follow, so the wait for them is short.
+            let is_older = match &grant.stream {
+                Some(StreamLock { stream: other, priority: Some(_), .. }) if other.id != stream.id => {
+                    is_preferred(stream, other)
+                }
+                lock => lock.as_ref().and_then(|lock| lock.priority) < Some(request.priority),
+            };
             let is_overdue = host.now.monotonic > grant.time + services.timeouts().recovery;
             return Err(match owner {
                 Owner::Prepared(grant) if is_older && !is_overdue => Obstacle::Lock(grant),

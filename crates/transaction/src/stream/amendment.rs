@@ -28,6 +28,8 @@ struct ValuePatch {
 enum Change {
     Values(Vec<ValuePatch>),
     Replacement(Box<Footprint>),
+    /// Like `Replacement`, but the prepared turns stay. The root's holds the arguments of the call.
+    Writes(Box<Footprint>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,7 +74,7 @@ impl Amendment {
         Some(Self { change: Change::Values(patches), send_position: None })
     }
 
-    pub fn from_replacement(executed: &Footprint) -> Self {
+    pub fn from_replacement(prepared: &Footprint, executed: &Footprint) -> Self {
         let keep_changes = |row: &RowFootprint| {
             let cells = row.cells.iter().filter(|cell| cell.is_changed()).cloned().collect();
             RowFootprint { cells, base: row.base, ..RowFootprint::default() }
@@ -83,9 +85,14 @@ impl Amendment {
             scans: Vec::new(),
             sends: executed.sends.clone(),
             outcomes: executed.outcomes.clone(),
-            turns: executed.turns.clone(),
+            turns: Default::default(),
         };
-        Self { change: Change::Replacement(Box::new(footprint)), send_position: None }
+        let change = if prepared.turns == executed.turns {
+            Change::Writes(Box::new(footprint))
+        } else {
+            Change::Replacement(Box::new(Footprint { turns: executed.turns.clone(), ..footprint }))
+        };
+        Self { change, send_position: None }
     }
 
     /// Returns `None` if it changes nothing.
@@ -99,6 +106,7 @@ impl Amendment {
         let Self { change, send_position } = decode_cell(encoded);
         match change {
             Change::Replacement(replacement) => *footprint = replacement.into(),
+            Change::Writes(writes) => *footprint = Arc::new(Footprint { turns: footprint.turns.clone(), ..*writes }),
             Change::Values(patches) => {
                 for ValuePatch { row_index, cell_index, prefix_length, suffix_length, middle } in patches {
                     let cell = &mut Arc::make_mut(footprint).rows[row_index].1.cells[cell_index];
@@ -139,7 +147,7 @@ mod tests {
             let [prepared, executed] = values.each_ref().map(|values| create_footprint(values));
             let patched = Amendment::from_values(&prepared, &executed);
             prop_assert_eq!(patched.is_some(), values[0].len() == values[1].len());
-            let encoded = patched.unwrap_or_else(|| Amendment::from_replacement(&executed)).encode();
+            let encoded = patched.unwrap_or_else(|| Amendment::from_replacement(&prepared, &executed)).encode();
             prop_assert_eq!(encoded.is_none(), values[0] == values[1]);
             let mut footprint = Arc::new(prepared);
             encoded.inspect(|encoded| _ = Amendment::apply(encoded, &mut footprint));

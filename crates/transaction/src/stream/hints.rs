@@ -25,7 +25,7 @@ pub(crate) struct HotHints {
     rows: BTreeMap<RowAddress, HotHint>,
     /// The latest known stream of each sequencer in `rows`.
     streams: BTreeMap<TimelineId, Arc<Stream>>,
-    /// By method, with the expiry.
+    /// For each method that has recently joined a stream, with the expiry.
     widenings: BTreeMap<String, (Widening, Duration)>,
 }
 
@@ -97,6 +97,20 @@ impl HotHints {
 
     pub fn remove_hint(&mut self, address: &RowAddress) {
         self.rows.remove(address);
+    }
+
+    pub fn record_method(&mut self, now: Now, method: &str) {
+        if !self.is_method_streamed(now, method) {
+            self.set_widening(now, method, Widening::default());
+        }
+    }
+
+    pub fn is_method_streamed(&self, now: Now, method: &str) -> bool {
+        self.widenings.get(method).is_some_and(|(_, expiry)| now.monotonic < *expiry)
+    }
+
+    pub fn get_sequencer(&self, now: Now, address: &RowAddress) -> Option<TimelineId> {
+        self.get_hint(now, address).map(|hint| hint.sequencer)
     }
 
     pub fn get_widening(&self, now: Now, method: &str) -> Widening {

@@ -88,7 +88,8 @@ impl FormingBatch {
         for branch in branches {
             let mut footprint = footprints.remove(&branch.timeline).unwrap_or_default();
             branch.resolve_additions(&mut footprint, &inputs);
-            let replace = || branch.covers(&footprint).then(|| Amendment::from_replacement(&footprint));
+            let replace =
+                || branch.covers(&footprint).then(|| Amendment::from_replacement(&branch.footprint, &footprint));
             let Some(mut amendment) = Amendment::from_values(&branch.footprint, &footprint).or_else(replace) else {
                 return Err(Refusal::Uncovered(inputs).into());
             };
@@ -149,7 +150,7 @@ impl FormingBatch {
             return Err(Refusal::Conflict(Vec::new()).into());
         }
         let request = LockRequest { footprint, ranges: &[], priority: submission.priority, stream: Some(stream.id) };
-        leader.check_streamed_footprint(services, host, request, |leader, timelines, key| {
+        leader.check_streamed_footprint(services, host, stream, request, |leader, timelines, key| {
             self.predicted.read_row(leader, timelines, key)
         })?;
         let mut is_contended = false;

@@ -62,6 +62,8 @@ struct OpenStream {
     /// The timestamp of the last of those batches, which the mirrors get only after its commit.
     expected_timestamp: Timestamp,
     last_batch_timestamp: Timestamp,
+    /// What each mirror had acknowledged at the previous timer.
+    mirrored_counts: Vec<u64>,
     lagging_timer_count: u32,
     /// The time of the last batch, or else of the opening.
     appended_at: Duration,
@@ -133,6 +135,9 @@ impl SequencingTimeline {
                 self.queue.push_back(submission);
                 self.require_stream(leader, services, host);
             }
+            // An answer would abort the attempt, so a backlog would discard its own oldest entries.
+            SequencerRequest::Protocol(SequencerMessage::Inquire(inquiry))
+                if self.queue.iter().any(|submission| submission.attempt == inquiry.attempt) => {}
             SequencerRequest::Protocol(message) => {
                 self.call_sequencer(leader, services, host, |sequencer, effects| {
                     sequencer.handle_message(message, effects)
@@ -235,19 +240,23 @@ impl SequencingTimeline {
 
         let Some(stream) = self.sequencer.get_open_stream() else { return };
         if self.open.lagging_timer_count >= MAX_MIRROR_LAG {
+            tracing::debug!(?stream, counts = ?self.sequencer.get_mirrored_counts(), "a mirror has failed");
             self.start_search(leader, services, host, None);
         } else if self.timer_count.is_multiple_of(SEARCH_INTERVAL) {
             self.start_search(leader, services, host, Some(&stream.clone()));
         }
     }
 
-    /// Returns true if a mirror lacks a committed batch from before the previous timer.
+    /// Returns true if a mirror lacks a committed batch from before the previous timer, and has accepted none since. One
+    /// that is only slow must not cost the stream its attempts in flight.
     fn check_mirrors(&mut self, leader: &Leader) -> bool {
         if !leader.has_committed_writes(self.open.expected_timestamp) {
             return false;
         }
         let Some((batch_count, mirrored_counts)) = self.sequencer.get_mirrored_counts() else { return false };
-        let is_lagging = mirrored_counts.iter().any(|&count| count < self.open.expected_count);
+        let previous_counts = std::mem::replace(&mut self.open.mirrored_counts, mirrored_counts.to_vec());
+        let mut counts = mirrored_counts.iter().zip(previous_counts);
+        let is_lagging = counts.any(|(&count, previous)| count < self.open.expected_count && count == previous);
         if is_lagging {
             self.open.lagging_timer_count += 1;
         } else {
