@@ -92,20 +92,25 @@ impl Backup {
     }
 
     /// Places the timelines on `nodes`, which are all the founding members of the cluster `cluster_id`. After an error
-    /// the data directories are incomplete, and no node may be started on them.
+    /// the data directories are incomplete, and no node may be started on them. Returns the row of the root object.
     pub async fn write_data_directories(
         &self,
         cluster_id: &str,
         nodes: &[RestoredNode],
         report_progress: &dyn Fn(),
-    ) -> Result<()> {
+    ) -> Result<Option<Row>> {
         let manifest = self.manifest();
         let members: Vec<_> = nodes.iter().map(|node| node.member.clone()).collect();
         let replica_counts: Vec<_> = manifest.timelines.iter().map(|record| record.requested_replica_count).collect();
         let map = RestoredMap::new(&members, &replica_counts, manifest.code.clone());
         let mut writer = StoreWriter::open(cluster_id, nodes)?;
-        let mut claimed_timelines = BTreeSet::new();
+        let (mut claimed_timelines, mut root_row) = (BTreeSet::new(), None);
         self.visit_rows(report_progress, |timeline, rows| {
+            if let Some(code) = manifest.code.as_ref().filter(|code| code.root.timeline == timeline)
+                && let Some((_, row)) = rows.iter().find(|(key, _)| *key == Key::from_object(code.root.object))
+            {
+                root_row = Some(row.clone());
+            }
             claimed_timelines.extend(rows.iter().any(|(key, _)| key.is_in(KeySpace::VatClaim)).then_some(timeline));
             writer.write_rows(map.get_replicas(timeline), timeline, &rows)
         })
@@ -128,7 +133,7 @@ impl Backup {
             replicas.write_node(&mut store.checkpoint, node, &node_values);
             store.flush_checkpoint()?;
         }
-        Ok(())
+        Ok(root_row)
     }
 }
 

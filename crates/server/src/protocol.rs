@@ -88,6 +88,7 @@ impl Handler for Dispatcher {
                 || LONG_REQUEST_PREFIXES.iter().any(|prefix| json.starts_with(prefix)))
             && let Ok(admin_request @ (AdminRequest::GetNodeReport | AdminRequest::Server(_) | AdminRequest::Record(_))) =
                 serde_json::from_str(json)
+            && !(self.held_requests.is_some() && matches!(admin_request, AdminRequest::Record(_)))
         {
             return self.server_requests.push((connection, request.request_id, admin_request));
         }

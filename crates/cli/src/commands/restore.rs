@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use vatline_backup::{Backup, CLUSTER_KEY_FILE, Location, RestoredNode};
+use vatline_script::layout::{HEADER_COLUMN, Header};
 use vatline_server::{
     ClusterDirectory,
     config::{Config, read_text_file},
@@ -158,9 +159,11 @@ async fn write_staged_cluster(
     let nodes = members.iter().zip(listed_nodes);
     let nodes =
         nodes.map(|(member, listed)| RestoredNode { member: member.into(), data_directory: listed.data_directory });
-    backup.write_data_directories(&cluster_id, &nodes.collect::<Vec<_>>(), report_progress).await?;
+    let root_row = backup.write_data_directories(&cluster_id, &nodes.collect::<Vec<_>>(), report_progress).await?;
     if let Some(code) = &backup.manifest().code {
-        write_root_token(path, &directory.read_key_ring()?.current().issue_token(code.root))?;
+        let header = root_row.and_then(|row| Header::decode(row.get_column(HEADER_COLUMN)?));
+        let root = header.map_or(code.root, |header| code.root.with_revision(header.revisions.current));
+        write_root_token(path, &directory.read_key_ring()?.current().issue_token(root))?;
     }
     Ok(directory)
 }
