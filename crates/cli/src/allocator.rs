@@ -8,6 +8,10 @@
 
 #![allow(unsafe_code)]
 
+#[cfg(target_os = "linux")]
+#[path = "allocator/mappings.rs"]
+mod mappings;
+
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
@@ -15,7 +19,10 @@ use std::{
     sync::atomic::{AtomicIsize, AtomicU32, Ordering},
 };
 
-use mimalloc::MiMalloc;
+#[cfg(target_os = "linux")]
+use mappings::MappingAllocator as BaseAllocator;
+#[cfg(not(target_os = "linux"))]
+use mimalloc::MiMalloc as BaseAllocator;
 use vatline_model::prefetch::prefetch_bytes;
 
 /// The distance between size classes, and the alignment of their blocks.
@@ -81,15 +88,15 @@ fn record_allocation(block: *mut u8, old_bytes: usize, new_bytes: usize) -> *mut
 #[inline(never)]
 unsafe fn allocate_uncached_block(layout: Layout) -> *mut u8 {
     // SAFETY: the caller guarantees that the size is not zero.
-    record_allocation(unsafe { MiMalloc.alloc(layout) }, 0, layout.size())
+    record_allocation(unsafe { BaseAllocator.alloc(layout) }, 0, layout.size())
 }
 
 /// # Safety
-/// mimalloc must have allocated `block` with `layout`.
+/// [`BaseAllocator`] must have allocated `block` with `layout`.
 #[inline(never)]
 unsafe fn free_uncached_block(block: *mut u8, layout: Layout) {
     // SAFETY: the caller guarantees the layout.
-    unsafe { MiMalloc.dealloc(block, layout) };
+    unsafe { BaseAllocator.dealloc(block, layout) };
     record_resize(layout.size(), 0);
 }
 
@@ -183,7 +190,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         let layout = find_class(layout).map_or(layout, get_class_layout);
         // SAFETY: the size is not zero.
-        record_allocation(unsafe { MiMalloc.alloc_zeroed(layout) }, 0, layout.size())
+        record_allocation(unsafe { BaseAllocator.alloc_zeroed(layout) }, 0, layout.size())
     }
 
     #[inline]
@@ -208,18 +215,30 @@ unsafe impl GlobalAlloc for CachingAllocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             match (find_class(layout), find_class(new_layout)) {
-                (None, None) => record_allocation(MiMalloc.realloc(block, layout, new_size), layout.size(), new_size),
-                (class, new_class) if class == new_class => block,
-                _ => {
-                    let new_block = self.alloc(new_layout);
-                    if !new_block.is_null() {
-                        ptr::copy_nonoverlapping(block, new_block, layout.size().min(new_size));
-                        self.dealloc(block, layout);
-                    }
-                    new_block
+                (None, None) => {
+                    record_allocation(BaseAllocator.realloc(block, layout, new_size), layout.size(), new_size)
                 }
+                (class, new_class) if class == new_class => block,
+                _ => move_block(self, block, layout, new_size),
             }
         }
+    }
+}
+
+/// Resizes `block` by copying it.
+///
+/// # Safety
+/// As for [`GlobalAlloc::realloc`].
+#[inline]
+unsafe fn move_block(allocator: &impl GlobalAlloc, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+    // SAFETY: the caller guarantees that `new_size` forms a valid layout, and that `block` has `layout`.
+    unsafe {
+        let new_block = allocator.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+        if !new_block.is_null() {
+            ptr::copy_nonoverlapping(block, new_block, layout.size().min(new_size));
+            allocator.dealloc(block, layout);
+        }
+        new_block
     }
 }
 

@@ -26,10 +26,6 @@ use crate::allocator::{get_allocated_bytes, request_trim};
 /// Indexes in `mi_option_e` of mimalloc 3, for which its bindings have no constants.
 const PURGE_DELAY_OPTION: c_int = 15;
 const MINIMAL_PURGE_SIZE_OPTION: c_int = 44;
-const MAX_ARENA_OBJECT_SIZE_OPTION: c_int = 45;
-
-/// A larger block has a mapping of its own, because it would fragment the heap. See `journal/efficiency.md`.
-const MAX_ARENA_OBJECT_BYTES: usize = 16 << 20;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The resident size from which new memory uses huge pages.
@@ -44,6 +40,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The fraction of a core from which the process counts as busy.
 const MIN_BUSY_UTILIZATION: f64 = 0.2;
+/// Moving a heap to huge pages blocks the page faults of other threads, of which a recovery has many.
+const MIN_HUGE_PAGE_UPTIME: Duration = Duration::from_secs(5);
 const IDLE_PURGE_INTERVAL: Duration = Duration::from_secs(15);
 const BUSY_PURGE_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -54,12 +52,11 @@ pub fn start_heap_manager(limit_bytes: usize) -> io::Result<MemoryBudget> {
     unsafe {
         libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, 2 * BUSY_PURGE_INTERVAL.as_millis() as c_long);
         libmimalloc_sys::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, (HUGE_PAGE_BYTES >> 10) as c_long);
-        libmimalloc_sys::mi_option_set_default(MAX_ARENA_OBJECT_SIZE_OPTION, (MAX_ARENA_OBJECT_BYTES >> 10) as c_long);
     }
     thread::Builder::new().name("heap".into()).spawn(move || manage_heap(limit_bytes as u64))?;
-    let (disposer, values) = std::sync::mpsc::channel();
-    thread::Builder::new().name("disposal".into()).spawn(move || values.into_iter().for_each(drop))?;
-    vatline_model::set_disposer(disposer);
+    let (worker, tasks) = std::sync::mpsc::channel();
+    vatline_model::set_background_worker(worker);
+    thread::Builder::new().name("worker".into()).spawn(move || tasks.into_iter().for_each(|task| task()))?;
     Ok(MemoryBudget::new(limit_bytes, get_allocated_bytes))
 }
 
@@ -93,13 +90,18 @@ fn shrink_heap() {
 
 fn manage_heap(limit_bytes: u64) {
     let (mut last_cpu_seconds, mut is_large) = (0.0, false);
-    let (mut purged_at, mut busy_at) = (Instant::now(), Instant::now());
+    let started_at = Instant::now();
+    let (mut purged_at, mut busy_at) = (started_at, started_at);
     loop {
         is_large &= !limit_resident_size(limit_bytes / 3 * 2);
         let (cpu_seconds, resident_bytes) = (get_process_cpu_seconds(), get_resident_memory_bytes().unwrap_or(0));
         let is_sparse =
             (get_allocated_bytes() as u64) < MIN_LARGE_HEAP_BYTES / 2 && busy_at.elapsed() >= IDLE_PURGE_INTERVAL;
-        if !is_large && !is_sparse && (MIN_LARGE_HEAP_BYTES..limit_bytes / 4).contains(&resident_bytes) {
+        if !is_large
+            && !is_sparse
+            && started_at.elapsed() >= MIN_HUGE_PAGE_UPTIME
+            && (MIN_LARGE_HEAP_BYTES..limit_bytes / 4).contains(&resident_bytes)
+        {
             is_large = true;
             set_huge_pages_enabled(true);
             if let Err(error) = collapse_small_pages() {

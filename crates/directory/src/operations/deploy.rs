@@ -3,9 +3,9 @@
 //! A [`DeployPlan`] lists the generations of objects that the new code cannot read. The deploy proceeds only if no
 //! timeline stores such an object. The plan is stored only on top of the deploy that it was made for.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::mpsc, time::Duration};
 
-use vatline_bundle::{DeployPlan, UnreadableGeneration};
+use vatline_bundle::{DeployPlan, PlanError, UnreadableGeneration};
 use vatline_model::{
     ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
     admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
@@ -26,9 +26,12 @@ const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 /// How long timelines without a leader can delay the search for objects that the new code cannot read.
 const CLASS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const PLAN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 enum Step {
     Synchronize(ExchangeId),
+    /// Another thread decodes and compares the bundles.
+    Plan(mpsc::Receiver<Result<DeployPlan, PlanError>>),
     /// `survey` is `None` between two rounds. The first pass disturbs no transaction of a deploy that is refused. The
     /// second retires the classes, so that its result stays true.
     CheckClasses {
@@ -158,9 +161,16 @@ impl Deployment {
         match &mut self.step {
             Step::Synchronize(id) => {
                 if exchanges.take_reply(context, *id).transpose()?.is_some() {
-                    self.compare_with_previous(context, exchanges)?;
+                    self.compare_with_previous(context, exchanges);
                 }
             }
+            Step::Plan(receiver) => match receiver.try_recv() {
+                Ok(plan) => {
+                    self.plan = plan.or_else(|error| refuse_request(error.to_string()))?;
+                    self.start_planned_deploy(context, exchanges)?;
+                }
+                Err(_) => context.wake_at(context.now + PLAN_POLL_INTERVAL),
+            },
             Step::CheckClasses { survey: survey @ None, next_round, .. } => {
                 if context.poll_timer(next_round, CLASS_CHECK_INTERVAL) {
                     let create_question =
@@ -197,7 +207,7 @@ impl Deployment {
             Step::Accepted => return Ok(Some(Default::default())),
             Step::Store(id) => match exchanges.take_reply(context, *id) {
                 None => {}
-                Some(Ok(Reply::DeployConflict)) => self.compare_with_previous(context, exchanges)?,
+                Some(Ok(Reply::DeployConflict)) => self.compare_with_previous(context, exchanges),
                 Some(Ok(_)) => self.start_installation(context, exchanges),
                 Some(Err(Failure { code: ErrorCode::TimelineUnavailable, message, .. })) => {
                     let message = format!("{message}; the deploy may take effect, and it is safe to repeat");
@@ -230,15 +240,21 @@ impl Deployment {
         Ok(None)
     }
 
-    fn compare_with_previous(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> Result<(), Failure> {
+    fn compare_with_previous(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
         if context.map.deploy().is_some_and(|deploy| Some(deploy.nonce) == self.nonce) {
-            self.start_installation(context, exchanges);
-            return Ok(());
+            return self.start_installation(context, exchanges);
         }
         self.previous = context.map.deploy_number();
-        let deployed = context.map.deploy().map(|deploy| &deploy.application);
-        self.plan = DeployPlan::new(&self.application, deployed, self.get_number())
-            .or_else(|error| refuse_request(error.to_string()))?;
+        let deployed = context.map.deploy().map(|deploy| deploy.application.clone());
+        let (application, number, (sender, receiver)) = (self.application.clone(), self.get_number(), mpsc::channel());
+        vatline_model::run_in_background(move || {
+            drop(sender.send(DeployPlan::new(&application, deployed.as_ref(), number)))
+        });
+        self.step = Step::Plan(receiver);
+        context.wake_now();
+    }
+
+    fn start_planned_deploy(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> Result<(), Failure> {
         check_application(&self.plan.application, context.map.deploy())?;
         if self.plan.unreadable_generations.is_empty() {
             self.searched_timeline_count = None;
