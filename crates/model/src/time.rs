@@ -16,3 +16,6 @@ pub struct Now {
 /// A reading of a hybrid logical clock, in nanoseconds. It orders commits and is never used as a duration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
+
+/// Work that takes many steps continues this long after the start of the last, so that it also takes virtual time.
+pub const MIN_STEP_TIME: Duration = Duration::from_micros(1);

@@ -79,6 +79,10 @@ async fn a_call_that_would_take_too_long_to_commit_is_aborted() {
         assert!(error.code() == ErrorCode::LimitExceeded && error.to_string().contains("commit_cost"), "{error}");
         client.call(root, method, &[allowed_count.into()]).await.unwrap();
     }
+    let report: NodeReport =
+        client.send_admin_request(Destination::Node(NodeId(1)), &AdminRequest::GetNodeReport).await.unwrap();
+    // No step has validated or applied more than 1,024 writes.
+    assert!(report.transactions.footprint_parts_total >= 2 * 120_000 / 1024, "{:?}", report.transactions);
 }
 
 #[tokio::test]

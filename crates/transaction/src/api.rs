@@ -124,6 +124,8 @@ pub struct Settings {
     pub max_delivery_messages: u32,
     /// The number of runs in a session's outcome record above which the oldest move to an archive row.
     pub max_outcome_runs: usize,
+    /// A footprint of a higher cost is sent, validated and applied in parts. The unit is about a microsecond.
+    pub max_step_cost: usize,
 }
 
 impl Default for Settings {
@@ -152,6 +154,7 @@ impl Default for Settings {
             max_outbox_messages: 10_000_000,
             max_delivery_messages: 2048,
             max_outcome_runs: 48,
+            max_step_cost: 4096,
         }
     }
 }

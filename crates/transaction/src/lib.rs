@@ -10,8 +10,8 @@
 //! - `stream`: the sequencers, the mirror and the witness, through which transactions on hot rows commit.
 //! - `router` and `relay`: find the leader of a timeline, and the way to its node.
 //!
-//! The one exception is the common case. A transaction that stays within its root is executed on the leader's rows and
-//! applied to them in one step.
+//! The one exception is the common case. A small transaction that stays within its root is executed on the leader's rows
+//! and applied to them in one step.
 
 mod admin;
 mod admission;
@@ -87,6 +87,7 @@ pub struct Transactions {
     expiry: Option<Expiry>,
     /// When `run` last returned with turns still ready.
     interrupted_at: Option<Duration>,
+    next_bulk_step_at: Duration,
 }
 
 impl Transactions {
@@ -110,6 +111,7 @@ impl Transactions {
             inputs: Inputs::default(),
             expiry: None,
             interrupted_at: None,
+            next_bulk_step_at: Duration::ZERO,
         }
     }
 
@@ -217,6 +219,7 @@ impl Transactions {
         while let Some(mut timers) = self.services.timers.pop_due(host.now.monotonic) {
             self.drain_in_groups(host, &mut timers, Self::prefetch_timers, Self::handle_timer);
         }
+        self.run_bulk_step(host);
         let waiting_time = self.interrupted_at.map_or(Duration::ZERO, |time| host.now.monotonic - time);
         let scale = (waiting_time.div_duration_f32(MAX_RUN_INTERVAL) as u32).clamp(1, MAX_RUN_SCALE);
         self.run_steps(host, MAX_RUN_TIME, scale, |this, host| {
@@ -241,8 +244,13 @@ impl Transactions {
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.
     pub fn get_deadline(&self) -> Duration {
         let has_work = self.executor.has_ready_work() || self.sequencers.has_ready_work() || !self.inputs.is_empty();
+        let has_bulk_work = self.executor.has_bulk_work() || !self.services.stepping_leaders.is_empty();
+        let bulk_deadline = if has_bulk_work { self.next_bulk_step_at } else { Duration::MAX };
         let timer_deadline = self.services.timers.get_deadline().filter(|_| !has_work).unwrap_or_default();
-        timer_deadline.min(self.executor.get_review_deadline()).min(self.services.router.get_deadline())
+        timer_deadline
+            .min(bulk_deadline)
+            .min(self.executor.get_review_deadline())
+            .min(self.services.router.get_deadline())
     }
 
     pub fn drain_outputs(&mut self) -> impl Iterator<Item = Output> {
@@ -252,6 +260,19 @@ impl Transactions {
 
     fn call_executor<T>(&mut self, host: &mut Host, call: impl FnOnce(&mut Executor, &mut Context) -> T) -> T {
         call(&mut self.executor, &mut Context { host, services: &mut self.services, leaders: &mut self.leaders })
+    }
+
+    /// Does a bounded part of the work of large transactions.
+    fn run_bulk_step(&mut self, host: &mut Host) {
+        self.next_bulk_step_at = host.now.monotonic + vatline_model::MIN_STEP_TIME;
+        if self.executor.has_bulk_work() {
+            self.call_executor(host, Executor::run_bulk_step);
+        }
+        if let Some(timeline) = self.services.stepping_leaders.pop_front()
+            && let Some(leader) = self.leaders.get_mut(&timeline)
+        {
+            leader.run_part_step(&mut self.services, host);
+        }
     }
 
     fn expire_results(&mut self, host: &mut Host) {
@@ -338,6 +359,9 @@ impl Transactions {
         match routed.request {
             Request::Fetch(fetch) => leader.handle_fetch(services, host, routed.origin, fetch),
             Request::Prepare(prepare) => leader.handle_prepare(services, host, prepare),
+            Request::PreparePart { attempt, index, part } => {
+                leader.handle_prepare_part(services, host, attempt, index, *part)
+            }
             Request::Commit(message) => leader.handle_commit_message(services, host, message),
             Request::Legacy(message) => leader.handle_legacy_message(services, host, *message),
             Request::Release { priority, round } => leader.handle_release(services, host, priority, round),

@@ -64,11 +64,11 @@ pub(crate) fn attach_member_rows(footprint: &mut Footprint) {
 }
 
 /// Records the turns of one committed footprint.
-pub(crate) struct TurnRecorder<'a> {
+pub(crate) struct TurnRecorder {
     timeline: TimelineId,
     committed_at: Timestamp,
     /// The turn whose details are being written.
-    turn: Option<&'a TurnRecord>,
+    turn: Option<TurnRecord>,
     details: Vec<u8>,
     is_truncated: bool,
     /// The object of the latest effect.
@@ -79,12 +79,12 @@ pub(crate) struct TurnRecorder<'a> {
     member_rows: BTreeMap<Key, Row>,
 }
 
-impl<'a> TurnRecorder<'a> {
+impl TurnRecorder {
     /// Must be called before any row of `footprint` is written.
     pub fn new(
         timelines: &mut dyn Timelines,
         timeline: TimelineId,
-        footprint: &'a Footprint,
+        footprint: &Footprint,
         committed_at: Timestamp,
     ) -> Self {
         let mut recorder = Self {
@@ -99,7 +99,7 @@ impl<'a> TurnRecorder<'a> {
         };
         for turn in &footprint.turns {
             let member_rows = TurnOrigin::split_details(&turn.details).1;
-            recorder.turn = Some(turn);
+            recorder.turn = Some(TurnRecord { method: turn.method.clone(), details: SmallBytes::new(), ..*turn });
             recorder.details.extend_from_slice(&turn.details[..turn.details.len() - member_rows.len()]);
             if footprint.turns.len() > 1 {
                 recorder.replay_member(timelines, member_rows);
@@ -148,11 +148,11 @@ impl<'a> TurnRecorder<'a> {
     }
 
     pub fn finish_turn(&mut self, timelines: &mut dyn Timelines) {
-        let Some(&TurnRecord { root, object, ref method, error, .. }) = self.turn.take() else { return };
+        let Some(TurnRecord { root, object, method, error, .. }) = self.turn.take() else { return };
         if std::mem::take(&mut self.is_truncated) {
             append_encoded(&mut self.details, &TurnEffect::Truncated);
         }
-        let (timestamp, method, details) = (self.committed_at, method.clone(), self.details[..].into());
+        let (timestamp, details) = (self.committed_at, self.details[..].into());
         timelines.record_turn(self.timeline, TurnRecord { timestamp, root, object, method, error, details });
         self.details.clear();
         self.object = None;

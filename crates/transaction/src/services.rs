@@ -1,13 +1,13 @@
 //! What every role of a node uses: the clock, the timers, the router, the counters and the node-wide accounts.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_commit::{
     AttemptId,
     stream::{Envelope, Process},
 };
-use vatline_model::{NodeId, Now, Timestamp, admin::transaction::TransactionReport, client::ResponseBody};
+use vatline_model::{NodeId, Now, TimelineId, Timestamp, admin::transaction::TransactionReport, client::ResponseBody};
 
 use crate::{
     Host, Output, Requester, Settings,
@@ -35,6 +35,8 @@ pub(crate) struct Services {
     pub reversals: Reversals,
     pub history: HistoryAccount,
     pub backpressure: Backpressure,
+    /// The leaders that may have a part of a large footprint to handle. They take turns, one in each run.
+    pub stepping_leaders: VecDeque<TimelineId>,
 }
 
 impl Services {
@@ -54,6 +56,7 @@ impl Services {
             reversals: Reversals::default(),
             history: HistoryAccount::default(),
             backpressure: Backpressure::default(),
+            stepping_leaders: VecDeque::new(),
         }
     }
 

@@ -43,6 +43,7 @@ pub(crate) enum LeaderTimer {
     /// Carries the due time of the application timer that it was set for.
     FireTimers(u64),
     Purge,
+    DiscardUpload(AttemptId),
     ReleaseBatch,
     TrimHistory,
 }

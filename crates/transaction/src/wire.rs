@@ -146,6 +146,12 @@ pub(crate) enum Request {
         position: Position,
     },
     Legacy(Box<legacy::Message>),
+    /// See [`Prepare::part_count`].
+    PreparePart {
+        attempt: AttemptId,
+        index: u32,
+        part: Box<Footprint>,
+    },
 }
 
 /// A message to the executor that sent a request.
@@ -264,6 +270,10 @@ pub(crate) struct HotRow {
 pub(crate) struct Prepare {
     pub descriptor: Descriptor,
     pub participant_index: u32,
+    /// If it is not zero, `footprint` is empty, and this many [`Request::PreparePart`]s carry its content.
+    pub part_count: u32,
+    /// Added to the recovery timeout, for the size of the whole attempt.
+    pub timeout_extension_ms: u32,
     pub priority: Priority,
     pub footprint: Arc<Footprint>,
 }

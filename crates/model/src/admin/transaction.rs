@@ -118,6 +118,9 @@ pub struct TransactionReport {
     /// Messages that this node has passed on between two others.
     pub aggregated_requests_total: u64,
     pub recoveries_total: u64,
+    /// The steps in which leaders have validated or applied a part of a large footprint.
+    #[serde(default)]
+    pub footprint_parts_total: u64,
     pub messages_delivered_total: u64,
     pub dead_letters_total: u64,
     pub overloaded_total: u64,

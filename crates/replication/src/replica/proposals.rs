@@ -79,9 +79,7 @@ impl Replica {
     pub fn set_batch_held(&mut self, context: &mut Context, is_held: bool) {
         let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.is_serving) else { return };
         leader.is_batch_held = is_held;
-        if is_held {
-            leader.rows.index_collections();
-        } else {
+        if !is_held {
             context.queues.immediate_batches.push(self.timeline);
             self.request_change_step(context);
         }

@@ -302,7 +302,6 @@ impl Replicator {
         let Context { queues, peers, outbox, .. } = &self.context;
         let has_work = !self.inbox.is_empty()
             || !queues.immediate_batches.is_empty()
-            || !queues.replaying_leaders.is_empty()
             || !queues.confirming_leaders.is_empty()
             || !queues.changing_leaders.is_empty()
             || !peers.newly_watched.is_empty()
@@ -310,6 +309,7 @@ impl Replicator {
             || self.creations.is_probe_due;
         let deadlines = [
             has_work.then_some(self.context.now),
+            queues.replaying_leaders.front().map(|_| self.context.now + vatline_model::MIN_STEP_TIME),
             self.get_eviction_timeout(),
             self.liveness.deferral_deadline,
             self.context.followers.get_hedge_deadline(),

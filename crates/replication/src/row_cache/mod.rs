@@ -42,6 +42,8 @@ const MAX_REINDEXED_SLOT_COUNT: usize = 4096;
 
 /// The key spaces that are scanned while a timeline is in use.
 const SCANNED_SPACES: [KeySpace; 3] = [KeySpace::Entry, KeySpace::Outbox, KeySpace::Timer];
+/// A batch of this many writes starts the index of those spaces, so that the first scan after a bulk load need not.
+const BULK_WRITE_COUNT: usize = 512;
 /// After this many deletions in a key space that is scanned, the deleted rows around the last are recorded as a gap.
 const DELETIONS_PER_GAP_SEARCH: u32 = 256;
 const MAX_GAP_SEARCH_ROW_COUNT: usize = 4 * DELETIONS_PER_GAP_SEARCH as usize;
@@ -180,6 +182,9 @@ impl RowCache {
             }
             _ => batch.push_write(key.clone(), batch_row, is_known_absent.then(Row::default)) as u32,
         });
+        if batch.get_write_count().is_multiple_of(BULK_WRITE_COUNT) && self.slots.len() > MAX_REINDEXED_SLOT_COUNT {
+            SCANNED_SPACES.into_iter().for_each(|space| self.index_spaces(&KeyRange::from_space(space)));
+        }
         if old_index <= self.checkpointed_index {
             account.pinned_bytes += SLOT_OVERHEAD_BYTES + byte_count;
             account.pinned_row_count += 1;
@@ -314,11 +319,6 @@ impl RowCache {
             })
         };
         self.gaps.visit_live_rows(scan.range.clone(), scan.is_reverse, visit_source, visit);
-    }
-
-    /// Precedes many writes, so that the first scan after them does not have to index them all.
-    pub fn index_collections(&mut self) {
-        SCANNED_SPACES.into_iter().for_each(|space| self.index_spaces(&KeyRange::from_space(space)));
     }
 
     fn index_spaces(&mut self, range: &KeyRange) {

@@ -16,6 +16,7 @@ mod disks;
 mod founding;
 mod group_commit;
 mod holders;
+mod large_commits;
 mod messages;
 mod peak;
 mod queries;

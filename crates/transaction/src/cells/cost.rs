@@ -1,13 +1,80 @@
-//! The time that leaders spend on validating and applying footprints, which they do in one step of the protocol thread.
+//! The time that leaders spend on validating and applying footprints.
 //!
 //! The unit is one row that is read, about a microsecond. See `journal/bounded-steps.md`.
 
-use super::{Footprint, RowFootprint};
+use std::time::Duration;
 
-/// Keeps the longest step below the time after which peers suspect a node.
+use vatline_model::Key;
+
+use super::{CellFootprint, Footprint, Footprints, RowFootprint, ScanRead, Sending, Write};
+
+/// Bounds the time for which a commit holds its locks and delays its own vats.
 pub(super) const MAX_COMMIT_COST: usize = 500_000;
 const WRITE_COST: usize = 4;
-const SCAN_COST: usize = 32;
+pub(crate) const SCAN_COST: usize = 32;
+/// A prepare, with its log entry and its vote.
+pub(crate) const PARTICIPANT_COST: usize = 64;
+const BYTES_PER_COST: usize = 256;
+/// Leaves room for a busy node and a slow link.
+const TIMEOUT_PER_COST: Duration = Duration::from_micros(20);
+
+/// Unlike the commit cost, it also counts bytes.
+pub(crate) trait StepCost {
+    fn get_step_cost(&self) -> usize;
+}
+
+impl StepCost for RowFootprint {
+    fn get_step_cost(&self) -> usize {
+        self.get_commit_cost() + self.cells.iter().map(CellFootprint::get_written_bytes).sum::<usize>() / BYTES_PER_COST
+    }
+}
+
+impl StepCost for (Key, RowFootprint) {
+    fn get_step_cost(&self) -> usize {
+        self.0.len() / BYTES_PER_COST + self.1.get_step_cost()
+    }
+}
+
+impl StepCost for ScanRead {
+    fn get_step_cost(&self) -> usize {
+        SCAN_COST + self.row_count as usize
+    }
+}
+
+impl StepCost for Sending {
+    fn get_step_cost(&self) -> usize {
+        WRITE_COST + self.message.arguments.len() / BYTES_PER_COST
+    }
+}
+
+impl<T: StepCost> StepCost for [T] {
+    fn get_step_cost(&self) -> usize {
+        self.iter().map(T::get_step_cost).sum()
+    }
+}
+
+impl StepCost for Footprint {
+    fn get_step_cost(&self) -> usize {
+        self.rows.get_step_cost() + self.scans.get_step_cost() + self.sends.get_step_cost()
+    }
+}
+
+impl StepCost for Footprints {
+    fn get_step_cost(&self) -> usize {
+        self.values().map(|footprint| PARTICIPANT_COST + footprint.get_step_cost()).sum()
+    }
+}
+
+/// Returns the time that the timeouts of an attempt allow for its `cost`.
+pub(crate) fn compute_timeout_extension(cost: usize) -> Duration {
+    TIMEOUT_PER_COST * cost as u32
+}
+
+impl CellFootprint {
+    pub(super) fn get_written_bytes(&self) -> usize {
+        if let Write::Put(Some(value)) = &self.write { value.len() } else { 0 }
+    }
+}
 
 impl RowFootprint {
     pub(super) fn get_commit_cost(&self) -> usize {
@@ -18,7 +85,6 @@ impl RowFootprint {
 impl Footprint {
     pub fn compute_commit_cost(&self) -> usize {
         let row_costs = self.rows.iter().map(|(_, row)| row.get_commit_cost());
-        let scan_costs = self.scans.iter().map(|scan| SCAN_COST + scan.row_count as usize);
-        row_costs.chain(scan_costs).sum::<usize>() + self.sends.len() * WRITE_COST
+        row_costs.sum::<usize>() + self.scans.get_step_cost() + self.sends.len() * WRITE_COST
     }
 }

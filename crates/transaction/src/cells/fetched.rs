@@ -7,6 +7,9 @@ use vatline_model::{Key, Row, RowAddress, Scan, TimelineId};
 
 use super::{RowSource, limits::FetchAccount};
 
+/// A leader reads no further row for a fetch that has reached this cost.
+pub(crate) const MAX_FETCH_COST: usize = 2048;
+
 /// Copies of rows. They may be stale and mutually inconsistent, unless they belong to a query.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fetched {
@@ -61,8 +64,10 @@ impl Fetched {
 
     /// Discards the rows and keeps the spare vats.
     pub(crate) fn invalidate(&mut self) {
-        self.rows.clear();
-        self.scans.clear();
+        let contents = (std::mem::take(&mut self.rows), std::mem::take(&mut self.scans));
+        if contents.0.len() > MAX_FETCH_COST {
+            vatline_model::drop_in_background(contents);
+        }
         self.account = FetchAccount::default();
     }
 }
@@ -90,9 +95,54 @@ pub struct Needs {
     pub(crate) scans: BTreeMap<(TimelineId, Scan), bool>,
     /// The replica count of each missing vat.
     pub(crate) vats: Vec<Option<u8>>,
+    /// It is one of the results of [`Self::split_rounds`].
+    pub(crate) is_partial: bool,
 }
 
 impl Needs {
+    /// A query or a job also fetches from its root. That is no sign that it will follow references elsewhere.
+    pub(crate) fn drop_unlikely_prefetches(&mut self, root: TimelineId) {
+        let rows = self.rows.iter().map(|(address, is_needed)| (address.timeline, is_needed));
+        let items = rows.chain(self.scans.iter().map(|((timeline, _), is_needed)| (*timeline, is_needed)));
+        let mut needed = items.filter(|(_, is_needed)| **is_needed).peekable();
+        if !self.is_partial && needed.peek().is_some() && needed.all(|(timeline, _)| timeline == root) {
+            self.rows.retain(|address, _| address.timeline == root);
+            self.scans.retain(|(timeline, _), _| *timeline == root);
+        }
+    }
+
+    /// Divides the needs so that no fetch exceeds [`MAX_FETCH_COST`]. The first round still reaches every timeline,
+    /// because a query that first meets a node later is more likely to restart.
+    pub(crate) fn split_rounds(self) -> Vec<Self> {
+        if self.rows.len() + self.scans.len() * super::SCAN_COST <= MAX_FETCH_COST {
+            return vec![self];
+        }
+        let (mut rounds, mut costs) = (BTreeMap::<usize, Self>::new(), BTreeMap::<TimelineId, usize>::new());
+        let mut choose_round = |timeline, cost| {
+            let total_cost = costs.entry(timeline).or_default();
+            std::mem::replace(total_cost, *total_cost + cost) / MAX_FETCH_COST
+        };
+        for (scan, is_needed) in self.scans {
+            rounds.entry(choose_round(scan.0, super::SCAN_COST)).or_default().scans.insert(scan, is_needed);
+        }
+        for (address, is_needed) in self.rows {
+            rounds.entry(choose_round(address.timeline, 1)).or_default().rows.insert(address, is_needed);
+        }
+        rounds.entry(0).or_default().vats = self.vats;
+        rounds.into_values().map(|needs| Self { is_partial: true, ..needs }).collect()
+    }
+
+    /// Leaves the needed rows and scans that did not fit in the replies.
+    pub(crate) fn retain_missing(&mut self, fetched: &Fetched) {
+        self.rows.retain(|address, is_needed| *is_needed && !fetched.rows.contains_key(address));
+        self.scans.retain(|scan, is_needed| *is_needed && !fetched.scans.contains_key(scan));
+        self.vats.clear();
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.scans.is_empty() && self.vats.is_empty()
+    }
+
     /// Asks for the rows and scans of `fetched` again.
     pub(crate) fn add_contents(&mut self, fetched: &Fetched, is_needed: bool) {
         self.rows.extend(fetched.rows.keys().map(|address| (address.clone(), is_needed)));

@@ -4,11 +4,15 @@ mod cost;
 mod fetched;
 mod footprint;
 pub(crate) mod limits;
+mod parts;
 mod scan;
 mod table;
 mod workspace;
 
+pub(crate) use cost::{PARTICIPANT_COST, SCAN_COST, StepCost, compute_timeout_extension};
+pub(crate) use fetched::MAX_FETCH_COST;
 pub use fetched::{Fetched, Needs};
 pub(crate) use footprint::*;
+pub(crate) use parts::PartCursor;
 pub(crate) use scan::overlay_scan;
 pub(crate) use workspace::{RowSource, Workspace, WorkspaceTurn};

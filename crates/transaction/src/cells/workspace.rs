@@ -11,7 +11,7 @@ use vatline_model::{
 };
 
 use super::{
-    Addition, Digest, Footprint, Footprints, Needs, RowBase, RowFootprint, ScanRead, Sending, Write,
+    Addition, Digest, Footprint, Footprints, Needs, RowBase, RowFootprint, ScanRead, Sending, StepCost, Write,
     cost::MAX_COMMIT_COST,
     limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
     overlay_scan,
@@ -172,9 +172,8 @@ impl Workspace {
     }
 
     pub fn get_written_byte_count(&self) -> usize {
-        let get_cell_bytes =
-            |cell: &super::CellFootprint| if let Write::Put(Some(value)) = &cell.write { value.len() } else { 0 };
-        let cells = self.rows.iter().flat_map(|(_, state)| &state.footprint.cells).map(get_cell_bytes);
+        let cells =
+            self.rows.iter().flat_map(|(_, state)| &state.footprint.cells).map(super::CellFootprint::get_written_bytes);
         let sends = self
             .footprints
             .iter()
@@ -191,6 +190,11 @@ impl Workspace {
             return Ok(());
         }
         check_limit("participant_count", self.list_timelines().len(), MAX_PARTICIPANT_COUNT)
+    }
+
+    pub fn compute_step_cost(&self) -> usize {
+        let row_costs = self.rows.iter().map(|(_, state)| state.footprint.get_step_cost());
+        row_costs.chain(self.footprints.iter().map(|(_, footprint)| footprint.get_step_cost())).sum()
     }
 
     fn check_new_vat_count(&self) -> Result<(), Failure> {

@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, RowAddress, client::ResponseBody};
+use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, Row, RowAddress, client::ResponseBody};
 
 use super::{Executor, Guessing, Phase, Transaction, answers::Durability, source::LocalSource, windows::WindowShare};
 use crate::{
     Output,
-    cells::{Footprint, Needs, RowBase, RowFootprint, Workspace},
+    cells::{Footprint, Footprints, Needs, RowBase, RowFootprint, Workspace},
     claim::{Claim, Retention, execute_turn, is_same_request},
     context::Context,
     leader::Freshness,
@@ -146,10 +146,8 @@ impl Executor {
     ) {
         match execution {
             Execution::Returned(result) => {
-                let (memory, written_bytes) = (&context.services.settings.memory, workspace.get_written_byte_count());
-                let is_running = |task: &_| self.waiting.contains_key(task);
-                if !self.large_commits.admit_commit(memory, transaction.id, written_bytes, is_running) {
-                    return self.refuse(context, transaction, memory.describe_shortage());
+                if let Err(failure) = self.admit_commit(context, &transaction, workspace.get_written_byte_count()) {
+                    return self.refuse(context, transaction, failure);
                 }
                 self.submit(context, transaction, workspace, Ok(result), freshness);
             }
@@ -179,6 +177,17 @@ impl Executor {
                 self.resume(context, transaction);
             }
         }
+    }
+
+    pub(super) fn admit_commit(
+        &mut self,
+        context: &Context,
+        transaction: &Transaction,
+        written_bytes: usize,
+    ) -> Result<(), Failure> {
+        let (memory, is_running) = (&context.services.settings.memory, |task: &_| self.waiting.contains_key(task));
+        let is_admitted = self.large_commits.admit_commit(memory, transaction.id, written_bytes, is_running);
+        if is_admitted { Ok(()) } else { Err(memory.describe_shortage()) }
     }
 
     /// Commits the result of a complete execution.
@@ -237,7 +246,18 @@ impl Executor {
             };
         }
         let inputs = workspace.list_inputs();
-        let footprints = workspace.into_footprints();
+        self.submit_footprints(context, transaction, verdict, workspace.into_footprints(), inputs);
+    }
+
+    /// Starts a commit that takes more than one step. The root must be in the transaction's epoch.
+    pub(super) fn submit_footprints(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        verdict: Verdict,
+        footprints: Footprints,
+        inputs: Vec<(RowAddress, Row)>,
+    ) {
         let mut participant_health =
             footprints.keys().map(|&timeline| (timeline, context.services.router.get_health(timeline)));
         if let Some((timeline, _)) = participant_health.find(|(_, health)| *health != Health::Healthy) {
@@ -247,11 +267,8 @@ impl Executor {
             Some(destination) => self.join_stream(context, transaction, destination, footprints, inputs),
             None => {
                 transaction.last_submission = None;
-                match self.start_attempt(context, transaction.id, root, transaction.priority, &footprints) {
-                    Ok(_) => {
-                        context.services.counters.attempts_total += 1;
-                        self.suspend(context, transaction, Phase::Committing { verdict, footprints });
-                    }
+                match self.start_attempt(context, &transaction, &footprints) {
+                    Ok(()) => self.suspend(context, transaction, Phase::Committing { verdict, footprints }),
                     Err(refusals) => self.retry(context, transaction, &footprints, refusals),
                 }
             }

@@ -1,14 +1,14 @@
 //! The executor's side of Paxos Commit.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
 use vatline_commit::{AttemptId, Conclusion, Descriptor, Participants};
 use vatline_model::TimelineId;
 
-use super::{Executor, acceptors::choose_acceptors, holders::choose_holders};
+use super::{Executor, Transaction, acceptors::choose_acceptors, holders::choose_holders};
 use crate::{
-    cells::Footprints,
+    cells::{Footprint, Footprints, StepCost, compute_timeout_extension},
     context::Context,
     leader::Freshness,
     router::{Health, Route},
@@ -16,25 +16,82 @@ use crate::{
     wire::{Prepare, Priority, Refusal, Request, TaskId},
 };
 
+/// Each poll probes every participant, so a large attempt polls less often.
+const POLLS_PER_EXTENSION: u32 = 16;
+/// The longest time that the age of a large transaction adds to the timeouts of its attempt.
+const MAX_AGE_EXTENSION: Duration = Duration::from_secs(10);
+
 pub(super) struct Attempt {
-    descriptor: Descriptor,
+    id: AttemptId,
+    /// `None` for a large footprint that its root commits alone.
+    descriptor: Option<Descriptor>,
     owner: TaskId,
-    /// The participants, each with the route of its prepare.
+    priority: Priority,
+    /// The participants whose prepares have been sent, each with its route.
     routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
     started_at: Duration,
+    timeout_extension: Duration,
+}
+
+impl Attempt {
+    fn new(context: &mut Context, transaction: &Transaction) -> Self {
+        Self {
+            id: context.services.create_attempt_id(context.host.now),
+            descriptor: None,
+            owner: transaction.id,
+            priority: transaction.priority,
+            routes: Vec::new(),
+            refusals: Vec::new(),
+            started_at: context.host.now.monotonic,
+            timeout_extension: Duration::ZERO,
+        }
+    }
+
+    pub fn get_id(&self) -> AttemptId {
+        self.id
+    }
+
+    /// Must be called for each participant, in ascending order.
+    pub fn send_prepare(
+        &mut self,
+        context: &mut Context,
+        timeline: TimelineId,
+        footprint: Arc<Footprint>,
+        part_count: u32,
+    ) {
+        let prepare = Prepare {
+            descriptor: self.descriptor.clone().expect("an attempt with prepares has a descriptor"),
+            participant_index: self.routes.len() as u32,
+            part_count,
+            timeout_extension_ms: self.timeout_extension.as_millis() as u32,
+            priority: self.priority,
+            footprint,
+        };
+        let route = context.services.router.send_request(context.host, timeline, Request::Prepare(prepare), false);
+        self.routes.push((timeline, route));
+    }
 }
 
 impl Executor {
-    /// Sends the prepares, unless a participant on this node would refuse at once.
+    /// Sends the prepares, unless a participant on this node would refuse at once. Those of a large attempt follow later.
     pub(super) fn start_attempt(
         &mut self,
         context: &mut Context,
-        owner: TaskId,
-        root: TimelineId,
-        priority: Priority,
+        transaction: &Transaction,
         footprints: &Footprints,
-    ) -> Result<AttemptId, Vec<(TimelineId, Refusal)>> {
+    ) -> Result<(), Vec<(TimelineId, Refusal)>> {
+        let (root, priority, cost) = (transaction.get_root(), transaction.priority, footprints.get_step_cost());
+        if footprints.len() == 1 {
+            let attempt = Attempt::new(context, transaction);
+            let leader = context.leaders.get_mut(&root).expect("the caller has checked the epoch");
+            leader.queue_validation(context.services, attempt.id, priority, footprints[&root].clone(), None);
+            self.attempts.insert(attempt.id, attempt);
+            return Ok(());
+        } else if cost > context.services.settings.max_step_cost {
+            self.large_attempts.queue.push_back((transaction.id, cost));
+            return Ok(());
+        }
         for (&timeline, footprint) in footprints {
             if let Some(leader) = context.leaders.get_mut(&timeline) {
                 let checked =
@@ -42,32 +99,41 @@ impl Executor {
                 checked.map_err(|refusal| vec![(timeline, refusal)])?;
             }
         }
+        let attempt = self.create_attempt(context, transaction, footprints, cost).ok_or(Vec::new())?;
+        footprints
+            .iter()
+            .for_each(|(&timeline, footprint)| attempt.send_prepare(context, timeline, footprint.clone(), 0));
+        Ok(())
+    }
+
+    /// Returns `None` if too few timelines are known to choose the acceptors.
+    pub(super) fn create_attempt(
+        &mut self,
+        context: &mut Context,
+        transaction: &Transaction,
+        footprints: &Footprints,
+        cost: usize,
+    ) -> Option<&mut Attempt> {
         let participants: SmallVec<[TimelineId; 8]> = footprints.keys().copied().collect();
-        let Some(acceptors) = choose_acceptors(context.services, context.host, &participants, root) else {
+        let Some(acceptors) = choose_acceptors(context.services, context.host, &participants, transaction.get_root())
+        else {
             context.host.placement.request_refresh();
-            return Err(Vec::new());
+            return None;
         };
-        let id = context.services.create_attempt_id(context.host.now);
-        let holders = choose_holders(context.services, context.host, &participants);
-        let descriptor = Descriptor { id, participants: Participants::new(participants), acceptors, holders };
-        let mut routes = Vec::with_capacity(footprints.len());
-        for (index, (&timeline, footprint)) in footprints.iter().enumerate() {
-            let prepare = Prepare {
-                descriptor: descriptor.clone(),
-                participant_index: index as u32,
-                priority,
-                footprint: footprint.clone(),
-            };
-            routes.push((
-                timeline,
-                context.services.router.send_request(context.host, timeline, Request::Prepare(prepare), false),
-            ));
+        let mut attempt = Attempt::new(context, transaction);
+        let (id, holders) = (attempt.id, choose_holders(context.services, context.host, &participants));
+        attempt.descriptor = Some(Descriptor { id, participants: Participants::new(participants), acceptors, holders });
+        attempt.routes.reserve_exact(footprints.len());
+        if cost > context.services.settings.max_step_cost {
+            // Large footprints share their leaders' steps, so each retry also gets the time that the earlier ones had.
+            let age = attempt.started_at - transaction.started_at;
+            attempt.timeout_extension =
+                compute_timeout_extension(cost) + age.min(MAX_AGE_EXTENSION).min(4 * compute_timeout_extension(cost));
         }
-        let attempt =
-            Attempt { descriptor, owner, routes, refusals: Vec::new(), started_at: context.host.now.monotonic };
-        self.attempts.insert(id, attempt);
-        context.services.schedule(context.host.now, context.services.timeouts().probe_delay, Timer::Attempt(id));
-        Ok(id)
+        context.services.counters.attempts_total += 1;
+        let probe_delay = context.services.timeouts().probe_delay + attempt.timeout_extension / POLLS_PER_EXTENSION;
+        context.services.schedule(context.host.now, probe_delay, Timer::Attempt(id));
+        Some(self.attempts.entry(id).or_insert(attempt))
     }
 
     pub(crate) fn handle_refusal(&mut self, id: AttemptId, timeline: TimelineId, refusal: Refusal) {
@@ -80,19 +146,20 @@ impl Executor {
     pub(crate) fn handle_attempt_timer(&mut self, context: &mut Context, id: AttemptId) {
         let Some(attempt) = self.attempts.get(&id) else { return };
         let services = &mut *context.services;
-        let timeout = services.timeouts().attempt;
+        let timeout = services.timeouts().attempt + attempt.timeout_extension;
         let mut has_failed = context.host.now.monotonic > attempt.started_at + timeout;
         for &(timeline, route) in &attempt.routes {
             has_failed |= services.router.probe_timeline(context.host, timeline) != Health::Healthy;
             has_failed |= route.is_some_and(|route| services.router.is_route_broken(route));
         }
-        for &holder in &attempt.descriptor.holders {
+        for &holder in attempt.descriptor.iter().flat_map(|descriptor| &descriptor.holders) {
             has_failed |= !services.router.check_process(context.host, holder);
         }
         if has_failed {
             self.conclude_attempt(context, id, Conclusion::Unknown);
         } else {
-            services.schedule(context.host.now, services.timeouts().poll_interval, Timer::Attempt(id));
+            let interval = services.timeouts().poll_interval + attempt.timeout_extension / POLLS_PER_EXTENSION;
+            services.schedule(context.host.now, interval, Timer::Attempt(id));
         }
     }
 
@@ -102,9 +169,10 @@ impl Executor {
         if let Conclusion::Committed(timestamp) = conclusion {
             context.services.clock.observe(context.host.now, timestamp);
         }
-        let (message, recipients) = descriptor.create_announcement(conclusion);
-        for timeline in recipients {
-            context.services.router.send_request(context.host, timeline, Request::Commit(message.clone()), false);
+        if let Some((message, recipients)) = descriptor.map(|descriptor| descriptor.create_announcement(conclusion)) {
+            for timeline in recipients {
+                context.services.router.send_request(context.host, timeline, Request::Commit(message.clone()), false);
+            }
         }
         let transaction = self.waiting.remove(&owner).expect("the owner of an attempt waits for it");
         self.conclude_transaction(context, transaction, conclusion, refusals);

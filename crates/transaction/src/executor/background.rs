@@ -1,14 +1,17 @@
 //! Executions that are too long for the protocol thread. On their own thread they can block for rows, so they run once.
 
-use vatline_model::{Engine, Execution, Failure, Invocation, Key, Row, RowAddress, Scan, TimelineId};
+use vatline_model::{
+    Engine, Execution, Failure, Invocation, Key, Row, RowAddress, Scan, TimelineId, drop_in_background,
+};
 
 use super::{Executor, Job, Phase, Transaction};
 use crate::{
     Output,
-    cells::{Fetched, Needs, RowSource, Workspace},
+    cells::{Fetched, Footprints, Needs, RowSource, Workspace},
     claim::{Claim, execute_turn, get_inbox_key},
     context::Context,
     leader::Freshness,
+    outcomes::Verdict,
     wire::TaskId,
 };
 
@@ -21,7 +24,17 @@ pub struct BackgroundJob {
     id: JobId,
     invocation: Invocation,
     claim: Option<Claim>,
+    idempotency_key: String,
+    max_step_cost: usize,
     cache: Fetched,
+}
+
+/// A complete execution whose workspace is too large to be converted on the protocol thread.
+#[derive(Debug)]
+struct LargeResult {
+    verdict: Verdict,
+    written_bytes: usize,
+    footprints: Footprints,
 }
 
 #[derive(Debug)]
@@ -29,6 +42,8 @@ pub struct JobResult {
     id: JobId,
     execution: Execution,
     workspace: Workspace,
+    /// Takes the place of `workspace`.
+    large_result: Option<LargeResult>,
     cache: Fetched,
 }
 
@@ -39,12 +54,14 @@ impl JobResult {
             id: job,
             execution: Execution::Failed(failure),
             workspace: Workspace::default(),
+            large_result: None,
             cache: Fetched::default(),
         }
     }
 }
 
 struct BlockingSource<'a> {
+    root: TimelineId,
     cache: Fetched,
     fetch: &'a mut dyn FnMut(Needs) -> Option<Fetched>,
 }
@@ -63,7 +80,30 @@ impl RowSource for BlockingSource<'_> {
     }
 
     fn fetch(&mut self, needs: &Needs) -> bool {
-        (self.fetch)(needs.clone()).map(|fetched| self.cache.merge(fetched)).is_some()
+        let mut needs = needs.clone();
+        needs.drop_unlikely_prefetches(self.root);
+        for mut round in needs.split_rounds() {
+            loop {
+                let Some(fetched) = (self.fetch)(round.clone()) else { return false };
+                round.retain_missing(&fetched);
+                self.cache.merge(fetched);
+                if round.is_empty() {
+                    break;
+                }
+            }
+        }
+        true
+    }
+}
+
+/// Returns `None` if `execution` does not end its turn.
+fn get_verdict(execution: &Execution) -> Option<Verdict> {
+    match execution {
+        Execution::Returned(result) => Some(Ok(result.clone())),
+        Execution::Failed(failure) if failure.code != vatline_model::ErrorCode::Overloaded => {
+            Some(Err(failure.clone()))
+        }
+        _ => None,
     }
 }
 
@@ -76,9 +116,22 @@ impl BackgroundJob {
     /// [`crate::Transactions::handle_job_fetch`] and blocks until the matching [`Output::ResumeJob`]. A driver that cannot
     /// block may instead return `None` at once; the job then ends, and is started again when the rows are there.
     pub fn run(self, engine: &mut dyn Engine, fetch: &mut dyn FnMut(Needs) -> Option<Fetched>) -> JobResult {
-        let mut source = BlockingSource { cache: self.cache, fetch };
+        let mut source = BlockingSource { root: self.invocation.target.timeline, cache: self.cache, fetch };
         let (execution, workspace) = execute_turn(engine, &self.invocation, self.claim.as_ref(), &mut source);
-        JobResult { id: self.id, execution, workspace, cache: source.cache }
+        let mut result = JobResult { id: self.id, execution, workspace, large_result: None, cache: source.cache };
+        let Some(verdict) = get_verdict(&result.execution) else { return result };
+        // This thread frees or converts whatever grows with the execution.
+        result.cache = Fetched { vats: result.cache.vats, ..Fetched::default() };
+        if self.claim.is_some() && result.workspace.compute_step_cost() <= self.max_step_cost {
+            return result;
+        }
+        let mut workspace = std::mem::take(&mut result.workspace);
+        result.large_result = self.claim.map(|claim| {
+            claim.record_verdict(&mut workspace, &self.invocation, &self.idempotency_key, &verdict);
+            let written_bytes = if verdict.is_ok() { workspace.get_written_byte_count() } else { 0 };
+            LargeResult { verdict, written_bytes, footprints: workspace.into_footprints() }
+        });
+        result
     }
 }
 
@@ -92,7 +145,14 @@ impl Executor {
                 .rows
                 .insert(RowAddress { timeline: root, key: key.clone() }, context.host.timelines.read_row(root, &key));
         }
-        let job = BackgroundJob { id: JobId(transaction.id), invocation: transaction.invocation.clone(), claim, cache };
+        let job = BackgroundJob {
+            id: JobId(transaction.id),
+            invocation: transaction.invocation.clone(),
+            claim,
+            idempotency_key: transaction.idempotency_key.clone(),
+            max_step_cost: context.services.settings.max_step_cost,
+            cache,
+        };
         let (flow, is_repeated) = (transaction.get_flow(), std::mem::replace(&mut transaction.has_had_job, true));
         transaction.job = Some(Job { is_waiting: false, is_stale: false });
         self.suspend(context, transaction, Phase::InBackground);
@@ -119,24 +179,29 @@ impl Executor {
     }
 
     pub fn handle_job_result(&mut self, context: &mut Context, result: JobResult) {
-        let JobResult { id, execution, workspace, mut cache } = result;
-        self.release_thread(context, id);
-        let Some(mut transaction) = self.take_job_owner(id) else { return };
+        self.release_thread(context, result.id);
+        let Some(mut transaction) = self.take_job_owner(result.id) else { return drop_in_background(result) };
+        let JobResult { execution, workspace, large_result, mut cache, .. } = result;
         let is_stale = transaction.job.take().is_some_and(|job| job.is_stale) || transaction.is_restarting;
         if is_stale {
             cache.invalidate();
         }
-        cache.account = std::mem::take(&mut transaction.cache.account);
+        if get_verdict(&execution).is_none() {
+            cache.account = std::mem::take(&mut transaction.cache.account);
+        }
         cache.merge(std::mem::take(&mut transaction.cache));
         transaction.cache = cache;
-        if is_stale && transaction.forced_failure.is_none() && !transaction.is_restarting {
-            return self.suspend(context, transaction, Phase::Sleeping);
-        } else if is_stale {
-            return self.resume(context, transaction);
+        if is_stale {
+            drop_in_background((workspace, large_result));
+            let is_ready = transaction.forced_failure.is_some() || transaction.is_restarting;
+            return self.suspend(context, transaction, if is_ready { Phase::Ready } else { Phase::Sleeping });
+        } else if let Some(result) = large_result {
+            return self.submit_large_result(context, transaction, result);
         }
         match execution {
             // This node could not run the job, which says nothing about the turn.
             Execution::Failed(failure) if failure.code == vatline_model::ErrorCode::Overloaded => {
+                drop_in_background(workspace);
                 self.refuse(context, transaction, failure)
             }
             // A job that the driver failed has not read the inbox position, which must be checked before it is written.
@@ -147,6 +212,18 @@ impl Executor {
             }
             execution => self.handle_execution(context, transaction, execution, workspace, Freshness::Unknown),
         }
+    }
+
+    fn submit_large_result(&mut self, context: &mut Context, transaction: Box<Transaction>, result: LargeResult) {
+        let LargeResult { verdict, written_bytes, footprints } = result;
+        if context.leaders.get(&transaction.get_root()).is_none_or(|leader| leader.epoch != transaction.epoch) {
+            self.interrupt(context, transaction);
+        } else if let Err(failure) = self.admit_commit(context, &transaction, written_bytes) {
+            self.refuse(context, transaction, failure);
+        } else {
+            self.submit_footprints(context, transaction, verdict, footprints.clone(), Vec::new());
+        }
+        drop_in_background(footprints);
     }
 
     fn take_job_owner(&mut self, job: JobId) -> Option<Box<Transaction>> {

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Host, Output,
-    cells::{Footprints, Needs},
+    cells::{Footprint, Footprints, MAX_FETCH_COST, Needs},
     context::Context,
     router::Health,
     wire::{Fetch, FetchMode, FetchResult, TaskId},
@@ -21,7 +21,8 @@ const SPARE_VAT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RESERVATION_EXTENSION: Duration = Duration::from_secs(10);
 
 impl Executor {
-    pub(super) fn fetch(&mut self, context: &mut Context, mut transaction: Box<Transaction>, needs: Needs) {
+    pub(super) fn fetch(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut needs: Needs) {
+        needs.drop_unlikely_prefetches(transaction.get_root());
         transaction.round += 1;
         let create_fetch = || {
             (
@@ -51,26 +52,19 @@ impl Executor {
             fetch.scans.push(scan);
             *is_fetch_needed |= is_needed;
         }
-        // A query or a job also fetches from its root. That is no sign that it will follow references elsewhere.
-        let root = transaction.get_root();
-        if fetches.get(&root).is_some_and(|(_, is_needed)| *is_needed)
-            && fetches.values().filter(|(_, is_needed)| *is_needed).count() == 1
-        {
-            fetches.retain(|&timeline, _| timeline == root);
-        }
         let is_lost = |timeline| context.services.router.get_health(timeline) == Health::Unavailable;
         if let Some((&timeline, _)) =
             fetches.iter().find(|(timeline, (_, is_needed))| *is_needed && is_lost(**timeline))
         {
             return self.wait_for_timeline(context, transaction, timeline);
         }
-        if fetches.is_empty() && needs.vats.is_empty() {
+        if fetches.is_empty() && needs.vats.is_empty() && !needs.is_partial {
             return self.suspend(context, transaction, Phase::Sleeping);
         }
         if let Origin::Query { query, .. } = &mut transaction.origin {
             self.plan_snapshot_reads(context, query, transaction.lane, &mut fetches, create_fetch);
         }
-        let mut round = Round::new(context.host, fetches.len());
+        let mut round = Round::new(context.host, &self.fetch_window, fetches.len());
         for (timeline, (fetch, is_needed)) in fetches {
             round.send(context.services, context.host, timeline, fetch, is_needed);
         }
@@ -97,12 +91,22 @@ impl Executor {
         let age = context.host.now.monotonic.saturating_sub(transaction.started_at);
         let extension =
             if transaction.lane == Lane::Background { age.min(MAX_RESERVATION_EXTENSION) } else { Duration::ZERO };
-        let mut round = Round::new(context.host, footprints.len());
+        let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         for (&timeline, footprint) in footprints {
             let is_exact = |key: &vatline_model::Key| {
                 transaction.exact_rows.binary_search(&RowAddress { timeline, key: key.clone() }).is_ok()
             };
-            let lock_set = Arc::new(footprint.to_lock_set(is_exact));
+            // The whole lock set of a large footprint is built in one step, so its first retry locks only the refused rows.
+            let is_partial = transaction.reserved.is_empty() && footprint.rows.len() > MAX_FETCH_COST;
+            let lock_set = Arc::new(if is_partial {
+                let refused = transaction.exact_rows.iter().filter(|address| address.timeline == timeline);
+                let lock_row = |RowAddress { key, .. }: &RowAddress| {
+                    Some((key.clone(), footprint.get_row(key)?.to_lock_set(true)))
+                };
+                Footprint { rows: refused.filter_map(lock_row).collect(), ..Footprint::default() }
+            } else {
+                footprint.to_lock_set(is_exact)
+            });
             let mode = FetchMode::Reserve {
                 priority: transaction.priority,
                 lock_set: lock_set.clone(),
@@ -212,7 +216,7 @@ impl Executor {
     }
 
     fn continue_round(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut round: Round) {
-        round.fill_window(context.services, context.host);
+        self.fetch_window.rounds.extend(round.enlist_in_window().then_some((transaction.id, transaction.round)));
         if !round.is_complete() {
             return self.suspend(context, transaction, Phase::Fetching(round));
         }

@@ -10,10 +10,12 @@ mod answers;
 mod attempts;
 mod background;
 mod backlog;
+mod fetch_window;
 mod fetching;
 mod guesses;
 mod holders;
 mod job_queue;
+mod large_attempts;
 mod large_commits;
 mod queries;
 mod repeats;
@@ -213,6 +215,8 @@ pub(crate) struct Executor {
     /// The first waiting call with each id.
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     attempts: BTreeMap<AttemptId, Attempt>,
+    large_attempts: large_attempts::LargeAttempts,
+    fetch_window: fetch_window::FetchWindow,
     streamed_attempts: FxHashMap<AttemptId, TaskId>,
     pub hot_hints: HotHints,
     guesses: Guesses,
@@ -234,6 +238,8 @@ impl Executor {
             resumed: VecDeque::new(),
             originals: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            large_attempts: Default::default(),
+            fetch_window: Default::default(),
             streamed_attempts: FxHashMap::default(),
             hot_hints: HotHints::default(),
             guesses: Guesses::default(),
@@ -241,6 +247,16 @@ impl Executor {
             large_commits: LargeCommits::default(),
             backlog: Backlog::default(),
         }
+    }
+
+    pub fn has_bulk_work(&self) -> bool {
+        self.large_attempts.has_work() || self.fetch_window.has_work()
+    }
+
+    /// Sends a bounded part of the large prepares and of the queued fetches.
+    pub fn run_bulk_step(&mut self, context: &mut crate::context::Context) {
+        self.send_large_prepares(context);
+        self.send_queued_fetches(context);
     }
 
     pub fn has_ready_work(&self) -> bool {

@@ -1,7 +1,7 @@
 //! How a transaction starts over: after a conflict, an attempt in doubt, or a failed timeline.
 
 use vatline_commit::Conclusion;
-use vatline_model::{RowAddress, TimelineId};
+use vatline_model::{Lane, RowAddress, TimelineId, drop_in_background};
 
 use super::{Executor, Phase, Transaction, answers::Durability, requests::describe_unavailable};
 use crate::{admission::PROGRESS_INTERVAL, cells::Footprints, context::Context, router::Health, wire::Refusal};
@@ -19,15 +19,20 @@ impl Executor {
 
             phase => unreachable!("the owner of an attempt has phase={phase:?}"),
         };
+        let lane = transaction.lane;
         match conclusion {
             Conclusion::Committed(_) => {
-                context.services.counters.cross_timeline_commits_total += u64::from(verdict.is_ok());
-
+                let counters = &mut context.services.counters;
+                counters.single_timeline_commits_total += u64::from(verdict.is_ok() && footprints.len() == 1);
+                counters.cross_timeline_commits_total += u64::from(verdict.is_ok() && footprints.len() > 1);
                 transaction.cache.vats.retain(|(_, timeline)| !footprints.contains_key(timeline));
                 self.answer_with_verdict(context, transaction, verdict, Durability::Durable);
             }
             Conclusion::Aborted => self.retry(context, transaction, &footprints, refusals),
             Conclusion::Unknown => self.restart_in_doubt(context, transaction),
+        }
+        if lane == Lane::Background {
+            drop_in_background(footprints);
         }
     }
 

@@ -1,7 +1,7 @@
 //! One round of parallel fetches, with retransmission and flow control.
 //!
-//! All fetches leave at once, each with an equal part of [`WINDOW_BYTES`] as its credit. A leader whose rows exceed the
-//! credit answers with their size. Those fetches are repeated without a limit, as many at a time as fit in the window.
+//! Each fetch carries a credit. A leader whose rows exceed it answers with their size, and that fetch is repeated without
+//! a limit when the node's [window](super::fetch_window) has room.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,26 +11,29 @@ use std::{
 
 use vatline_model::{RowAddress, TimelineId};
 
+use super::fetch_window::{FetchWindow, FetchShare};
 use crate::{
     Host,
-    cells::{Fetched, Footprint, RowBase},
+    cells::{Fetched, Footprint, MAX_FETCH_COST, RowBase, SCAN_COST},
     router::{Health, Route},
     services::Services,
     wire::{Fetch, FetchMode, Request, TaskId},
 };
 
-const WINDOW_BYTES: usize = 4 << 20;
-/// This node's own leaders reply within the step. Beyond this size the round continues at its next poll.
-const MAX_STEP_BYTES: usize = 16 << 20;
+/// The cost of the fetches that leave in one step, which this node's own leaders also serve in that step.
+const MAX_STEP_COST: usize = 2 * MAX_FETCH_COST;
+const REQUEST_COST: usize = 4;
+const GRANTED_BYTES_PER_COST: usize = 1024;
+/// A granted fetch is first repeated as late as any other is at this repetition.
+const GRANTED_SEND_COUNT: u32 = 7;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug)]
 enum FlowState {
-    Initial,
-    /// It waits for room in the window.
-    Deferred,
-    Granted {
-        byte_count: usize,
-    },
+    /// It is in [`Round::queue`].
+    Queued,
+    Limited,
+    /// Its share of the window ends early if its leader does not answer.
+    Granted(Option<FetchShare>),
 }
 
 #[derive(Debug)]
@@ -45,8 +48,8 @@ pub(super) struct PendingFetch {
 }
 
 impl PendingFetch {
-    fn get_granted_bytes(&self) -> usize {
-        if let FlowState::Granted { byte_count } = self.flow_state { byte_count } else { 0 }
+    fn get_cost(&self) -> usize {
+        REQUEST_COST + MAX_FETCH_COST.min(self.fetch.keys.len() + SCAN_COST * self.fetch.scans.len())
     }
 
     fn send(&mut self, services: &mut Services, host: &mut Host, timeline: TimelineId) {
@@ -75,24 +78,27 @@ impl PendingFetch {
 pub(super) struct Round {
     pending: BTreeMap<TimelineId, PendingFetch>,
     credit_kib: Option<u16>,
-    /// The timeline and the size of each fetch in [`FlowState::Deferred`].
-    deferred: VecDeque<(TimelineId, usize)>,
-    granted_bytes: usize,
-    /// The time of the last step, and the bytes that were granted in it.
-    step: (Duration, usize),
+    /// The fetches in [`FlowState::Queued`], each with the size of its rows if its leader has deferred it.
+    queue: VecDeque<(TimelineId, Option<usize>)>,
+    /// Whether the round is in the queue of the window.
+    is_enlisted: bool,
+    /// Counts the round as running.
+    empty_share: FetchShare,
+    first_step_cost: usize,
     pub started_at: Duration,
     /// The replica count of each spare vat that is still missing.
     pub missing_vats: Vec<Option<u8>>,
 }
 
 impl Round {
-    pub fn new(host: &Host, fetch_count: usize) -> Self {
+    pub fn new(host: &Host, window: &FetchWindow, fetch_count: usize) -> Self {
         Self {
             pending: BTreeMap::new(),
-            credit_kib: (fetch_count > 1).then(|| (WINDOW_BYTES >> 10).div_ceil(fetch_count) as u16),
-            deferred: VecDeque::new(),
-            granted_bytes: 0,
-            step: (host.now.monotonic, 0),
+            credit_kib: window.empty_share.compute_credit_kib(fetch_count),
+            queue: VecDeque::new(),
+            is_enlisted: false,
+            empty_share: window.empty_share.create_share(0),
+            first_step_cost: 0,
             started_at: host.now.monotonic,
             missing_vats: Vec::new(),
         }
@@ -116,11 +122,15 @@ impl Round {
             route: None,
             resend_at: Duration::ZERO,
             send_count: 0,
-            flow_state: FlowState::Initial,
+            flow_state: FlowState::Limited,
         };
         // A leader that is suspected may only be overloaded, so it gets nothing new until it has answered.
         let is_healthy = services.router.get_health(timeline) == Health::Healthy;
-        if is_healthy {
+        if is_healthy && self.first_step_cost >= MAX_STEP_COST {
+            pending.flow_state = FlowState::Queued;
+            self.queue.push_back((timeline, None));
+        } else if is_healthy {
+            self.first_step_cost += pending.get_cost();
             pending.send(services, host, timeline);
         }
         if is_healthy || is_needed {
@@ -131,42 +141,48 @@ impl Round {
     /// Returns the request that a reply answers, unless it is a duplicate or belongs to an earlier round.
     pub fn take_pending(&mut self, timeline: TimelineId, round: u32) -> Option<PendingFetch> {
         self.pending.get(&timeline).filter(|pending| pending.fetch.round == round)?;
-        self.pending.remove(&timeline).inspect(|pending| self.granted_bytes -= pending.get_granted_bytes())
+        self.pending.remove(&timeline)
     }
 
     /// Puts back a fetch whose rows have `byte_count`, which exceeds its credit.
     pub fn defer_fetch(&mut self, timeline: TimelineId, mut pending: PendingFetch, byte_count: usize) {
-        if pending.flow_state == FlowState::Initial {
-            pending.flow_state = FlowState::Deferred;
-            self.deferred.push_back((timeline, byte_count));
+        if matches!(pending.flow_state, FlowState::Limited) {
+            pending.flow_state = FlowState::Queued;
+            self.queue.push_back((timeline, Some(byte_count)));
         }
-        self.granted_bytes += pending.get_granted_bytes();
         self.pending.insert(timeline, pending);
     }
 
-    /// Repeats deferred fetches until the window is full.
-    pub fn fill_window(&mut self, services: &mut Services, host: &mut Host) {
-        let (step_time, step_bytes) = &mut self.step;
-        if std::mem::replace(step_time, host.now.monotonic) != host.now.monotonic {
-            *step_bytes = 0;
-        }
-        while self.granted_bytes < WINDOW_BYTES
-            && *step_bytes < MAX_STEP_BYTES
-            && let Some((timeline, byte_count)) = self.deferred.pop_front()
+    /// Returns true if the caller must add the round to the queue of the window.
+    pub fn enlist_in_window(&mut self) -> bool {
+        !self.queue.is_empty() && !std::mem::replace(&mut self.is_enlisted, true)
+    }
+
+    /// Sends queued fetches until the window or the step is full. Returns true if none is left.
+    pub fn send_queued_fetches(&mut self, services: &mut Services, host: &mut Host, step_cost: &mut usize) -> bool {
+        while *step_cost < MAX_STEP_COST
+            && !self.empty_share.is_window_full()
+            && let Some((timeline, byte_count)) = self.queue.pop_front()
         {
             let Some(pending) = self.pending.get_mut(&timeline) else { continue };
-            self.granted_bytes += byte_count;
-            *step_bytes += byte_count;
-            (pending.flow_state, pending.resend_at) = (FlowState::Granted { byte_count }, Duration::ZERO);
-            let fetch = Arc::make_mut(&mut pending.fetch);
-            fetch.credit_kib = None;
-            if let FetchMode::Snapshot(request) = &mut fetch.mode {
-                request.is_long = true;
+            let is_healthy = services.router.get_health(timeline) == Health::Healthy;
+            *step_cost += pending.get_cost() + byte_count.unwrap_or(0) / GRANTED_BYTES_PER_COST;
+            (pending.flow_state, pending.resend_at) = (FlowState::Limited, Duration::ZERO);
+            if let Some(byte_count) = byte_count {
+                pending.flow_state = FlowState::Granted(is_healthy.then(|| self.empty_share.create_share(byte_count)));
+                pending.send_count = GRANTED_SEND_COUNT;
+                let fetch = Arc::make_mut(&mut pending.fetch);
+                fetch.credit_kib = None;
+                if let FetchMode::Snapshot(request) = &mut fetch.mode {
+                    request.is_long = true;
+                }
             }
-            if services.router.get_health(timeline) == Health::Healthy {
+            if is_healthy {
                 pending.send(services, host, timeline);
             }
         }
+        self.is_enlisted = !self.queue.is_empty();
+        self.queue.is_empty()
     }
 
     /// Probes and resends what is late. Returns a needed timeline that is unavailable, if there is one.
@@ -177,10 +193,13 @@ impl Round {
             return None;
         }
         self.pending.retain(|&timeline, pending| {
-            if pending.flow_state == FlowState::Deferred {
+            if matches!(pending.flow_state, FlowState::Queued) {
                 return true;
             }
             let health = services.router.probe_timeline(host, timeline);
+            if let FlowState::Granted(share) = &mut pending.flow_state {
+                share.take_if(|_| health != Health::Healthy || now >= pending.resend_at);
+            }
             if health == Health::Unavailable && pending.is_needed {
                 unavailable = Some(timeline);
             }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use vatline_commit::AttemptId;
-use vatline_model::{KeySpace, Row, Timestamp, Urgency};
+use vatline_model::{KeySpace, Row, TimelineId, Timestamp, Urgency};
 
 use super::{
     Leader,
     history::{Change, Difference},
+    large_footprints::get_part_key,
     locks::{LockGrant, Owner},
 };
 use crate::{
@@ -17,6 +18,22 @@ use crate::{
     services::Services,
     wire::Position,
 };
+
+/// When and how a footprint has committed.
+#[derive(Clone, Copy)]
+pub(super) struct ApplyOrigin {
+    pub logged_at: Timestamp,
+    pub committed_at: Timestamp,
+    sequencer: Option<TimelineId>,
+}
+
+impl ApplyOrigin {
+    /// `grant` had the locks of the footprint, if it was prepared.
+    pub fn new(grant: Option<&LockGrant>, committed_at: Timestamp) -> Self {
+        let logged_at = grant.map_or(committed_at, |grant| grant.timestamp);
+        Self { logged_at, committed_at, sequencer: grant.and_then(LockGrant::get_sequencer) }
+    }
+}
 
 impl Leader {
     /// Commits a footprint that has no other participant. The caller has just passed it to [`Self::check_footprint`].
@@ -43,14 +60,41 @@ impl Leader {
     ) {
         let grant = self.locks.remove(Owner::Prepared(id)).expect("a prepared attempt holds locks");
         if let Some(committed_at) = committed_at {
+            if grant.stored_part_count > 0 {
+                self.locks.insert(Owner::Prepared(id), grant);
+                return self.queue_application(services, host, id, committed_at, false);
+            }
             let mut footprint = grant.footprint.clone();
             let send_position = amend(&mut footprint);
             self.apply_footprint(services, host, &footprint, Some(&grant), committed_at, send_position);
         }
+        self.finish_release(services, host, id, grant, committed_at);
+    }
+
+    /// Follows the last write of a decision.
+    pub(super) fn finish_release(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        id: AttemptId,
+        grant: LockGrant,
+        committed_at: Option<Timestamp>,
+    ) {
+        for index in 0..grant.stored_part_count {
+            host.timelines.write_row(self.timeline, get_part_key(id, index), Row::default());
+        }
         self.snapshot_reads.record_decision(&grant, committed_at, services.clock.get_latest());
         self.request_commit(services, host, Urgency::Deferred);
+        self.resume_blocked_work(services, host, grant);
+    }
+
+    /// `grant` has just been removed.
+    pub(super) fn resume_blocked_work(&mut self, services: &mut Services, host: &mut Host, grant: LockGrant) {
         self.ship_released_messages(services, host, &grant.footprint);
         self.wake_waiters(services, host, grant.waiters);
+        if grant.stored_part_count > 0 {
+            vatline_model::drop_in_background(grant.footprint);
+        }
     }
 
     /// `grant` had the locks of `footprint`, if it was prepared. The caller requests the commit.
@@ -64,9 +108,23 @@ impl Leader {
         send_position: Option<Position>,
     ) {
         services.clock.observe(host.now, committed_at);
-        let logged_at = grant.map_or(committed_at, |grant| grant.timestamp);
-        let sequencer = grant.and_then(LockGrant::get_sequencer);
+        let origin = ApplyOrigin::new(grant, committed_at);
+        let send_position = send_position.unwrap_or(Position { timestamp: origin.logged_at, index: 0 });
         let mut recorder = TurnRecorder::new(host.timelines, self.timeline, footprint, committed_at);
+        self.apply_writes(services, host, footprint, origin, send_position, &mut recorder);
+        recorder.finish_turn(host.timelines);
+    }
+
+    /// Applies a footprint, or one of its parts.
+    pub(super) fn apply_writes(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        footprint: &Footprint,
+        ApplyOrigin { logged_at, committed_at, sequencer }: ApplyOrigin,
+        send_position: Position,
+        recorder: &mut TurnRecorder,
+    ) {
         for (key, row) in footprint.rows.iter().filter(|(_, row)| row.is_changed()) {
             let is_new = row.base == RowBase::New;
             let before = if is_new { Row::default() } else { host.timelines.read_row(self.timeline, key) };
@@ -90,13 +148,7 @@ impl Leader {
             self.open_outcomes(host).write_outcome(write, services.settings.max_outcome_runs);
         }
         if !footprint.sends.is_empty() {
-            self.store_sends(
-                services,
-                host,
-                &footprint.sends,
-                send_position.unwrap_or(Position { timestamp: logged_at, index: 0 }),
-            );
+            self.store_sends(services, host, &footprint.sends, send_position);
         }
-        recorder.finish_turn(host.timelines);
     }
 }

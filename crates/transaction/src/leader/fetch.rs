@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Host,
-    cells::{Footprint, overlay_scan},
+    cells::{Footprint, MAX_FETCH_COST, SCAN_COST, overlay_scan},
     services::Services,
     snapshot::Validity,
     timers::LeaderTimer,
@@ -214,6 +214,7 @@ impl Leader {
     ) -> FetchResult {
         let view = |key: &Key, row: Row| undo.get(key).into_iter().flatten().fold(row, |row, change| change.undo(&row));
         let (mut rows, mut scans, mut hot_rows, mut byte_count) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        let mut cost = 0;
         // The executor asks again for what a reply lacks.
         for scan in &fetch.scans {
             let changed_keys: Vec<Key> =
@@ -225,13 +226,14 @@ impl Leader {
             if scan_bytes.max(base.byte_count) > MAX_SCAN_BYTES {
                 return FetchResult::TooLarge { byte_count: scan_bytes.max(base.byte_count) as u64 };
             }
+            cost += SCAN_COST + scanned.len();
             scans.push(scanned);
             byte_count += scan_bytes;
-            if byte_count > TARGET_REPLY_BYTES {
+            if byte_count > TARGET_REPLY_BYTES || cost >= MAX_FETCH_COST {
                 break;
             }
         }
-        for key in &fetch.keys {
+        for key in fetch.keys.iter().take(MAX_FETCH_COST) {
             if byte_count > TARGET_REPLY_BYTES {
                 break;
             }

@@ -54,11 +54,13 @@ pub(super) struct LockGrant {
     pub time: Duration,
     pub waiters: Vec<Waiter>,
     pub stream: Option<StreamLock>,
+    /// The number of rows that hold parts of a large `footprint`.
+    pub stored_part_count: u32,
 }
 
 impl LockGrant {
     pub fn new(footprint: Arc<Footprint>, timestamp: Timestamp, time: Duration) -> Self {
-        Self { footprint, timestamp, time, waiters: Vec::new(), stream: None }
+        Self { footprint, timestamp, time, waiters: Vec::new(), stream: None, stored_part_count: 0 }
     }
 
     pub fn is_branch(&self) -> bool {
@@ -108,9 +110,18 @@ struct RowLock {
 }
 
 impl RowLock {
-    fn get_row(&self) -> &RowFootprint {
-        &self.footprint.rows[self.row_index].1
+    fn to_view(&self) -> RowLockView<'_> {
+        let Self { owner, stream, is_branch, .. } = *self;
+        RowLockView { owner, row: &self.footprint.rows[self.row_index].1, stream, is_branch }
     }
+}
+
+/// A [`RowLock`], or a row of an unindexed grant.
+struct RowLockView<'a> {
+    owner: Owner,
+    row: &'a RowFootprint,
+    stream: Option<StreamId>,
+    is_branch: bool,
 }
 
 #[derive(Debug)]
@@ -122,13 +133,20 @@ pub(super) struct Conflict<'a> {
 
 #[derive(Debug, Default)]
 pub(super) struct Locks {
+    max_indexed_row_count: usize,
     grants: BTreeMap<Owner, LockGrant>,
     rows: BTreeMap<Key, SmallVec<[RowLock; 1]>>,
+    /// The grants that are too large for `rows`. Their own sorted rows are searched instead. None has a stream.
+    unindexed_grants: Vec<(Owner, Arc<Footprint>)>,
     /// The grants that have locked a range, each with its stream.
     range_grants: Vec<(Owner, Option<StreamId>)>,
 }
 
 impl Locks {
+    pub fn new(max_indexed_row_count: usize) -> Self {
+        Self { max_indexed_row_count, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.grants.is_empty()
     }
@@ -165,7 +183,12 @@ impl Locks {
     pub fn insert(&mut self, owner: Owner, grant: LockGrant) {
         let stream = grant.stream.as_ref().map(|lock| lock.stream.id);
         let is_branch = grant.is_branch();
-        for (row_index, (key, _)) in grant.footprint.rows.iter().enumerate() {
+        let mut indexed_rows = &grant.footprint.rows[..];
+        if stream.is_none() && indexed_rows.len() > self.max_indexed_row_count {
+            self.unindexed_grants.push((owner, grant.footprint.clone()));
+            indexed_rows = &[];
+        }
+        for (row_index, (key, _)) in indexed_rows.iter().enumerate() {
             self.rows.entry(key.clone()).or_default().push(RowLock {
                 owner,
                 footprint: grant.footprint.clone(),
@@ -183,10 +206,11 @@ impl Locks {
     pub fn remove(&mut self, owner: Owner) -> Option<LockGrant> {
         let grant = self.grants.remove(&owner)?;
         if self.grants.is_empty() {
-            *self = Self::default();
+            *self = Self::new(self.max_indexed_row_count);
             return Some(grant);
         }
-        for (key, _) in &grant.footprint.rows {
+        let is_indexed = self.unindexed_grants.extract_if(.., |(other, _)| *other == owner).count() == 0;
+        for (key, _) in grant.footprint.rows.iter().take_while(|_| is_indexed) {
             let locks = self.rows.get_mut(key).expect("each row of a grant is indexed");
             locks.retain(|lock| lock.owner != owner);
             if locks.is_empty() {
@@ -199,7 +223,16 @@ impl Locks {
 
     /// Iterates over the locks on `key`.
     pub fn iter_row(&self, key: &Key) -> impl Iterator<Item = (Owner, &RowFootprint)> {
-        self.rows.get(key).into_iter().flatten().map(|lock| (lock.owner, lock.get_row()))
+        self.iter_locks(key).map(|lock| (lock.owner, lock.row))
+    }
+
+    /// Indexed locks come oldest first.
+    #[inline]
+    fn iter_locks(&self, key: &Key) -> impl DoubleEndedIterator<Item = RowLockView<'_>> {
+        let unindexed = self.unindexed_grants.iter().filter_map(move |&(owner, ref footprint)| {
+            Some(RowLockView { owner, row: footprint.get_row(key)?, stream: None, is_branch: false })
+        });
+        self.rows.get(key).map_or(&[][..], |locks| locks).iter().map(RowLock::to_view).chain(unindexed)
     }
 
     /// Iterates over the prepared locks of `stream` on `key`, oldest first.
@@ -213,21 +246,27 @@ impl Locks {
             .into_iter()
             .flatten()
             .filter(move |lock| lock.stream == Some(stream) && matches!(lock.owner, Owner::Prepared(_)))
-            .map(RowLock::get_row)
+            .map(|lock| lock.to_view().row)
     }
 
     /// Iterates over the prepared locks on `key`, apart from the pending batches of `stream`.
     pub fn iter_unordered_row(&self, key: &Key, stream: Option<StreamId>) -> impl Iterator<Item = &RowFootprint> {
-        let prepared = self.rows.get(key).into_iter().flatten().filter(|lock| matches!(lock.owner, Owner::Prepared(_)));
-        prepared.filter(move |lock| stream.is_none() || lock.stream != stream || lock.is_branch).map(RowLock::get_row)
+        let prepared = self.iter_locks(key).filter(|lock| matches!(lock.owner, Owner::Prepared(_)));
+        prepared.filter(move |lock| stream.is_none() || lock.stream != stream || lock.is_branch).map(|lock| lock.row)
     }
 
+    /// Includes every key that a stream has locked.
     pub fn iter_keys(&self, range: &KeyRange) -> impl Iterator<Item = &Key> {
         self.rows.range(range.start.clone()..).map(|(key, _)| key).take_while(|key| **key < range.end)
     }
 
-    fn iter_range(&self, range: &KeyRange) -> impl Iterator<Item = &RowLock> {
-        self.iter_keys(range).flat_map(|key| &self.rows[key])
+    fn iter_range(&self, range: &KeyRange) -> impl Iterator<Item = RowLockView<'_>> {
+        let unindexed = self.unindexed_grants.iter().flat_map(move |&(owner, ref footprint)| {
+            let rows = &footprint.rows[footprint.rows.partition_point(|(key, _)| *key < range.start)..];
+            let rows = rows.iter().take_while(move |(key, _)| *key < range.end);
+            rows.map(move |(_, row)| RowLockView { owner, row, stream: None, is_branch: false })
+        });
+        self.iter_keys(range).flat_map(|key| &self.rows[key]).map(RowLock::to_view).chain(unindexed)
     }
 
     /// Iterates over the prepared grants that could change any of `keys` or the range of any of `scans`, with repetitions.
@@ -237,11 +276,10 @@ impl Locks {
         scans: &'a [Scan],
     ) -> impl Iterator<Item = (AttemptId, &'a LockGrant)> {
         // The latest is usually decided last, so that a waiter is woken once.
-        let row_locks = keys.iter().filter_map(|key| self.rows.get(key)).flat_map(|locks| locks.iter().rev());
+        let row_locks = keys.iter().flat_map(|key| self.iter_locks(key).rev());
         let locks = row_locks.chain(scans.iter().flat_map(|scan| self.iter_range(&scan.range)));
         // An amendment can turn any exclusive lock of a branch into a write.
-        let writers =
-            locks.filter(|lock| lock.get_row().is_changed() || (lock.is_branch && lock.get_row().is_written()));
+        let writers = locks.filter(|lock| lock.row.is_changed() || (lock.is_branch && lock.row.is_written()));
         let is_read = move |written: &KeyRange| {
             keys.iter().any(|key| written.contains(key)) || scans.iter().any(|scan| overlaps(&scan.range, written))
         };
@@ -284,9 +322,9 @@ impl Locks {
             })
         };
         let row_conflicts = footprint.rows.iter().filter_map(|(key, row)| {
-            let conflicts = self.rows.get(key).into_iter().flatten().filter_map(|lock| {
+            let conflicts = self.iter_locks(key).filter_map(|lock| {
                 (!is_shared(lock.stream) || key[0] < KeySpace::Object as u8).then_some(())?;
-                let columns = row.find_conflict(lock.get_row())?;
+                let columns = row.find_conflict(lock.row)?;
                 is_blocker(lock.owner).then_some((lock.owner, columns))
             });
             // The youngest blocker is chosen, so that waiters form a chain and a release wakes few of them.
@@ -299,7 +337,7 @@ impl Locks {
             footprint.scans.iter().map(|scan| (&scan.range, false)).chain(ranges.iter().map(|range| (range, true)));
         let range_conflicts = requested.filter_map(|(range, is_written)| {
             let mut locks = self.iter_range(range).filter(|lock| !is_shared(lock.stream));
-            let lock = locks.find(|lock| (is_written || lock.get_row().is_written()) && is_blocker(lock.owner));
+            let lock = locks.find(|lock| (is_written || lock.row.is_written()) && is_blocker(lock.owner));
             let owner = lock
                 .map(|lock| lock.owner)
                 .or_else(|| find_range_grant(is_written, &|other| overlaps(range, other)))?;

@@ -4,7 +4,7 @@
 //! # Invariants
 //! - Only a fetch reply without a snapshot reveals uncommitted rows. Every other answer waits in `gated` or
 //!   `snapshot_reads`.
-//! - A footprint is checked against the locks and applied in one step.
+//! - A footprint is checked against the locks and applied in one step, unless it holds locks of its own in between.
 
 mod apply;
 mod branches;
@@ -13,6 +13,7 @@ mod dead_letters;
 mod fetch;
 mod history;
 mod inbox;
+mod large_footprints;
 mod legacy;
 mod locks;
 mod outbox;
@@ -85,6 +86,7 @@ pub(crate) struct Leader {
     legacy_manager: Option<Box<vatline_commit::legacy::ResourceManager>>,
     branches: Participant,
     locks: Locks,
+    large_footprints: Option<Box<large_footprints::LargeFootprints>>,
     /// For the prepared attempts that are being recovered, when the next ballot starts.
     recovery_deadlines: BTreeMap<AttemptId, Duration>,
     /// The latest step of each recent reservation.
@@ -138,7 +140,8 @@ impl Leader {
             manager: ResourceManager::new(timeline, epoch, clock, votes, records.iter().cloned()),
             legacy_manager: None,
             branches: Participant::new(timeline, clock, branches.iter().map(|record| record.vote.clone())),
-            locks: Locks::default(),
+            locks: Locks::new(services.settings.max_step_cost / 4),
+            large_footprints: None,
             recovery_deadlines: BTreeMap::new(),
             reservation_steps: BTreeMap::new(),
             history: History::new(clock),
@@ -156,7 +159,9 @@ impl Leader {
         };
         for record in prepared {
             let attempt = record.vote.descriptor.id;
-            leader.locks.insert_prepared(attempt, record.vote.timestamp, record.footprint, host.now.monotonic);
+            let (footprint, stored_part_count) = large_footprints::restore_parts(attempt, record.footprint, &rows);
+            let grant = locks::LockGrant::new(footprint, record.vote.timestamp, host.now.monotonic);
+            leader.locks.insert(locks::Owner::Prepared(attempt), locks::LockGrant { stored_part_count, ..grant });
             leader.schedule(services, host, Duration::ZERO, LeaderTimer::Recover(attempt));
         }
         for record in branches {
@@ -186,8 +191,10 @@ impl Leader {
     /// Tells the waiting clients that their requests may or may not commit.
     pub fn stop(self, services: &mut Services, successor: Option<NodeId>) {
         self.notify_executors(services);
+        self.large_footprints.iter().for_each(|large| large.notify_executors(services));
         self.close_channels(services);
         services.history.byte_count -= self.history.get_byte_count();
+        vatline_model::drop_in_background((self.history, self.locks, self.large_footprints));
         for (_, gated) in self.gated {
             if let Gated::Respond(requester, _) = gated {
                 services.respond(requester, ResponseBody::Interrupted { leader: successor });
@@ -228,6 +235,7 @@ impl Leader {
                 self.inquire_branch(services, host, attempt, is_repeated)
             }
             LeaderTimer::ReleaseBatch => self.release_held_entry(services, host),
+            LeaderTimer::DiscardUpload(attempt) => self.discard_upload(attempt),
             LeaderTimer::Purge => self.purge_rows(services, host),
             LeaderTimer::TrimHistory => self.trim_history(services, host),
         }

@@ -17,7 +17,7 @@ use crate::{
     router::Health,
     services::Services,
     timers::LeaderTimer,
-    wire::{Body, Prepare, Reply, Request, Routed},
+    wire::{Body, Prepare, Refusal, Reply, Request, Routed},
 };
 
 /// Follows the id in the keys of a [`PreparedRecord`] and of a [`vatline_commit::Record`].
@@ -40,33 +40,57 @@ pub(super) struct PreparedRecord {
 
 impl Leader {
     pub fn handle_prepare(&mut self, services: &mut Services, host: &mut Host, prepare: Prepare) {
-        let Prepare { descriptor, participant_index, priority, footprint } = prepare;
-        let attempt = descriptor.id;
+        let attempt = prepare.descriptor.id;
         // Nothing waits for `Finished`, so this node would not notice that its route to the root leads to a failed node.
-        services.router.suggest_leader(descriptor.get_root(), attempt.executor);
+        services.router.suggest_leader(prepare.descriptor.get_root(), attempt.executor);
+        if prepare.part_count > 0 {
+            return self.handle_large_prepare(services, host, prepare);
+        }
         let mut effects = Vec::new();
         host.timelines.close_full_entry(self.timeline);
         self.raise_horizon(services, host);
-        if self.manager.admit_prepare(attempt, &mut effects) == Admission::New {
-            let checked = self.check_attempt(services, host, &footprint, priority, Freshness::Unknown);
-            let timeout = services.add_jitter(services.timeouts().recovery);
-            match checked {
-                Ok(()) => {
-                    let vote = PreparedVote { descriptor, participant_index, timestamp: services.clock.tick(host.now) };
-                    let record = PreparedRecord { vote, footprint };
-                    host.timelines.insert_row(self.timeline, get_prepared_key(attempt), encode_row(&record));
-                    self.locks.insert_prepared(attempt, record.vote.timestamp, record.footprint, host.now.monotonic);
-                    self.manager.vote_prepared(record.vote, &mut effects);
-                    self.schedule(services, host, timeout, LeaderTimer::Recover(attempt));
-                }
-                Err(refusal) => {
-                    services
-                        .router
-                        .reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal });
-                    self.manager.vote_aborted(attempt, &mut effects);
-                }
-            }
+        if self.manager.admit_prepare(attempt, &mut effects) == Admission::Answered {
+            return self.execute_effects(services, host, effects);
         }
+        if let Err(refusal) =
+            self.check_attempt(services, host, &prepare.footprint, prepare.priority, Freshness::Unknown)
+        {
+            return self.vote_aborted(services, host, attempt, refusal);
+        }
+        let timestamp = services.clock.tick(host.now);
+        self.locks.insert_prepared(attempt, timestamp, prepare.footprint.clone(), host.now.monotonic);
+        self.vote_prepared(services, host, prepare, timestamp);
+    }
+
+    /// The attempt has just been admitted and validated, and holds its locks.
+    pub(super) fn vote_prepared(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        prepare: Prepare,
+        timestamp: Timestamp,
+    ) {
+        let Prepare { descriptor, participant_index, footprint, timeout_extension_ms, .. } = prepare;
+        let (attempt, mut effects) = (descriptor.id, Vec::new());
+        let record = PreparedRecord { vote: PreparedVote { descriptor, participant_index, timestamp }, footprint };
+        host.timelines.insert_row(self.timeline, get_prepared_key(attempt), encode_row(&record));
+        self.manager.vote_prepared(record.vote, &mut effects);
+        let timeout =
+            services.add_jitter(services.timeouts().recovery) + Duration::from_millis(timeout_extension_ms.into());
+        self.schedule(services, host, timeout, LeaderTimer::Recover(attempt));
+        self.execute_effects(services, host, effects);
+    }
+
+    pub(super) fn vote_aborted(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        attempt: AttemptId,
+        refusal: Refusal,
+    ) {
+        services.router.reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal });
+        let mut effects = Vec::new();
+        self.manager.vote_aborted(attempt, &mut effects);
         self.execute_effects(services, host, effects);
     }
 
@@ -78,6 +102,9 @@ impl Leader {
             CommitMessage::Recover { attempt } | CommitMessage::RequestDecision { attempt, .. } => Some(attempt),
             _ => None,
         };
+        if let CommitMessage::Recover { attempt } | CommitMessage::Decide { attempt, .. } = message {
+            self.discard_upload(attempt);
+        }
         self.manager.handle_message(message, &mut effects);
         self.execute_effects(services, host, effects);
         if let Some(attempt) = requested.filter(|attempt| !self.recovery_deadlines.contains_key(attempt)) {
@@ -227,8 +254,18 @@ impl Leader {
             else {
                 continue;
             };
-            let prepare =
-                Prepare { descriptor, participant_index, priority: attempt, footprint: grant.footprint.clone() };
+            if grant.stored_part_count > 0 {
+                services.router.reply(attempt.executor, Reply::Concluded { attempt, conclusion: Conclusion::Unknown });
+                continue;
+            }
+            let prepare = Prepare {
+                descriptor,
+                participant_index,
+                part_count: 0,
+                timeout_extension_ms: 0,
+                priority: attempt,
+                footprint: grant.footprint.clone(),
+            };
             let routed = Routed {
                 timeline: self.timeline,
                 origin: attempt.executor,
@@ -253,11 +290,14 @@ impl Leader {
         let horizon = services.clock.tick(host.now).0.saturating_sub(lag);
         // Raising it in steps spares most messages the cache misses of looking at the oldest closed attempts.
         if horizon > self.manager.get_horizon().0 + lag / 2 {
+            // A large prepare is not late if its first part was not.
+            let unvalidated = self.large_footprints.iter().flat_map(|large| large.iter_unvalidated());
+            let horizon = unvalidated.fold(horizon, |horizon, attempt| horizon.min(attempt.start.0 - 1));
             self.manager.raise_horizon(Timestamp(horizon));
         }
     }
 
-    fn execute_effects(&mut self, services: &mut Services, host: &mut Host, effects: Vec<Effect>) {
+    pub(super) fn execute_effects(&mut self, services: &mut Services, host: &mut Host, effects: Vec<Effect>) {
         for effect in effects {
             match effect {
                 Effect::Send(outgoing, gate) => {

@@ -25,6 +25,10 @@ impl Leader {
 
     pub(super) fn purge_rows(&mut self, services: &mut Services, host: &mut Host) {
         let (continued_key, cursor) = self.purge_cursor.take().unwrap_or_default();
+        // A later part can still write rows that an earlier one has marked for the purge.
+        if self.large_footprints.as_ref().is_some_and(|large| large.is_applying()) {
+            return self.schedule_purge(services, host);
+        }
         let scan = Scan::forward(KeyRange::from_space(KeySpace::Purge), STEP_ROWS);
         let (mut remaining_count, mut remaining_bytes) = (STEP_ROWS, STEP_BYTES);
         for (purge_key, _) in host.timelines.scan_rows(self.timeline, &scan) {

@@ -48,6 +48,10 @@ impl Leader {
         if let Some(destination) = destinations.find(|&destination| self.is_outbox_full(services, host, destination)) {
             return Err(Refusal::OutboxFull { destination });
         }
+        Self::check_created_classes(host, footprint)
+    }
+
+    pub(super) fn check_created_classes(host: &Host, footprint: &Footprint) -> Result<(), Refusal> {
         // The class counts have the highest key.
         if let Some((_, counts)) =
             footprint.rows.last().filter(|(key, _)| key.is_in(vatline_model::KeySpace::ClassCount))
