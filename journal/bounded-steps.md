@@ -3,7 +3,8 @@
 ## Problem
 
 A call that set 650,000 entries blocked its leader for 1.3 s. The peers suspected the node, every timeline that it led held
-an election, and the client repeated the call at the next leader. In 30 s that caused 5,000 elections and no commit.
+an election, and the client repeated the call at the next leader. In 30 s that caused 5,000 elections and no commit. The
+target is that no legal transaction delays another vat by more than 20 ms.
 
 The longest wait of calls to other vats, on three local nodes of 0.1.0 on a busy machine, one run each:
 
@@ -18,30 +19,59 @@ The longest wait of calls to other vats, on three local nodes of 0.1.0 on a busy
 | 23 entries of 1 MiB | 574 |
 | A deploy of 9,000 methods | 355 |
 
-## Decision
+We expected row handling to dominate, but 23 rows took longer than 100,000. Page faults and `memmove` took 10% and 7% of the
+samples, and applying rows 3%.
 
-**Deploys** are loaded and the old code is freed on another thread, while turns continue on the old code. To the rest of
-the cluster, that is a node that has not heard of the deploy yet. It confirms the installation only afterwards.
+## A limit alone was not enough
 
-**Transactions** get a limit on their commit cost, weighted by the table above, which the background thread checks. It keeps
-a step near half of the 750 to 1,000 ms after which a node is suspected.
+The first change limited the commit cost, weighted by that table, and loaded deploys on another thread. At a load average of
+80 to 100, 120,000 writes still delayed other vats by 328 and 1,285 ms, the second time with elections. From another vat they
+committed after 16 s, because the recovery timeout was fixed. Limits that give 20 ms, 1 MiB and 7,000 rows, are below the
+documented size of one field.
 
-We expected row handling to dominate, and planned to apply rows in slices under a lock. But 23 rows took longer than
-100,000. In a profile of all cases, page faults and `memmove` took 10% and 7% of the samples, and applying rows 3%. A bound
-of 20 ms therefore also needs entries that span frames and log records, which changes the log format. It was not built. The
-other way to 20 ms, limits of 1 MiB and 7,000 rows, is below the documented size of one field.
+Wall times on a shared machine hid the causes. So a node now counts its steps above 20 ms of CPU time, and logs each. Cutting
+a profile at those log lines named the function in every case below. It also showed that the deploy's 275 to 385 ms were mostly
+the machine: its long step took 25 ms.
+
+## Bytes: fragments
+
+| Option | Result |
+|---|---|
+| One entry, shared by reference between the log, the runs and the frames | Not built. It saves the copies, but other vats still wait behind 24 MiB in the connection and in the sync |
+| Stage the writes as rows, then a marker, then move them | Not built. It writes everything twice, and backups and new leaders would meet half-applied transactions |
+| **Split the batch's bytes over several entries** | Chosen. Fragments have 512 KiB, and 1 MiB is in flight |
+
+The entries of a run are contiguous in memory, so the joined batch is a slice. A replica applies a batch only when its last
+fragment is committed, so checkpoints, snapshots and backups never see a part of one. If the term ends earlier, the fragments count as
+part of the next term's empty entry, but only once that entry is committed, since the true continuation could still replace it.
+
+The first version awaited only the first fragment. A small last one then waited for a heartbeat, and a load of 1 MiB calls ran at 3
+calls a second. The price that remains is 1 MiB per commit latency for one timeline's large batches.
+
+## Rows: parts under locks
+
+| Option | Result |
+|---|---|
+| Suspend the timeline while its large step runs in slices | Not built. Every use of a leader would need a new waiting state |
+| **Hold the transaction's own locks across the slices** | Chosen. To every reader, a half-applied footprint is a prepared one |
+
+A footprint above `max_step_cost` is sent, validated and applied in parts of 1,024 writes or 1 MiB. Locking it takes constant
+time, because its sorted rows are searched instead of indexed. The open entry is held during the application, so the vat's own
+calls still wait. A prepare reaches the commit protocol only when it is validated, so that protocol is unchanged. Its timeouts grow
+by 20 µs per unit of cost.
+
+The profiles then showed these steps, one after another:
+
+| Step | Change |
+|---|---|
+| 4,000 prepares at once: 88 to 131 ms | 64 in a step |
+| A new leader builds its row cache | 4,096 writes in a flush |
+| The first scan after a bulk load indexes every written key: 22 to 32 ms per 100,000 | A batch of 512 writes starts the index |
+| A deploy decodes two bundles: 25 ms | A worker thread, which also frees large values |
+
+From reading the code, and not measured apart: the background thread converts a large workspace, a fetch reads at most 2,048 rows,
+and a block above 16 MiB grows by `mremap` instead of a copy.
 
 ## Results
 
-At a load average of 80 to 100 on 32 cores:
-
-| Case | Result | Longest wait of other vats, ms |
-|---|---|---|
-| 650,000 writes, in one vat or from another | `limit_exceeded`, no election | 99, 77 |
-| 120,000 writes, two runs | One committed in 1 s. The other caused elections and timed out | 328, 1,285 |
-| 120,000 writes from another vat, with fixed timeouts | Committed after 16 s | 609 |
-| The deploy, two runs | No election | 275, 385 |
-| The deploy on 0.1.0, one run | Elections | 1,334 |
-
-So the limit leaves too little margin for a node that gets a third of a core. In the deploy's profile the loading is on the
-loader threads; the remaining pause was not traced. The protocol thread still parses, checks and replicates the bundle.
+RESULTS

@@ -11,10 +11,14 @@ replies overflowed the transport's queue of 32 MiB, and retransmissions filled i
 |---|---|
 | A leader answers with no rows once its node has served a quota at one instant (87aca3f) | Bounds one instant, not the queue. It gave the figures above, and is removed |
 | A window of fetches, by count | The executor does not know sizes. A window that is safe for replies of 2 MiB splits a purchase with 40 payees into several round trips. Not built |
-| **Each fetch carries a credit, and a larger reply is replaced by its size** | Small rows take one round trip as before. Large ones are granted through a window of 4 MiB (`executor/round.rs`) |
+| **Each fetch carries a credit, and a larger reply is replaced by its size** | Small rows take one round trip as before. Large ones are granted through a window |
 
-On three nodes the query then reached its limit of 512 MiB in 1.4 s (one run). A leader reads a deferred row twice. The window
-is per execution, so many concurrent wide ones can still overflow the queue, as many narrow ones can.
+On three nodes the query then reached its limit of 512 MiB in 1.4 s (one run). A leader reads a deferred row twice.
+
+The window was first 4 MiB per execution, which bounded nothing for many concurrent ones. It is now 8 MiB per node
+(`executor/fetch_window.rs`). Charging the credits to it too would let a few hundred ordinary calls fill it with bytes that never
+come. So a round's credit is instead 4 MiB divided by the number of running rounds, and at least 16 KiB. A round keeps its place in the
+queue for several steps, because strict turns would leave every execution with a partial result in memory.
 
 ## What else the same input exposed
 

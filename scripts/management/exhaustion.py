@@ -182,7 +182,9 @@ def measure_unread_responses(workload):
         for connection in connections:
             connection.request("POST", "/v1/query", body)
         for connection in connections:
-            connection.sock.recv(1, socket.MSG_PEEK)
+            # The node closes a connection that is not read.
+            with contextlib.suppress(ConnectionResetError):
+                connection.sock.recv(1, socket.MSG_PEEK)
         wait_until(lambda: workload.cluster.read_metric(1, "server_memory_used_bytes") < 50 * MEGABYTE)
 
     return workload.measure_action(send_queries)
