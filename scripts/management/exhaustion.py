@@ -24,8 +24,10 @@ class Workload:
 
     def __init__(self, cluster):
         self.cluster = cluster
-        cluster.memory_limit_mib = cluster.options.memory_limit_mib
         cluster.create_nodes(3)
+        for path in cluster.path.glob("nodes/*/node.toml"):
+            path.write_text(f"memory_limit_bytes = {cluster.options.memory_limit_mib * MIB}\n{path.read_text()}")
+        cluster.restart_with_settings("")
         self.root = cluster.run("deploy", APPLICATION_PATH)["root"]
         self.store, self.other = self.create_store(1), self.create_store(2)
         self.probes = {node: self.create_store(node) for node in cluster.read_nodes()}
@@ -102,7 +104,9 @@ class Workload:
         figures.update(other_vat_max_ms=round(1000 * max(latencies)), other_vat_failure_count=sum(failure_counts))
         for name, metric in counter_names.items():
             figures[name] = round(cluster.sum_metric(metric) - initial_counts[name], 3)
-        return {**figures, "peak_resident_mib": cluster.read_peak_resident_mib()}
+        figures["peak_resident_mib"] = cluster.read_peak_resident_mib()
+        assert figures["peak_resident_mib"] < cluster.options.memory_limit_mib, figures
+        return figures
 
     def measure_requests(self, expected, kind, *arguments, count=1):
         return self.measure_action(

@@ -444,7 +444,7 @@ def main():
     parser.add_argument("--variants", nargs="+", help="of latency, steps and exhaustion; the default is all")
     parser.add_argument("--backup-location", help="of restore and archive, such as s3://BUCKET/PREFIX; else a directory")
     parser.add_argument("--state-mib", type=int, default=4096, help="of large-state")
-    parser.add_argument("--memory-limit-mib", type=int, default=1024, help="RLIMIT_DATA in large-state, steps and exhaustion")
+    parser.add_argument("--memory-limit-mib", type=int, default=1024, help="of each node in large-state, steps and exhaustion")
     options = parser.parse_args()
     options.directory = options.directory.absolute()
     for name in options.measurements:
