@@ -71,7 +71,3 @@ The profiles then showed these steps, one after another:
 
 From reading the code, and not measured apart: the background thread converts a large workspace, a fetch reads at most 2,048 rows,
 and a block above 16 MiB grows by `mremap` instead of a copy.
-
-## Results
-
-RESULTS

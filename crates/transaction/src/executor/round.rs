@@ -11,7 +11,7 @@ use std::{
 
 use vatline_model::{RowAddress, TimelineId};
 
-use super::fetch_window::{FetchWindow, FetchShare};
+use super::fetch_window::{FetchShare, FetchWindow};
 use crate::{
     Host,
     cells::{Fetched, Footprint, MAX_FETCH_COST, RowBase, SCAN_COST},
