@@ -142,7 +142,7 @@ impl Default for Settings {
             reservation_timeout: Duration::from_millis(500),
             history_retention: Duration::from_secs(2),
             result_retention: Duration::from_secs(24 * 3600),
-            max_queue_delay: Duration::from_millis(75),
+            max_queue_delay: Duration::from_millis(60),
             max_contention_delay: Duration::from_millis(750),
             max_running_transactions: 20_000,
             background_thread_count: 4,

@@ -215,6 +215,25 @@ async fn configuration_loads_with_a_byte_order_mark_and_crlf() {
 }
 
 #[tokio::test]
+async fn refused_call_keeps_its_number_only_if_it_was_revealed() {
+    let cluster = MockCluster::start([Role::Overloaded; 3]).await;
+    let client = cluster.create_client();
+    let prepare_call = || client.prepare_call(create_token(5), "echo", &[], CallOptions::default()).unwrap();
+    let (mut revealed, mut waiting) = (prepare_call(), prepare_call());
+    let revealed_id = revealed.id().clone();
+    assert!(revealed.send().await.is_err() && waiting.send().await.is_err());
+
+    cluster.set_roles(LED_BY_1);
+    cluster.state.lock().calls.clear();
+    for call in [&mut prepare_call(), &mut waiting, &mut revealed] {
+        call.send().await.unwrap();
+        assert_eq!(&cluster.state.lock().calls.last().unwrap().1.id, call.id());
+    }
+    assert_eq!(revealed.id(), &revealed_id);
+    assert!(matches!(waiting.id(), TransactionId::Numbered { number: 2, .. }), "id={:?}", waiting.id());
+}
+
+#[tokio::test]
 async fn retry_budget_limits_the_calls_of_an_overloaded_method() {
     let cluster = MockCluster::start([Role::Overloaded; 3]).await;
     let client = cluster.create_client();
