@@ -50,7 +50,7 @@ pub struct PreparedCall {
     /// again would otherwise split the runs that the root stores.
     id: OnceLock<TransactionId>,
     is_numbered_by_session: bool,
-    /// The id is new or was refused. Any other may have an outcome, so the retry budget does not apply to it.
+    /// The id is new or was refused. Any other may have an outcome.
     is_unstarted: bool,
     may_be_proposed: bool,
     is_answered: bool,
@@ -131,7 +131,6 @@ impl PreparedCall {
         if answer.as_ref().is_err_and(|error| error.code() != ErrorCode::Timeout) {
             self.release_unused_number();
         }
-        self.is_unstarted |= answer.as_ref().is_err_and(|error| error.get_retry_delay().is_some());
         let response = answer.map_err(|error| match error {
             // The node has the same timeout, and can notice it first.
             Error::Refused(failure) if failure.code == ErrorCode::Timeout => {
@@ -156,10 +155,15 @@ impl PreparedCall {
     async fn deliver_request(&mut self) -> Result<ResponseBody, Error> {
         let (shared, timeline) = (&*self.client.shared, self.call().target.reference.timeline);
         let find_leader = &|timeline| shared.find_leader(timeline);
-        if self.is_unstarted && !self.may_be_proposed {
-            let key = BudgetKey { timeline, method: &self.call().method, find_leader };
+        let (sent_ids, may_be_repeat) = (&shared.retry_budget.sent_ids, !self.is_unstarted);
+        let caller_id = self.id.get().filter(|_| !self.is_numbered_by_session);
+        let is_repeat =
+            self.may_be_proposed || caller_id.is_some_and(|id| sent_ids.contains(id) || shared.session.is_own_id(id));
+        if !is_repeat {
+            let key = BudgetKey { timeline, method: &self.call().method, may_be_repeat, find_leader };
             shared.retry_budget.acquire_token(Instant::now().into(), &key)?;
         }
+        caller_id.into_iter().for_each(|id| sent_ids.insert(id));
         let id = self.allocate_id().clone();
         let RequestBody::TimedCall { call, .. } = &mut self.request else { unreachable!("prepare_call creates one") };
         call.id = id;
@@ -168,7 +172,11 @@ impl PreparedCall {
         }
         let answer =
             Delivery::new(&shared.router, timeline, &self.request, &mut self.may_be_proposed).run(self.timeout).await;
-        let key = BudgetKey { timeline, method: &self.call().method, find_leader };
+        if !is_repeat && answer.as_ref().is_err_and(|error| error.get_retry_delay().is_some()) {
+            self.is_unstarted = true;
+            caller_id.into_iter().for_each(|id| sent_ids.remove(id));
+        }
+        let key = BudgetKey { timeline, method: &self.call().method, may_be_repeat, find_leader };
         shared.retry_budget.record_result(Instant::now().into(), &key, answer.as_ref().err());
         answer
     }

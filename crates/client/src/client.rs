@@ -124,7 +124,12 @@ impl Client {
         check_request_size(method.len() + arguments.len())?;
         let (timeline, timeout_ms) = (target.reference.timeline, encode_timeout(self.timeout));
         let request = RequestBody::Query { target, method: method.to_owned(), arguments, timeout_ms };
-        let key = BudgetKey { timeline, method, find_leader: &|timeline| self.shared.find_leader(timeline) };
+        let key = BudgetKey {
+            timeline,
+            method,
+            may_be_repeat: false,
+            find_leader: &|timeline| self.shared.find_leader(timeline),
+        };
         self.shared.retry_budget.acquire_token(Instant::now().into(), &key)?;
         let answer = self.send_to_leader(timeline, &request).await;
         self.shared.retry_budget.record_result(Instant::now().into(), &key, answer.as_ref().err());

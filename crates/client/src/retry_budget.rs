@@ -4,6 +4,8 @@
 //! delay. Other requests are refused without being sent. An answer earns a little more than its token and a refusal
 //! nothing, so the tokens are a congestion window, which settles where the node refuses one request in nine.
 
+mod sent_ids;
+
 use std::{
     hash::BuildHasher,
     time::{Duration, Instant},
@@ -13,6 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use vatline_model::{Failure, NodeId, OverloadScope, TimelineId};
 
+use self::sent_ids::SentIds;
 use crate::Error;
 
 const INITIAL_TOKEN_COUNT: f64 = 8.0;
@@ -106,6 +109,8 @@ impl Throttle {
 pub struct BudgetKey<'a> {
     pub timeline: TimelineId,
     pub method: &'a str,
+    /// Another client may have sent its id. It is then limited only in the scopes whose refusals are costly.
+    pub may_be_repeat: bool,
     /// Called only under overload.
     pub find_leader: &'a (dyn Fn(TimelineId) -> Option<NodeId> + Sync),
 }
@@ -144,28 +149,32 @@ impl Throttles {
 }
 
 #[derive(Default)]
-pub struct RetryBudget(Mutex<Throttles>);
+pub struct RetryBudget {
+    throttles: Mutex<Throttles>,
+    pub(crate) sent_ids: SentIds,
+}
 
 impl RetryBudget {
     /// Fails with the node's last refusal if the request must not be sent.
     pub fn acquire_token(&self, now: Instant, request: &BudgetKey) -> Result<(), Error> {
-        let mut throttles = self.0.lock();
+        let mut throttles = self.throttles.lock();
         if throttles.by_key.is_empty() {
             return Ok(());
         }
-        let keys = request.compute_hashes();
-        for (index, key) in keys.into_iter().enumerate() {
+        let is_limited = |(scope, _): &_| !request.may_be_repeat || *scope != OverloadScope::Method;
+        let keys = request.compute_hashes().into_iter().filter(is_limited);
+        for (index, key) in keys.clone().enumerate() {
             let Some(throttle) = throttles.find_throttle(now, key) else { continue };
             throttle
                 .take_token(now, request.timeline)
-                .inspect_err(|_| throttles.return_tokens(now, keys.into_iter().take(index)))?;
+                .inspect_err(|_| throttles.return_tokens(now, keys.clone().take(index)))?;
         }
         Ok(())
     }
 
     /// `error` is `None` if the leader has answered, also with an abort.
     pub fn record_result(&self, now: Instant, request: &BudgetKey, error: Option<&Error>) {
-        let mut throttles = self.0.lock();
+        let mut throttles = self.throttles.lock();
         if let Some(Error::Refused(refusal)) = error
             && let Some(hinted_delay) = refusal.get_retry_delay()
         {

@@ -12,11 +12,12 @@ const SCOPE_PREFIX: &str = "; scope=";
 /// The requests that a client should limit after a refusal with a retry hint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum OverloadScope {
-    /// Those for the same method in the same vat.
+    /// Those for the same method in the same vat. Refusing them costs the node little.
     #[default]
     Method,
+    /// Those for a vat whose cheap calls take much of the node.
     Vat,
-    /// Those for every vat that the node leads.
+    /// Those for every vat that the node leads, because the cheap calls of many overload it.
     Node,
 }
 

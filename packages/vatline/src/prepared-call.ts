@@ -49,7 +49,7 @@ export class Call implements PreparedCall<unknown> {
   #sessionNumber: number | undefined;
   #isIdRevealed = false;
   readonly #progress = { getId: () => this.id, mayBeProposed: false };
-  /** The id is new or was refused. Any other may have an outcome, so the retry budget does not apply to it. */
+  /** The id is new or was refused. Any other may have an outcome. */
   #isUnstarted: boolean;
   /** The `send` that is in progress or has a final answer. */
   #answer: Promise<unknown> | undefined;
@@ -96,7 +96,12 @@ export class Call implements PreparedCall<unknown> {
 
   async #fetchResult(): Promise<unknown> {
     const { session, router, retryBudget, decodeResult } = this.#context;
-    if (this.#isUnstarted && !this.#progress.mayBeProposed) retryBudget.acquireToken(this.#invocation);
+    const callerId = this.#callerId === undefined ? undefined : this.id;
+    const isOwnId = this.#callerId && "session" in this.#callerId && this.#callerId.session.equals(session.id);
+    const isRepeat =
+      this.#progress.mayBeProposed || isOwnId || (callerId !== undefined && retryBudget.sentIds.has(callerId));
+    if (!isRepeat) retryBudget.acquireToken(this.#invocation, !this.#isUnstarted);
+    if (callerId !== undefined) retryBudget.sentIds.add(callerId);
     const { timeline } = this.#invocation.target;
     const acknowledged = this.#callerId === undefined ? session.takeAcknowledgements(timeline) : [];
     const body = encodeCall(this.#invocation, this.#allocateId(), this.#isRetained, acknowledged, this.#timeoutMs);
@@ -107,7 +112,10 @@ export class Call implements PreparedCall<unknown> {
       session.queueAcknowledgements(timeline, acknowledged);
       if (error instanceof RefusedError) this.#releaseUnusedNumber();
       retryBudget.recordError(this.#invocation, error);
-      this.#isUnstarted ||= error instanceof RefusedError && error.retryDelayMs !== undefined;
+      if (!isRepeat && error instanceof RefusedError && error.retryDelayMs !== undefined) {
+        this.#isUnstarted = true;
+        if (callerId !== undefined) retryBudget.sentIds.delete(callerId);
+      }
       throw error;
     }
     retryBudget.recordAnswer(this.#invocation);

@@ -6,6 +6,7 @@
 
 import { RefusedError } from "./errors.js";
 import type { Invocation } from "./protocol.js";
+import { SentIds } from "./sent-ids.js";
 
 const INITIAL_TOKEN_COUNT = 8;
 const MAX_TOKEN_COUNT = 1024;
@@ -83,6 +84,7 @@ class Throttle {
 }
 
 export class RetryBudget {
+  readonly sentIds = new SentIds();
   readonly #throttles = new Map<string, Throttle>();
   readonly #findLeader: (timeline: number) => number | undefined;
   #sweepTime = 0;
@@ -91,11 +93,14 @@ export class RetryBudget {
     this.#findLeader = findLeader;
   }
 
-  /** Throws the node's last refusal if the request must not be sent. */
-  acquireToken(invocation: Invocation): void {
+  /**
+   * Throws the node's last refusal if the request must not be sent. `mayBeRepeat` says that another client may have sent
+   * its id. It is then limited only in the scopes whose refusals are costly.
+   */
+  acquireToken(invocation: Invocation, mayBeRepeat = false): void {
     if (this.#throttles.size === 0) return;
-    const now = performance.now();
-    const throttles = this.#listThrottles(now, Object.values(this.#createKeys(invocation)));
+    const [{ method, vat, node }, now] = [this.#createKeys(invocation), performance.now()];
+    const throttles = this.#listThrottles(now, mayBeRepeat ? [vat, node] : [method, vat, node]);
     for (const [index, throttle] of throttles.entries()) {
       const refusal = throttle.takeToken(now, invocation.target.timeline);
       if (refusal === undefined) continue;

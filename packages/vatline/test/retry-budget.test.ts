@@ -69,3 +69,13 @@ test("a quiet vat of an overloaded node needs no token", () => {
   const quietCount = countAllowedRequests(budget, createInvocation(2, "buy"));
   assert.ok(quietCount >= 8 && quietCount <= 16, `quietCount=${quietCount}`);
 });
+
+test("a call that another client may have sent is limited only by a vat's or a node's refusal", () => {
+  for (const scope of ["", "; scope=vat", "; scope=node"]) {
+    const [budget, invocation] = [createBudget(createRefusal(scope)), createInvocation(0, "buy")];
+    countAllowedRequests(budget, invocation);
+    const acquireToken = () => budget.acquireToken(invocation, true);
+    if (scope === "") assert.doesNotThrow(acquireToken);
+    else assert.throws(acquireToken, RefusedError);
+  }
+});

@@ -5,7 +5,7 @@ use super::*;
 /// Node 0 leads the even timelines, and node 1 the odd ones.
 fn create_key(timeline: u32, method: &str) -> BudgetKey<'_> {
     let find_leader = &|timeline: TimelineId| Some(NodeId((timeline.0 % 2) as _));
-    BudgetKey { timeline: TimelineId(timeline), method, find_leader }
+    BudgetKey { timeline: TimelineId(timeline), method, may_be_repeat: false, find_leader }
 }
 
 fn create_refusal(scope: OverloadScope) -> Error {

@@ -10,6 +10,7 @@ use mock::{
 };
 use tokio::{task::JoinSet, time::sleep};
 use vatline_client::*;
+use vatline_model::OverloadScope;
 use vatline_model::{ClassId, ObjectId, Reference};
 
 const LED_BY_1: [Role; 3] = [Leader, Follower(Some(1)), Follower(Some(1))];
@@ -216,7 +217,7 @@ async fn configuration_loads_with_a_byte_order_mark_and_crlf() {
 
 #[tokio::test]
 async fn refused_call_keeps_its_number_only_if_it_was_revealed() {
-    let cluster = MockCluster::start([Role::Overloaded; 3]).await;
+    let cluster = MockCluster::start([Role::Overloaded(OverloadScope::Method); 3]).await;
     let client = cluster.create_client();
     let prepare_call = || client.prepare_call(create_token(5), "echo", &[], CallOptions::default()).unwrap();
     let (mut revealed, mut waiting) = (prepare_call(), prepare_call());
@@ -235,7 +236,7 @@ async fn refused_call_keeps_its_number_only_if_it_was_revealed() {
 
 #[tokio::test]
 async fn retry_budget_limits_the_calls_of_an_overloaded_method() {
-    let cluster = MockCluster::start([Role::Overloaded; 3]).await;
+    let cluster = MockCluster::start([Role::Overloaded(OverloadScope::Method); 3]).await;
     let client = cluster.create_client();
     for _ in 0..200 {
         assert_eq!(send_call(&client).await.unwrap_err().get_retry_delay(), Some(Duration::from_secs(60)));
@@ -252,4 +253,27 @@ async fn retry_budget_limits_the_calls_of_an_overloaded_method() {
     for _ in 0..10 {
         assert!(send_call(&client).await.is_ok());
     }
+}
+
+#[tokio::test]
+async fn budget_of_a_node_limits_new_keys_but_no_repeat_of_an_own_call() {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let client = cluster.create_client();
+    let prepare_call =
+        |id| client.prepare_call(create_token(5), "echo", &[], CallOptions { id, ..CallOptions::default() }).unwrap();
+    let mut finished_calls = [None, Some(TransactionId::Keyed("finished".into()))].map(prepare_call);
+    for call in &mut finished_calls {
+        call.send().await.unwrap();
+    }
+    cluster.set_roles([Role::Overloaded(OverloadScope::Node); 3]);
+    for _ in 0..100 {
+        assert!(prepare_call(Some(TransactionId::Keyed("refused".into()))).send().await.is_err());
+    }
+    assert_eq!(cluster.list_receivers().len(), 2 + 9);
+
+    for call in &finished_calls {
+        // The mock refuses even a repeat.
+        assert!(prepare_call(Some(call.id().clone())).send().await.is_err());
+    }
+    assert_eq!(cluster.list_receivers().len(), 2 + 9 + 2);
 }

@@ -29,7 +29,7 @@ pub enum Role {
     Deposed,
     Refusing(ErrorCode),
     /// Refuses calls with a retry hint of a minute.
-    Overloaded,
+    Overloaded(vatline_model::OverloadScope),
 }
 
 #[derive(Default)]
@@ -133,8 +133,10 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
         }),
         (Role::Follower(leader), _) => ResponseBody::NotLeader { leader: leader.map(NodeId) },
         (Role::Refusing(code), _) => ResponseBody::Refused(Failure::new(code, "refused by the mock")),
-        (Role::Overloaded, RequestBody::TimedCall { .. }) => ResponseBody::Refused(
-            Failure::new(ErrorCode::Overloaded, "refused by the mock").with_retry_delay(Duration::from_secs(60)),
+        (Role::Overloaded(scope), RequestBody::TimedCall { .. }) => ResponseBody::Refused(
+            Failure::new(ErrorCode::Overloaded, "refused by the mock")
+                .with_retry_delay(Duration::from_secs(60))
+                .with_scope(scope),
         ),
         (Role::Deposed, RequestBody::TimedCall { .. }) => {
             *role = Role::Follower(None);

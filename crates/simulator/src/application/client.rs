@@ -105,7 +105,7 @@ impl Client {
         while let Some((_, index)) = self.send_timers.pop_until(now) {
             let (timeline, request) = (self.get_timeline(index), &self.pending[&index]);
             let (node, method) = (self.get_route(timeline), request.scheduled.request.method);
-            let key = BudgetKey { timeline, method, find_leader: &|_| Some(node) };
+            let key = BudgetKey { timeline, method, may_be_repeat: false, find_leader: &|_| Some(node) };
             if !request.may_be_proposed
                 && let Err(Error::Refused(failure)) = self.retry_budget.acquire_token(self.clock_origin + now, &key)
             {
@@ -171,7 +171,7 @@ impl Client {
         };
         let (timeline, method) = (self.get_timeline(index), request.scheduled.request.method);
         let node = self.get_route(timeline);
-        let key = BudgetKey { timeline, method, find_leader: &|_| Some(node) };
+        let key = BudgetKey { timeline, method, may_be_repeat: false, find_leader: &|_| Some(node) };
         self.retry_budget.record_result(self.clock_origin + now, &key, error.as_ref());
     }
 

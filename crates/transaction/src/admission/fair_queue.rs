@@ -12,7 +12,7 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
-use vatline_model::TimelineId;
+use vatline_model::{OverloadScope, TimelineId};
 
 use super::{AdmissionRule, Overload};
 
@@ -30,9 +30,10 @@ const INITIAL_COST_WEIGHT: f64 = 1.0 / 16.0;
 const MAX_CREDIT: Duration = Duration::from_millis(5);
 /// The mean cost of a flow is taken over at most this many turns.
 const MAX_SAMPLE_COUNT: u32 = 1024;
-/// A flow is heavy from this part of the service on, or from this mean cost in seconds, which is about 50 refusals.
+/// From this mean cost in seconds, which is that of about 50 refusals, a flow's refusals take little of the node.
+const MIN_SLOW_COST: f64 = 250e-6;
+/// From this part of the service on, limiting one flow relieves the others.
 const MIN_HEAVY_SHARE: f64 = 1.0 / 8.0;
-const MIN_HEAVY_COST: f64 = 250e-6;
 
 /// A vat's messages and its requests are separate flows, so that neither waits behind the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -165,13 +166,13 @@ impl<T> FairQueue<T> {
         self.flows.get(&id).map_or(Duration::ZERO, |flow| flow.virtual_time.saturating_sub(self.virtual_time))
     }
 
-    /// Returns true if clients should limit this flow alone: either that frees a notable share, or its refusals cost little
-    /// beside its entries. Otherwise the overload is the sum of many cheap flows, each too sparse for a client to limit.
-    pub fn is_heavy_flow(&self, id: FlowId, overload: Overload) -> bool {
-        self.flows.get(&id).is_some_and(|flow| {
-            let own_delay = self.rule.estimate_delay(flow.mean_cost * (flow.len() + 1) as f64);
-            flow.mean_cost >= MIN_HEAVY_COST || own_delay >= overload.limit.mul_f64(MIN_HEAVY_SHARE)
-        })
+    /// Returns what clients must limit after a refusal in this flow, so that refusals do not take the node's time.
+    pub fn get_overload_scope(&self, id: FlowId, overload: Overload) -> OverloadScope {
+        let Some(flow) = self.flows.get(&id).filter(|flow| flow.mean_cost < MIN_SLOW_COST) else {
+            return OverloadScope::Method;
+        };
+        let own_delay = self.rule.estimate_delay(flow.mean_cost * (flow.len() + 1) as f64);
+        if own_delay >= overload.limit.mul_f64(MIN_HEAVY_SHARE) { OverloadScope::Vat } else { OverloadScope::Node }
     }
 
     /// Queues `item`, or returns it if the rule refuses it.

@@ -1,8 +1,8 @@
 //! The queues in virtual time, under open-loop load.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::HashSet, ops::Range, time::Duration};
 
-use vatline_model::TimelineId;
+use vatline_model::{OverloadScope, TimelineId};
 
 use super::*;
 
@@ -26,7 +26,7 @@ struct Tally {
     /// The arrival and the delay of each request that ran.
     started: Vec<(Duration, Duration)>,
     refusal_delays: Vec<Duration>,
-    heavy_refusal_count: usize,
+    refusal_scopes: HashSet<OverloadScope>,
 }
 
 impl Tally {
@@ -62,7 +62,7 @@ fn run_loads(loads: &[Load], can_start: impl Fn(Duration, FlowId) -> bool) -> Ve
         for ((index, arrival, timeline), overload) in refused {
             tallies[index].refusal_delays.push(now - arrival);
             let flow = FlowId { timeline, is_message: false };
-            tallies[index].heavy_refusal_count += usize::from(queue.is_heavy_flow(flow, overload));
+            tallies[index].refusal_scopes.insert(queue.get_overload_scope(flow, overload));
         }
         let run_end = now + RUN_TIME;
         while now < run_end {
@@ -109,10 +109,12 @@ fn overloaded_vats_neither_delay_nor_refuse_a_vat_below_its_share() {
 
 #[test]
 fn only_many_cheap_vats_are_limited_together() {
-    for (timeline_count, cost_us, is_heavy) in [(1, 50, true), (4, 50, true), (300, 900, true), (300, 50, false)] {
+    use OverloadScope::*;
+    for (timeline_count, cost_us, scope) in
+        [(1, 50, Vat), (4, 50, Vat), (1, 900, Method), (300, 900, Method), (300, 50, Node)]
+    {
         let tally = &run_loads(&[create_load(0..timeline_count, cost_us, 3.0, 0..2)], |_, _| true)[0];
-        let heavy_fraction = tally.heavy_refusal_count as f64 / tally.refusal_delays.len() as f64;
-        assert_eq!(heavy_fraction, f64::from(is_heavy), "timeline_count={timeline_count} cost_us={cost_us}");
+        assert_eq!(tally.refusal_scopes, [scope].into(), "timeline_count={timeline_count} cost_us={cost_us}");
     }
 }
 

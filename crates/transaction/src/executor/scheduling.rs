@@ -84,14 +84,16 @@ impl Executor {
         }
         let is_paused = leader.is_some() && context.host.timelines.is_backlogged(transaction.get_root());
         let memory = &context.services.settings.memory;
-        let is_caused_by_vat =
-            is_paused || memory.is_exhausted() || self.turns.is_heavy_flow(transaction.get_flow(), overload);
+        let scope = if is_paused || memory.is_exhausted() {
+            OverloadScope::Method
+        } else {
+            self.turns.get_overload_scope(transaction.get_flow(), overload)
+        };
         let failure = if memory.is_exhausted() {
             context.describe_overload(&memory.describe_shortage().message).with_retry_delay(overload.get_retry_delay())
         } else {
             context.describe_delay(if is_paused { "replication" } else { "execution" }, overload)
         };
-        let scope = if is_caused_by_vat { OverloadScope::Vat } else { OverloadScope::Node };
         self.refuse(context, transaction, failure.with_scope(scope));
     }
 
