@@ -225,9 +225,13 @@ impl Transactions {
         self.run_steps(host, MAX_RUN_TIME, scale, |this, host| {
             this.sequencers.run_batch(&mut this.leaders, &mut this.services, host)
         });
-        let mut started_count = 0;
+        // New turns themselves lengthen the next wait, so a proportional limit on them would grow to its maximum.
+        let (mut started_count, max_started_count) = (0, MAX_RUN_STEPS * scale.isqrt() as usize);
         self.run_steps(host, MAX_RUN_TIME, scale, |this, host| {
             if !this.executor.has_resumed_turn() {
+                if started_count == max_started_count {
+                    return false;
+                }
                 if started_count % PREFETCH_GROUP_SIZE == 0 {
                     this.prefetch_transactions(host);
                 }
