@@ -6,15 +6,20 @@
 //! - While turns are queued, the loop alternates between its inputs and a few turns, so that messages of peers overtake
 //!   the queue. It flushes at an interval that grows with the age of the backlog.
 //! - Without a backlog it flushes at once, and then pauses for the shortest time that keeps its utilization at the
-//!   target. So a node with little load never waits.
+//!   target. So a node with little load never waits, and only a nearly saturated one takes the longest pauses.
 
 use std::time::{Duration, Instant};
 
+/// The pause interval grows up to [`BUSY_PAUSE_INTERVAL`] to reach this utilization.
 const TARGET_UTILIZATION: f64 = 0.5;
-const MAX_PAUSE_INTERVAL: Duration = Duration::from_micros(500);
+const BUSY_PAUSE_INTERVAL: Duration = Duration::from_micros(500);
+/// Every hop of a transaction pays for a longer pause, so that is taken only to stay below this utilization.
+const MAX_UTILIZATION: f64 = 0.75;
+const MAX_PAUSE_INTERVAL: Duration = Duration::from_millis(2);
 /// The pause interval changes by one step after each window.
 const PAUSE_INTERVAL_STEP: Duration = Duration::from_micros(100);
 const CLIENT_INTERVAL_FACTOR: u32 = 4;
+const MAX_CLIENT_INTERVAL: Duration = Duration::from_millis(4);
 const WINDOW: Duration = Duration::from_millis(50);
 
 const MIN_BACKLOG_INTERVAL: Duration = Duration::from_millis(1);
@@ -64,7 +69,9 @@ impl Pacer {
         self.backlog_start = has_backlog.then(|| self.backlog_start.unwrap_or(self.iteration_start));
         let elapsed = now - *self.interval_start.get_or_insert(self.iteration_start);
         let interval = self.backlog_start.map_or(Duration::ZERO, |start| {
-            ((now - start) / BACKLOG_AGE_RATIO).clamp(MIN_BACKLOG_INTERVAL, MAX_BACKLOG_INTERVAL)
+            ((now - start) / BACKLOG_AGE_RATIO)
+                .max(self.pause_interval)
+                .clamp(MIN_BACKLOG_INTERVAL, MAX_BACKLOG_INTERVAL)
         });
         if elapsed >= interval {
             (self.interval_start, self.has_flushed_log) = (None, false);
@@ -81,25 +88,28 @@ impl Pacer {
         let (duration, window) = (now - self.iteration_start, now - self.window_start);
         self.busy_time += duration;
         if window >= WINDOW {
-            self.pause_interval = if self.busy_time > window.mul_f64(TARGET_UTILIZATION) {
-                (self.pause_interval + PAUSE_INTERVAL_STEP).min(MAX_PAUSE_INTERVAL)
-            } else {
-                self.pause_interval.saturating_sub(PAUSE_INTERVAL_STEP.mul_f64(window.div_duration_f64(WINDOW).floor()))
+            let max_interval = match self.busy_time.div_duration_f64(window) {
+                MAX_UTILIZATION.. => MAX_PAUSE_INTERVAL,
+                TARGET_UTILIZATION.. => BUSY_PAUSE_INTERVAL,
+                _ => Duration::ZERO,
             };
+            let decrease = PAUSE_INTERVAL_STEP.mul_f64(window.div_duration_f64(WINDOW).floor());
+            self.pause_interval = max_interval
+                .clamp(self.pause_interval.saturating_sub(decrease), self.pause_interval + PAUSE_INTERVAL_STEP);
             (self.window_start, self.busy_time) = (now, Duration::ZERO);
         }
         if self.backlog_start.is_some() { Duration::ZERO } else { self.pause_interval.saturating_sub(duration) }
     }
 
-    /// Returns true if the longest pause does not bring the utilization down to the target.
+    /// Returns true if a short pause does not bring the utilization down to the target.
     pub fn is_busy(&self) -> bool {
-        self.pause_interval == MAX_PAUSE_INTERVAL
+        self.pause_interval >= BUSY_PAUSE_INTERVAL
     }
 
     /// Returns the minimum time between two writes to a client. Unlike a peer's, a client's wait is paid only once per
     /// transaction.
     pub fn get_client_interval(&self) -> Duration {
-        self.pause_interval * CLIENT_INTERVAL_FACTOR
+        MAX_CLIENT_INTERVAL.min(self.pause_interval * CLIENT_INTERVAL_FACTOR)
     }
 }
 
@@ -124,6 +134,8 @@ mod tests {
         let pacer = &mut Pacer::new(now);
         assert_eq!(simulate_load(pacer, &mut now, micros(200), micros(1000)), Duration::ZERO);
         assert!((micros(100)..=micros(300)).contains(&simulate_load(pacer, &mut now, micros(200), micros(10))));
+        assert_eq!(simulate_load(pacer, &mut now, micros(700), micros(1000)), Duration::ZERO);
+        assert!((micros(300)..=micros(500)).contains(&simulate_load(pacer, &mut now, micros(1200), micros(10))));
         assert_eq!(simulate_load(pacer, &mut now, MAX_PAUSE_INTERVAL, micros(10)), Duration::ZERO);
         assert_eq!(simulate_load(pacer, &mut now, micros(20), micros(500_000)), Duration::ZERO);
         assert_eq!(pacer.get_client_interval(), Duration::ZERO);
