@@ -3,6 +3,9 @@
 //! Each flow has a virtual time, the cost of its turns so far, and the flow whose next turn would end at the lowest runs
 //! next. A flow that was idle starts just before the present. One that has not run since the queue was last
 //! empty goes first.
+//!
+//! In that order the most popular vat alone pays for a brief shortage, and waits many times as long as the shortage lasts.
+//! So until a backlog refuses something, half of the service goes to the oldest entries of flows whose turns are cheap.
 
 use std::{
     cmp::Reverse,
@@ -28,6 +31,8 @@ const MIN_OBSERVED_COST: f64 = 0.01;
 const INITIAL_COST_WEIGHT: f64 = 1.0 / 16.0;
 /// The unused share that an idle flow keeps. With it, a vat below its share does not wait for a round of all others.
 const MAX_CREDIT: Duration = Duration::from_millis(5);
+/// A flow with a higher mean cost, in seconds, never runs by age, because each of its turns would delay the others notably.
+const MAX_CHEAP_COST: f64 = 250e-6;
 /// The mean cost of a flow is taken over at most this many turns.
 const MAX_SAMPLE_COUNT: u32 = 1024;
 /// From this mean cost in seconds, which is that of about 50 refusals, a flow's refusals take little of the node.
@@ -46,6 +51,8 @@ struct Entry<T> {
     item: T,
     /// The age of the backlog at its arrival.
     queued_at: Duration,
+    /// Counts the entries of all flows.
+    number: u64,
 }
 
 struct Flow<T> {
@@ -107,6 +114,13 @@ pub(crate) struct FairQueue<T> {
     served: BinaryHeap<Reverse<(Duration, FlowId)>>,
     /// The flows whose first entry could not start in this review.
     paused: Vec<FlowId>,
+    /// The flow of each of the latest refusable entries, up to number `arrival_count`. Some have left the queue.
+    arrivals: VecDeque<FlowId>,
+    arrival_count: u64,
+    /// The cost of the entries that ran by age, minus that of the others, in seconds. It is never negative.
+    age_debt: f64,
+    /// Whether the last entry was chosen by age.
+    is_serving_by_age: bool,
     virtual_time: Duration,
     length: usize,
     /// The sum of each flow's length times its mean cost.
@@ -131,6 +145,10 @@ impl<T> FairQueue<T> {
             fresh: VecDeque::new(),
             served: BinaryHeap::new(),
             paused: Vec::new(),
+            arrivals: VecDeque::new(),
+            arrival_count: 0,
+            age_debt: 0.0,
+            is_serving_by_age: false,
             virtual_time: MAX_CREDIT,
             length: 0,
             queued_cost: 0.0,
@@ -184,7 +202,14 @@ impl<T> FairQueue<T> {
             self.first_refusal_at = self.first_refusal_at.min(queued_at);
             return Err((item, overload));
         }
-        self.grow_flow(id).refusable.push_back(Entry { item, queued_at });
+        self.arrival_count += 1;
+        let number = self.arrival_count;
+        self.grow_flow(id).refusable.push_back(Entry { item, queued_at, number });
+        if self.first_refusal_at == Duration::MAX {
+            self.arrivals.push_back(id)
+        } else {
+            self.arrivals.clear()
+        }
         Ok(())
     }
 
@@ -215,6 +240,13 @@ impl<T> FairQueue<T> {
 
     /// Removes the next entry for which `can_start` holds. The caller reports its cost to [`Self::record_service`].
     pub fn pop(&mut self, mut can_start: impl FnMut(FlowId, &T) -> bool) -> Option<(FlowId, T)> {
+        if self.age_debt == 0.0
+            && let Some(id) = self.find_oldest_flow(&mut can_start)
+        {
+            self.is_serving_by_age = true;
+            return self.remove_front(id);
+        }
+        self.is_serving_by_age = false;
         while self.length > 0 {
             let fresh = self.fresh.pop_front().map(|id| (Duration::MAX, id));
             let (time, id) = fresh.or_else(|| self.served.pop().map(|Reverse(key)| key))?;
@@ -228,28 +260,49 @@ impl<T> FairQueue<T> {
                 Some(item) if !can_start(id, item) => self.paused.push(id),
                 Some(_) => {
                     self.virtual_time = self.virtual_time.max(flow.virtual_time);
-                    flow.departure_count += 1;
-                    if flow.departure_count >= MAX_SAMPLE_COUNT {
-                        (flow.paused_time, flow.departure_count) = (flow.paused_time / 2, flow.departure_count / 2);
-                    }
-                    self.length -= 1;
-                    self.queued_cost -= flow.mean_cost;
                     flow.is_scheduled = flow.len() > 1;
                     if flow.is_scheduled {
                         self.served.push(Reverse((flow.virtual_time, id)));
                     }
-                    let item = flow.required.pop_front().or_else(|| flow.remove_refusable(0))?;
-                    return Some((id, item));
+                    return self.remove_front(id);
                 }
             }
         }
         None
     }
 
+    /// Returns the cheap flow whose first entry is the oldest that can start.
+    fn find_oldest_flow(&mut self, mut can_start: impl FnMut(FlowId, &T) -> bool) -> Option<FlowId> {
+        while let Some(id) = self.arrivals.pop_front() {
+            let (flow, number) = (&self.flows[&id], self.arrival_count - self.arrivals.len() as u64);
+            if flow.refusable.front().is_some_and(|entry| entry.number <= number)
+                && flow.mean_cost < MAX_CHEAP_COST
+                && flow.get_front().is_some_and(|item| can_start(id, item))
+            {
+                return Some(id);
+            }
+        }
+        None
+    }
+
+    fn remove_front(&mut self, id: FlowId) -> Option<(FlowId, T)> {
+        let flow = self.flows.get_mut(&id)?;
+        let item = flow.required.pop_front().or_else(|| flow.remove_refusable(0))?;
+        flow.departure_count += 1;
+        if flow.departure_count >= MAX_SAMPLE_COUNT {
+            (flow.paused_time, flow.departure_count) = (flow.paused_time / 2, flow.departure_count / 2);
+        }
+        self.length -= 1;
+        self.queued_cost -= flow.mean_cost;
+        Some((id, item))
+    }
+
     /// Records the cost of an entry that [`Self::pop`] returned.
     pub fn record_service(&mut self, id: FlowId, cost: Duration) {
         self.rule.record_service(Duration::ZERO, cost.as_secs_f64());
         self.observed_cost += cost.as_secs_f64();
+        let sign = if self.is_serving_by_age { 1.0 } else { -1.0 };
+        self.age_debt = (self.age_debt + sign * cost.as_secs_f64()).max(0.0);
         self.charge_flow(id, cost);
     }
 
@@ -276,6 +329,7 @@ impl<T> FairQueue<T> {
         self.fresh.clear();
         self.served.clear();
         self.paused.clear();
+        self.arrivals.clear();
         self.rule.reset_rate();
         (self.queued_cost, self.observed_cost) = (0.0, 0.0);
         (self.backlog_age, self.reviewed_at, self.first_refusal_at) = (Duration::ZERO, Duration::ZERO, Duration::MAX);

@@ -96,6 +96,18 @@ fn overload_keeps_throughput_refuses_quickly_and_ends_with_its_cause() {
 }
 
 #[test]
+fn brief_shortage_is_not_paid_by_the_most_popular_vat_alone() {
+    // For one second, 2% of the offered work has to wait.
+    let loads =
+        [create_load(0..1, 10, 0.1, 0..3), create_load(1..1000, 30, 0.8, 0..3), create_load(1..1000, 30, 0.12, 1..2)];
+    let tallies = run_loads(&loads, |_, _| true);
+    for tally in tallies {
+        let max_delay = tally.get_max_delay(Duration::ZERO);
+        assert!(tally.refusal_delays.is_empty() && max_delay < Duration::from_millis(60), "max_delay={max_delay:?}");
+    }
+}
+
+#[test]
 fn overloaded_vats_neither_delay_nor_refuse_a_vat_below_its_share() {
     for (heavy_count, light_utilization) in [(1, 0.3), (300, 0.001)] {
         // The light load begins when each heavy vat has run once, since nothing tells them apart before that.
