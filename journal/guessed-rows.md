@@ -32,3 +32,9 @@ The first row is from before the relays' announcement was added. In `contention`
 that of seed 7 from 55 to 37 ms, but log-free queries arrived between those runs.
 
 It does not help a call that uses a collection of a remote object, because each collection has its own id.
+
+## One uncertain object spoiled every guess
+
+In the Furlong mix a purchase ran 2.25 times. A purchase with a cold catalog reads its sales count outside a stream, so its guess
+failed, and the backoff of the method then kept the hot purchases from guessing too. Such an execution is complete, so it names the
+objects of which it has read a varying number. Now only those are fetched, and the accounts stay guessed.

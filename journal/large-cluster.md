@@ -239,7 +239,7 @@ p50 / p99 in ms, with four-core generators. One-core generators saturate, and ga
 
 ## A saturated successor
 
-Pausing the hot leader on 570 machines stopped hot commits for the rest of the run. No simulator scenario shows that.
+Pausing the hot leader on 570 machines stopped hot commits for the rest of the run. No simulator scenario showed that then.
 
 To reproduce it: start 200 local nodes, and run `bench furlong --scale 0.1 --rate 25000 --hot-fraction 0.6 --warmup 6 --duration 14
 --timeout 5`. Stop the hot leader with `SIGSTOP`, and stop both followers for 4 of every 5 ms. Busy loops on their cores do not
@@ -259,5 +259,6 @@ purchases, and includes the changes above it, so the gains are not measured sepa
 The windows bounded each root, but not their sum: 200 roots could have 2,400 attempts in flight. At a slow sequencer an attempt
 expired in the queue, and its retry kept the slot, so the queue never became shorter.
 
-Still open: the slow successor commits 60% of what it did with linked batches, and receives about 4 KB per purchase. The fix has
-not run on separate machines, and the scenario is not yet a test.
+Those changes treated the backlog and missed its cause, which was that the successor got no relays: see
+[relays.md](relays.md#a-saturated-node-could-not-become-a-hub). With that fixed, pausing the hot leader on 150 machines at 1,200 hot
+purchases/s left no request unanswered. The slowest purchase took 2.3 s, and the p50 was normal 2 s after the pause.

@@ -26,3 +26,37 @@ All figures are from the simulator with 240 µs for each frame.
 | The handover of a leader that loses its links went with the aggregators | After a partition that spread for 4 s, the median was still 75 ms instead of 39 | A sequencer hands over when a stable stream and its replacement both fail |
 
 The last three rows were measured together, by that partition test.
+
+## A saturated node could not become a hub
+
+The [collapse on 570 machines](large-cluster.md#a-saturated-successor) had no simulated counterpart until we ran `--peak 600` with
+the packet model. It then collapsed from a cold start, without any fault. Each direct sender costs a node that is behind several
+packets, because its link repeats what is not acknowledged. And every step towards relays needed a node that was not behind.
+
+| Step | Why saturation defeated it | Now |
+|---|---|---|
+| Two consecutive busy periods of 20 ms | One iteration took longer than that, so no two were consecutive | Four periods' worth at once is enough, and a period without a run is not quiet |
+| A relay is used after its answer | The answer waited behind the packets that it was to merge | The first relays are nodes that were just heard, and are used at once |
+| A lease lasted 500 ms | It expired within one iteration, and all peers went direct again | 3 s, and a hub releases it |
+| A message was routed when it was sent | A new leader told 550 nodes directly, and so invited 1,300 direct requests | Messages are routed at the end of the run, after they have been counted |
+
+| 600 simulated nodes, 1,200 hot purchases/s, leader paused at 2 s | Hot p50 at 1 s | Slowest purchase |
+|---|---|---|
+| Before | 6,429 ms | Never answered |
+| The first three rows, and receipts that skip relays | 38 ms | Never answered |
+| All | 38 ms | 2.1 s |
+
+A mirror sends a receipt for every commit, which had made it a hub too. That cost each hot purchase a trip, and saved no packet.
+
+## The intervals
+
+One run on 150 machines with 1,200 hot purchases/s cycled through fixed intervals, 3 s each. Cells are medians of 8 one-second samples.
+
+| Packet interval, entry interval in ms | From the round trip | 1, 4 | 2, 8 | 2, none | 3, 12 | 4, 6 |
+|---|---|---|---|---|---|---|
+| Hot purchase p50 / p99 | 28 / 62 | 25 / 78 | 28 / 60 | 27 / 75 | 32 / 78 | 32 / 70 |
+| Other turns of the hot timeline | 12 / 32 | 11 / 48 | 13 / 28 | 11 / 35 | 15 / 29 | 13 / 33 |
+
+We had expected 10 ms from shorter waits. What a wait loses, the hub's queue returns, so the rule stayed. The hub's process had 36% of
+its core, the network's tunnel most of the rest, and 22% was idle. Its profile was flat: no function of ours had over 2.5%. Of 14 slow or
+sampled intervals, the worst coincided with the heap's one move to huge pages, and the others with checkpoints or with time that the host took.

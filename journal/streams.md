@@ -20,7 +20,7 @@ Three causes explained nearly all of it.
 | Union batches with a reservation of the other hot rows (release 0.1.0, commit c142fa1) | 9, among all participants | Built and measured: the baseline below |
 | A loan for each batch: the second timeline durably lends its rows, and gets them back with the batch's writes | 7, among a few nodes | Not built. Loans from several timelines need an order or preemption, and queued members hold locks that a loan may need |
 | A loan for the life of the stream | 0 | Not built. It needs a recall protocol for queries and rare writers, and a second way to fetch the entries of a lent collection |
-| Move hot timelines onto the same nodes | 0 | Not built. A move takes longer than a hot spot takes to appear, and two Raft groups still need an atomic commit |
+| Move hot timelines onto the same nodes | 0 | Built in 4346f68, and slower: see below |
 | One stream for each hot timeline, visited in a fixed order | 0 | Rejected: the closure of one stream would abort chosen batches of another |
 | **Locks belong to the stream** | 0 | Chosen |
 
@@ -41,6 +41,21 @@ commits in stream order.
 - **Send order** was the order of the votes, which is no longer the serial order. Swapping the positions of two branches looked
   right, and would have let a message overtake one that was acknowledged before its call began. A commit now sends after
   the latest position of the stream in that timeline, if that is later than its vote.
+
+### Moving them together
+
+Commit 4346f68 moves a timeline to the nodes of its sequencer after 100 shared locks, with the same leader. Two Raft groups still
+need an atomic commit, so it keeps the stream. The votes of the other hot timelines then cost the network nothing more than
+before, but one core does the work of all of them. Leader balancing was off, because it would separate them again.
+
+| 60 simulated nodes, 12 s | p50 / p99 in ms, apart | Together | Capacity per second, apart | Together |
+|---|---|---|---|---|
+| Seed 1: 4 hot objects, 15 timelines | 51 / 110 | 79 / 153 | 707 | 780 |
+| Seed 9: 3 hot objects, 4 timelines | 54 / 108 | 144 / refused | 2,266 | 1,305 |
+
+Four more seeds did not finish. In the one that we traced, the directory had evened out the moves with other timelines, which the
+simulator's client does not follow. That seed has a hot target, the best case for this design, and did commit about 2,450/s at its
+peak against 1,957. We did not keep it: it loses where the hot objects are callees, and it moves data for a spot that can cool in seconds.
 
 ## Who decides when the sequencer is lost
 
@@ -75,6 +90,27 @@ fails on that. Counting messages by kind every 400 ms showed it.
 The chosen window has a cost that we have not traced. Seed 4, whose target is hot and whose root is nearly saturated, had a p99 of
 215 ms with the unlimited start, 409 ms with this one at a target latency of 125 ms, and 374 ms at 175 ms. The detection of slow
 nodes arrived between the first two runs.
+
+### Windows that fit wide calls and large clusters
+
+Counting messages by kind in a burst of seed 2, which has 24 timelines per call, showed three faults.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| The window counted calls, so 60 roots started 17,000 branches | Votes took over 200 ms, so live timelines were suspected: 13,000 probes in 500 ms | It counts timelines, and each node starts with its share of one total. That also removed a threshold on the node count |
+| A call was refused only after its fetches | 31,000 fetches in 500 ms, for 42 committed branches | A method that has joined a stream enters the window when it first needs a hot row |
+| A slow mirror was replaced like a dead one | 324 invitations in 500 ms, and each new stream aborted all attempts of the last | A mirror has failed only if it accepts nothing |
+
+Two smaller changes went with them. An inquiry no longer aborts an attempt that waits in the sequencer's queue. And a branch waits for the
+locks of a stream that is ending, where it was refused and retried with reservations. All five were measured together, and with
+the arrival of the transaction record, which adds bytes to every submission.
+
+| Seeds 1 to 12 | Lowest commits in a burst | Seeds that recover within 2 s | Highest p99 of a first second |
+|---|---|---|---|
+| Before | 22% | 8 | 432 ms |
+| After | 47% | 11 | 376 ms |
+
+We had planned credits from the sequencer. They would bound only its own queue, and in the wide shapes it was no busier than any other node.
 
 ## A convoy of reservations
 
