@@ -42,7 +42,8 @@ impl Default for Settings {
             repair_delay: Duration::from_secs(45),
             spare_lifetime: Duration::from_secs(30),
             max_concurrent_moves: 64,
-            min_shedding_load: 1000,
+            // Shedding would separate the leaders again.
+            min_shedding_load: u32::MAX / 8,
         }
     }
 }

@@ -477,6 +477,12 @@ impl Placement for Directory {
         self.hosting.record_load(timeline, write_count);
     }
 
+    fn request_colocation(&mut self, timeline: TimelineId, sequencer: TimelineId) {
+        if self.get_replicas(timeline) != self.get_replicas(sequencer) {
+            self.hosting.colocation.requests.insert(timeline, self.get_replicas(sequencer).to_vec());
+        }
+    }
+
     fn request_refresh(&mut self) {
         self.gossip.request_fetch(&mut self.context);
     }

@@ -20,6 +20,9 @@ pub trait Placement {
     /// The directory limits the rate of the resulting requests.
     fn request_refresh(&mut self);
 
+    /// Asks that `timeline` move to the nodes of `sequencer`.
+    fn request_colocation(&mut self, _timeline: TimelineId, _sequencer: TimelineId) {}
+
     /// Reports work of the leader of `timeline` that its row writes do not show, as a number of writes of equal cost.
     fn record_load(&mut self, timeline: TimelineId, write_count: u64);
 

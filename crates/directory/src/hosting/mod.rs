@@ -1,5 +1,6 @@
 //! Makes this node's replicas follow the map, and tells the directory what only their hosts can know.
 
+mod colocation;
 mod isolation;
 mod leadership;
 mod load;
@@ -24,6 +25,7 @@ pub struct Hosting {
     is_map_verified: bool,
     /// The number of timelines when the map was verified.
     pub verified_timeline_count: Option<u32>,
+    pub colocation: colocation::Colocation,
     mover: Mover,
     leadership_return: LeadershipReturn,
     shedder: Shedder,
@@ -38,6 +40,7 @@ impl Hosting {
             registration,
             is_map_verified: false,
             verified_timeline_count: None,
+            colocation: Default::default(),
             mover,
             leadership_return,
             shedder,
@@ -108,6 +111,7 @@ impl Hosting {
             self.suspect_reporter.tick(context, exchanges, replicator);
         }
         if !self.is_stopping {
+            self.colocation.tick(context, exchanges);
             self.mover.tick(context, exchanges, replicator);
             self.shedder.tick(context, exchanges, replicator);
             self.leadership_return.tick(context, replicator, &self.suspect_reporter, is_busy);

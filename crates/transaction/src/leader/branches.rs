@@ -76,6 +76,12 @@ impl Leader {
             let columns =
                 self.locks.iter_stream_row(stream.id, key).next_back().and_then(|last| row.find_conflict(last));
             self.contention.record_branch(&services.settings, host.now, key, columns, stream, is_joint);
+            if is_joint
+                && self.contention.get_foreign_sequencer(key) == Some(stream.sequencer)
+                && self.contention.count_conflicts(key) > 100
+            {
+                host.placement.request_colocation(self.timeline, stream.sequencer);
+            }
         }
         if self.contention.is_attracted_elsewhere(host.now, footprint, stream) {
             return Err(Refusal::Conflict(Vec::new()).into());

@@ -134,6 +134,10 @@ impl Contention {
         Some(self.rows.get(key)?.foreign_stream.as_ref()?.0.sequencer)
     }
 
+    pub fn count_conflicts(&self, key: &Key) -> u32 {
+        self.rows.get(key).map_or(0, |state| state.recent_conflict_count)
+    }
+
     pub fn lacks_stream(&self, now: Now, key: &Key) -> bool {
         self.get_hot_state(now, key).is_some_and(|state| self.get_stream(now, state).is_none())
     }
