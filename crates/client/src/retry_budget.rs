@@ -27,11 +27,14 @@ const MAX_BACKOFF: Duration = Duration::from_millis(800);
 const RECOVERY_TIME: Duration = Duration::from_millis(500);
 /// [`Demand`] halves its counts when the node has answered this many requests per vat.
 const MAX_ANSWERS_PER_VAT: usize = 64;
+/// Before this many requests per vat, a busy vat too can have had none.
+const MIN_REQUESTS_PER_VAT: usize = 4;
 
 /// The recent requests for each vat of one node.
 #[derive(Default)]
 struct Demand {
     request_counts: FxHashMap<TimelineId, usize>,
+    total_request_count: usize,
     answer_count: usize,
 }
 
@@ -43,8 +46,11 @@ impl Demand {
             self.request_counts.values_mut().for_each(|count| *count /= 2);
             self.request_counts.retain(|_, count| *count > 0);
         }
-        let request_count = *self.request_counts.entry(timeline).and_modify(|count| *count += 1).or_insert(1);
-        2 * request_count * self.request_counts.len() <= self.answer_count
+        self.total_request_count += 1;
+        let earlier_count = *self.request_counts.entry(timeline).and_modify(|count| *count += 1).or_insert(1) - 1;
+        let vat_count = self.request_counts.len();
+        self.total_request_count >= MIN_REQUESTS_PER_VAT * vat_count
+            && 2 * earlier_count * vat_count <= self.answer_count
     }
 }
 

@@ -17,12 +17,15 @@ const MAX_BACKOFF_MS = 800;
 const RECOVERY_TIME_MS = 500;
 /** `Demand` halves its counts when the node has answered this many requests per vat. */
 const MAX_ANSWERS_PER_VAT = 64;
+/** Before this many requests per vat, a busy vat too can have had none. */
+const MIN_REQUESTS_PER_VAT = 4;
 
 type Scope = "method" | "vat" | "node";
 
 /** The recent requests for each vat of one node. */
 class Demand {
   answerCount = 0;
+  #totalRequestCount = 0;
   readonly #requestCounts = new Map<number, number>();
 
   /** Returns true if the vat asks for at most half of an equal share of the answers, and so does not cause the overload. */
@@ -32,9 +35,10 @@ class Demand {
       this.answerCount >>= 1;
       counts.forEach((count, key) => (count > 1 ? counts.set(key, count >> 1) : counts.delete(key)));
     }
-    const requestCount = (counts.get(timeline) ?? 0) + 1;
-    counts.set(timeline, requestCount);
-    return 2 * requestCount * counts.size <= this.answerCount;
+    const earlierCount = counts.get(timeline) ?? 0;
+    counts.set(timeline, earlierCount + 1);
+    if (++this.#totalRequestCount < MIN_REQUESTS_PER_VAT * counts.size) return false;
+    return 2 * earlierCount * counts.size <= this.answerCount;
   }
 }
 

@@ -68,7 +68,7 @@ fn overloaded_node_is_kept_busy_refuses_little_and_serves_a_quiet_vat() {
             if round >= 50 {
                 assert!((CAPACITY..=CAPACITY * 9 / 8 + 2).contains(&sent.len()), "sent_count={}", sent.len());
             }
-            if round % 100 == 99 {
+            if round % 50 == 5 {
                 assert_eq!(budget.acquire_token(now, &create_key(0, "play")), Ok(()), "vat_count={vat_count}");
             }
             for (index, key) in sent.iter().enumerate() {
