@@ -15,7 +15,8 @@ pub fn detect_memory_limit(local_node_count: usize) -> usize {
     let limits = [
         read_machine_bytes().map(|byte_count| compute_share(byte_count, local_node_count)),
         read_control_group_limit(Path::new("/"), local_node_count),
-        getrlimit(Resource::Data).current.map(|byte_count| byte_count as usize),
+        // This limit also counts stacks, unused capacity, and the free pages that the allocator has returned.
+        getrlimit(Resource::Data).current.map(|byte_count| byte_count as usize / 2),
     ];
     limits.into_iter().flatten().min().unwrap_or(usize::MAX)
 }

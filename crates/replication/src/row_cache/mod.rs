@@ -8,16 +8,13 @@
 
 mod gaps;
 mod overlay;
+mod slots;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, hash::BuildHasher, mem, ops::ControlFlow};
+use std::{collections::BTreeSet, mem, ops::ControlFlow};
 
-use foldhash::fast::FixedState;
-use indexmap::{
-    IndexMap,
-    map::{Entry, RawEntryApiV1},
-};
+use indexmap::map::{Entry, RawEntryApiV1};
 use smallvec::SmallVec;
 use vatline_model::{Key, KeyRange, KeySpace, Row, RowUpdate, Scan, ScanPage, TimelineId, prefetch::prefetch_bytes};
 use vatline_storage::{StateReader, StorageError};
@@ -73,8 +70,9 @@ struct Slot {
 pub(crate) struct RowCache {
     pub checkpointed_index: u64,
     timeline: TimelineId,
-    slots: IndexMap<Key, Slot, FixedState>,
-    clock_hand: usize,
+    slots: slots::SlotTable<Slot>,
+    /// The indexes of a shard and of a slot in it.
+    clock_hand: (usize, usize),
     /// Since the last sweep.
     insertion_count: usize,
     byte_count: usize,
@@ -99,8 +97,8 @@ impl RowCache {
         Self {
             checkpointed_index,
             timeline,
-            slots: IndexMap::with_hasher(FixedState::with_seed(hash_seed)),
-            clock_hand: 0,
+            slots: slots::SlotTable::new(hash_seed),
+            clock_hand: (0, 0),
             insertion_count: 0,
             byte_count: 0,
             scanned_spaces: SmallVec::new(),
@@ -116,27 +114,29 @@ impl RowCache {
     }
 
     pub fn hash_key(&self, key: &Key) -> u64 {
-        self.slots.hasher().hash_one(key)
+        self.slots.hash_key(key)
     }
 
-    /// Starts to load the slot that probably has the key of `hash`, and returns its index.
+    /// Starts to load the slot that probably has the key of `hash`, and returns its position.
     #[inline]
-    pub fn prefetch_slot(&self, hash: u64) -> Option<usize> {
-        self.slots.raw_entry_v1().index_from_hash(hash, |key| {
+    pub fn prefetch_slot(&self, hash: u64) -> Option<(usize, usize)> {
+        let shard_index = self.slots.get_shard_index(hash);
+        let slot_index = self.slots.shards[shard_index].raw_entry_v1().index_from_hash(hash, |key| {
             prefetch_bytes(std::ptr::from_ref(key).cast(), size_of::<(Key, Slot)>());
             true
-        })
+        })?;
+        Some((shard_index, slot_index))
     }
 
     #[inline]
-    pub fn prefetch_row(&self, slot_index: usize) {
-        if let RowUpdate::Put(row) = &self.slots[slot_index].content {
+    pub fn prefetch_row(&self, (shard_index, slot_index): (usize, usize)) {
+        if let RowUpdate::Put(row) = &self.slots.shards[shard_index][slot_index].content {
             row.prefetch();
         }
     }
 
     pub fn read_row(&mut self, store: &dyn StateReader, account: &mut CacheAccount, key: &Key) -> Row {
-        if let Some(slot) = self.slots.get_mut(key) {
+        if let Some(slot) = self.slots.get_shard_mut(key).get_mut(key) {
             account.hit_count += 1;
             slot.is_referenced = true;
             let old_bytes = match &slot.content {
@@ -157,7 +157,9 @@ impl RowCache {
         self.record_insertion(account);
         let content = RowUpdate::Put(row.clone());
         self.adjust_byte_count(account, 0, get_slot_bytes(key, &content));
-        self.slots.insert(key.clone(), Slot { content, written_index: 0, write_position: 0, is_referenced: true });
+        self.slots
+            .get_shard_mut(key)
+            .insert(key.clone(), Slot { content, written_index: 0, write_position: 0, is_referenced: true });
         row
     }
 
@@ -182,7 +184,9 @@ impl RowCache {
             }
             _ => batch.push_write(key.clone(), batch_row, is_known_absent.then(Row::default)) as u32,
         });
-        if batch.get_write_count().is_multiple_of(BULK_WRITE_COUNT) && self.slots.len() > MAX_REINDEXED_SLOT_COUNT {
+        if batch.get_write_count().is_multiple_of(BULK_WRITE_COUNT)
+            && self.slots.get_unsharded_len() > MAX_REINDEXED_SLOT_COUNT
+        {
             SCANNED_SPACES.into_iter().for_each(|space| self.index_spaces(&KeyRange::from_space(space)));
         }
         if old_index <= self.checkpointed_index {
@@ -210,7 +214,7 @@ impl RowCache {
     /// Overlays a write of the entry at `index`, for a new leader. It reads no stored row.
     pub fn replay_write(&mut self, account: &mut CacheAccount, index: u64, kind: WriteKind, key: &[u8], value: &[u8]) {
         let key = Key::from(key);
-        let content = fold_write(|| self.slots.get(&key).map(|slot| slot.content.clone()), kind, value);
+        let content = fold_write(|| self.slots.get_shard(&key).get(&key).map(|slot| slot.content.clone()), kind, value);
         self.put_slot(account, index, &key, content, |_| 0);
     }
 
@@ -228,7 +232,7 @@ impl RowCache {
             self.gaps.record_write(key);
         }
         let mut slot = Slot { is_referenced: is_live, content, written_index, write_position: 0 };
-        let (old_bytes, old_index) = match self.slots.entry(key.clone()) {
+        let (old_bytes, old_index) = match self.slots.get_shard_mut(key).entry(key.clone()) {
             Entry::Occupied(entry) => {
                 let old_slot = entry.into_mut();
                 let old = (get_slot_bytes(key, &old_slot.content), old_slot.written_index);
@@ -253,7 +257,7 @@ impl RowCache {
     fn index_key(&mut self, key: &Key) {
         self.unscanned_key_count += 1;
         if self.unscanned_key_count > MAX_UNSCANNED_KEY_COUNT + self.ordered_keys.len() / 4
-            && self.slots.len() <= MAX_REINDEXED_SLOT_COUNT
+            && self.slots.get_unsharded_len() <= MAX_REINDEXED_SLOT_COUNT
         {
             self.scanned_spaces.clear();
             self.ordered_keys.clear();
@@ -277,24 +281,33 @@ impl RowCache {
 
     /// Advances the hand. It evicts absent rows always, and other rows while the node's caches exceed their size.
     pub fn sweep_slots(&mut self, account: &mut CacheAccount, slot_count: usize) {
-        for _ in 0..slot_count.min(self.slots.len()) {
-            if self.clock_hand >= self.slots.len() {
-                self.clock_hand = 0;
+        self.slots.split_if_large();
+        let mut remaining_count = slot_count.min(self.slots.get_unsharded_len());
+        // The second bound ends the sweep of an empty table.
+        for _ in 0..2 * remaining_count {
+            let (shard_index, slot_index) = self.clock_hand;
+            let shard = &mut self.slots.shards[shard_index];
+            let Some((_, slot)) = shard.get_index_mut(slot_index) else {
+                if shard.len() < shard.capacity() / 4 && account.byte_count > account.max_bytes {
+                    shard.shrink_to(2 * shard.len());
+                }
+                self.clock_hand = ((shard_index + 1) % self.slots.shards.len(), 0);
+                continue;
+            };
+            if remaining_count == 0 {
+                return;
             }
-            let slot = &mut self.slots[self.clock_hand];
+            remaining_count -= 1;
             let is_evictable = slot.written_index <= self.checkpointed_index
                 && (slot.content.is_deletion() || account.byte_count > account.max_bytes);
             if is_evictable && !mem::take(&mut slot.is_referenced) {
-                let (key, slot) = self.slots.swap_remove_index(self.clock_hand).expect("the hand is at a slot");
+                let (key, slot) = shard.swap_remove_index(slot_index).expect("the hand is at a slot");
                 self.adjust_byte_count(account, get_slot_bytes(&key, &slot.content), 0);
                 if self.scanned_spaces.contains(&get_space(&key)) {
                     self.ordered_keys.remove(&key);
                 }
             }
-            self.clock_hand += 1;
-        }
-        if self.slots.len() < self.slots.capacity() / 16 && account.byte_count > account.max_bytes {
-            self.slots.shrink_to(2 * self.slots.len());
+            self.clock_hand.1 += 1;
         }
     }
 
@@ -312,7 +325,7 @@ impl RowCache {
         let visit_source = |range: &KeyRange, visit: RowVisitor| {
             let mut keys = self.ordered_keys.range::<Key, _>(&range.start..&range.end);
             let keys = std::iter::from_fn(|| if scan.is_reverse { keys.next_back() } else { keys.next() });
-            let updates = keys.map(|key| (key, &self.slots[key].content));
+            let updates = keys.map(|key| (key, &self.slots.get_shard(key)[key].content));
             visit_overlaid_rows((store, self.timeline), range, scan.is_reverse, updates, |key, row| {
                 max_row_count = max_row_count.saturating_sub(1);
                 if max_row_count == 0 { ControlFlow::Break(()) } else { visit(key, row) }
@@ -332,7 +345,8 @@ impl RowCache {
         }
         let new_spaces = &self.scanned_spaces[indexed_count..];
         if !new_spaces.is_empty() {
-            let written = self.slots.iter().filter(|(_, slot)| slot.written_index > 0).map(|(key, _)| key);
+            let written =
+                self.slots.shards.iter().flatten().filter(|(_, slot)| slot.written_index > 0).map(|(key, _)| key);
             self.ordered_keys.extend(written.filter(|key| new_spaces.contains(&get_space(key))).cloned());
         }
     }
