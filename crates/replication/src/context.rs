@@ -90,6 +90,8 @@ pub(crate) struct Queues {
     pub timers: BinaryHeap<Reverse<(Duration, TimelineId)>>,
     /// Leaders whose `write_count` is not zero.
     pub written_leaders: Vec<TimelineId>,
+    /// Leaders with an uncommitted batch in fragments. Only the first few send them. No item is stale.
+    pub fragmenting_leaders: Vec<TimelineId>,
     /// New leaders whose row cache is incomplete.
     pub replaying_leaders: VecDeque<TimelineId>,
     /// Leaders to examine at the next tick.

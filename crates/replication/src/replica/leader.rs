@@ -32,6 +32,8 @@ pub(crate) struct Leader {
     pub(super) is_batch_held: bool,
     /// The next fragment waits for a commit.
     pub(super) is_window_full: bool,
+    /// Present while the leader is in `Queues::fragmenting_leaders`: the end of the batch for which it is.
+    pub(super) last_fragment_index: Option<u64>,
     pub(super) replay: ReplayCursor,
     /// A write has followed the last `request_commit`, so the open batch can hold part of an atomic change.
     pub(super) has_unrequested_write: bool,
@@ -127,6 +129,9 @@ impl Replica {
         }
         let (timeline, log) = (self.timeline, self.raft.store());
         let leader = self.leader.as_deref_mut().expect("the leader was just created");
+        if leader.last_fragment_index.is_some_and(|index| index <= log.applied.index) {
+            leader.leave_fragment_queue(context, timeline);
+        }
         if mem::take(&mut leader.is_window_full) {
             context.queues.immediate_batches.push(timeline);
         }
@@ -159,6 +164,7 @@ impl Replica {
             queued_payloads: VecDeque::new(),
             is_batch_held: false,
             is_window_full: false,
+            last_fragment_index: None,
             replay: ReplayCursor::default(),
             has_unrequested_write: false,
             next_index: first_index + 1,
@@ -187,6 +193,7 @@ impl Replica {
         leader.set_uncommitted_bytes(context, 0);
         context.uncommitted_bytes -= leader.get_queued_bytes();
         leader.is_batch_held = true;
+        leader.leave_fragment_queue(context, self.timeline);
         context.queues.eviction_order.swap_remove(&self.timeline);
         if leader.is_serving {
             context.events.push_back(TimelineEvent::LeadershipLost { timeline: self.timeline });

@@ -25,6 +25,8 @@ const WRITES_PER_TURN: usize = 2;
 const BACKLOG_BATCH_COUNT: usize = 8;
 /// A fragment waits while this many bytes of its timeline are proposed and not committed.
 const FRAGMENT_WINDOW_BYTES: usize = 1 << 20;
+/// The leaders of one node that send fragments at one time.
+const MAX_FRAGMENTING_LEADER_COUNT: usize = 4;
 
 impl Leader {
     pub fn close_full_entry(&mut self, context: &mut Context, timeline: TimelineId) {
@@ -60,6 +62,15 @@ impl Leader {
         }
         self.write_count += write_count as u64;
         Some(batch)
+    }
+
+    /// Lets the next waiting leader send its fragments.
+    pub(super) fn leave_fragment_queue(&mut self, context: &mut Context, timeline: TimelineId) {
+        if self.last_fragment_index.take().is_some() {
+            let queues = &mut context.queues;
+            queues.fragmenting_leaders.retain(|&other| other != timeline);
+            queues.immediate_batches.extend(queues.fragmenting_leaders.get(MAX_FRAGMENTING_LEADER_COUNT - 1));
+        }
     }
 
     pub(super) fn get_queued_bytes(&self) -> usize {
@@ -115,9 +126,18 @@ impl Replica {
         let Some(payload) = leader.queued_payloads.front_mut().filter(|_| log.last_index() < max_index) else {
             return false;
         };
-        if payload.is_fragmented && log.get_bytes_after(self.raft.raft_log.committed) >= FRAGMENT_WINDOW_BYTES {
-            leader.is_window_full = true;
-            return false;
+        if payload.is_fragmented {
+            let queue = &mut context.queues.fragmenting_leaders;
+            let last_fragment_index = *leader.last_fragment_index.get_or_insert_with(|| {
+                queue.push(self.timeline);
+                log.last_index() + payload.remaining_entry_count
+            });
+            leader.is_window_full = log.last_index() >= last_fragment_index
+                || log.get_bytes_after(self.raft.raft_log.committed) >= FRAGMENT_WINDOW_BYTES
+                || !queue.iter().take(MAX_FRAGMENTING_LEADER_COUNT).any(|&timeline| timeline == self.timeline);
+            if leader.is_window_full {
+                return false;
+            }
         }
         context.uncommitted_bytes -= payload.byte_count;
         let data = payload.take_entry(context.config.fragment_bytes);

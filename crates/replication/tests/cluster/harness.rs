@@ -233,7 +233,12 @@ impl Cluster {
 
     fn give_input(&mut self, node: NodeId, input: impl FnOnce(&mut Process)) {
         let Some(process) = &mut self.machines.get_mut(&node).unwrap().process else { return };
+        let incarnation = process.replicator.get_incarnation();
         input(process);
+        if process.replicator.get_incarnation() != incarnation {
+            // The directory registers a disk that has turned out to be old as one that covers no existing timeline.
+            process.replicator.cover_vats(TimelineId(self.timelines.len() as u32));
+        }
         while let Some(event) = process.replicator.poll_event() {
             match event {
                 TimelineEvent::LeadershipGained { timeline, epoch, clock } => {

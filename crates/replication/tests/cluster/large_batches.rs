@@ -45,6 +45,25 @@ fn no_flush_sends_more_than_a_window_of_a_large_batch() {
 }
 
 #[test]
+fn the_large_batches_of_many_timelines_take_turns() {
+    let mut cluster = start_cluster(3, 20, |_| {});
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(500));
+    let leader = cluster.get_replicator(NODE_1);
+    let write_batch = |timeline| {
+        leader.write_row(timeline, get_key(0), Row::from_value(&vec![0; 15 * ROW_BYTES]));
+        (timeline, leader.request_commit(timeline, Timestamp(0), Urgency::Immediate))
+    };
+    let entries: Vec<_> = (0..20).map(TimelineId).map(write_batch).collect();
+    let mut sent_bytes = cluster.sent_bytes;
+    cluster.run_until(ms(200), |cluster| {
+        let flushed_bytes = cluster.sent_bytes - std::mem::replace(&mut sent_bytes, cluster.sent_bytes);
+        assert!(flushed_bytes < 8 * 1_100_000, "flushed_bytes={flushed_bytes}");
+        entries.iter().all(|&(timeline, entry)| cluster.describe_replica(NODE_1, timeline).applied_index > entry.0)
+    });
+}
+
+#[test]
 fn small_fragments_are_not_deferred() {
     let mut cluster = start_cluster(3, 1, |config| config.fragment_bytes = 1_000);
     cluster.step_probability = 0.0;

@@ -14,6 +14,8 @@ use vatline_model::client::{FRAME_HEADER_BYTES, append_frame, get_frame_length};
 
 /// The most ciphertext that waits inside rustls, and thereby the size of one `writev`.
 const MAX_CIPHERTEXT_BYTES: usize = 256 << 10;
+/// An empty queue frees a larger buffer, because a connection that stays busy would keep it forever.
+const MAX_KEPT_QUEUE_BYTES: usize = 16 << 20;
 /// With this many bytes of unread frames, datagrams are dropped.
 const MAX_DATAGRAM_INPUT_BYTES: usize = 256 << 10;
 
@@ -79,6 +81,9 @@ impl FrameQueue {
         self.offset += byte_count;
         if self.offset >= self.len() {
             self.bytes.drain(..std::mem::take(&mut self.offset));
+            if self.bytes.is_empty() && self.bytes.capacity() > MAX_KEPT_QUEUE_BYTES {
+                self.bytes = Vec::new();
+            }
         }
     }
 }

@@ -14,15 +14,15 @@ use std::{
 use super::{Executor, Phase};
 use crate::{context::Context, wire::TaskId};
 
-/// A quarter of what the transport queues for one peer.
-const WINDOW_BYTES: usize = 8 << 20;
+/// An eighth of what the transport queues for one peer.
+const WINDOW_BYTES: usize = 4 << 20;
 /// The credit of a round is this size, divided by the number of running rounds.
 const SHARED_CREDIT_KIB: usize = 4 << 10;
 /// Rows of ordinary sizes take one round trip under any load.
 const MIN_ROUND_CREDIT_KIB: usize = 16;
 const MIN_FETCH_CREDIT_KIB: usize = 2;
 /// A round stays first in the queue for this many steps, so that few executions hold partial results.
-const STEPS_PER_TURN: u32 = 4;
+const STEPS_PER_TURN: u32 = 16;
 
 /// A part of the window. It is free again when it is dropped, however its round ends.
 #[derive(Debug, Default)]

@@ -6,8 +6,8 @@ use vatline_model::{MemoryBudget, MemoryPressure};
 use crate::wire::TaskId;
 
 const MAX_SMALL_COMMIT_BYTES: usize = 256 << 10;
-/// A commit copies its writes to rows, to log entries and to the log's buffer, first for the vote and then for the decision.
-const COMMIT_COPY_COUNT: usize = 6;
+/// A commit copies its writes to rows, to log entries and to the log's buffer, for the vote, the decision and the record.
+const COMMIT_COPY_COUNT: usize = 9;
 
 /// The written bytes of each large transaction that may still be committing.
 #[derive(Debug, Default)]

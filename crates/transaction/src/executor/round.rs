@@ -23,7 +23,7 @@ use crate::{
 /// The cost of the fetches that leave in one step, which this node's own leaders also serve in that step.
 const MAX_STEP_COST: usize = 2 * MAX_FETCH_COST;
 const REQUEST_COST: usize = 4;
-const GRANTED_BYTES_PER_COST: usize = 1024;
+const GRANTED_BYTES_PER_COST: usize = 256;
 /// A granted fetch is first repeated as late as any other is at this repetition.
 const GRANTED_SEND_COUNT: u32 = 7;
 
@@ -32,8 +32,9 @@ enum FlowState {
     /// It is in [`Round::queue`].
     Queued,
     Limited,
-    /// Its share of the window ends early if its leader does not answer.
-    Granted(Option<FetchShare>),
+    Granted {
+        _share: FetchShare,
+    },
 }
 
 #[derive(Debug)]
@@ -168,8 +169,8 @@ impl Round {
             let is_healthy = services.router.get_health(timeline) == Health::Healthy;
             *step_cost += pending.get_cost() + byte_count.unwrap_or(0) / GRANTED_BYTES_PER_COST;
             (pending.flow_state, pending.resend_at) = (FlowState::Limited, Duration::ZERO);
-            if let Some(byte_count) = byte_count {
-                pending.flow_state = FlowState::Granted(is_healthy.then(|| self.empty_share.create_share(byte_count)));
+            if let Some(byte_count) = byte_count.filter(|_| is_healthy) {
+                pending.flow_state = FlowState::Granted { _share: self.empty_share.create_share(byte_count) };
                 pending.send_count = GRANTED_SEND_COUNT;
                 let fetch = Arc::make_mut(&mut pending.fetch);
                 fetch.credit_kib = None;
@@ -197,8 +198,10 @@ impl Round {
                 return true;
             }
             let health = services.router.probe_timeline(host, timeline);
-            if let FlowState::Granted(share) = &mut pending.flow_state {
-                share.take_if(|_| health != Health::Healthy || now >= pending.resend_at);
+            if matches!(pending.flow_state, FlowState::Granted { .. }) && now >= pending.resend_at {
+                // A leader that does not answer must not keep the window full, so the fetch asks for a new grant.
+                pending.flow_state = FlowState::Limited;
+                Arc::make_mut(&mut pending.fetch).credit_kib = self.credit_kib;
             }
             if health == Health::Unavailable && pending.is_needed {
                 unavailable = Some(timeline);
