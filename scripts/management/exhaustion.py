@@ -15,7 +15,7 @@ from cluster import MIB, measure_seconds, post_request, wait_until
 
 APPLICATION_PATH = Path(__file__).with_name("exhaustion.ts")
 MEGABYTE = 1_000_000
-TIMEOUT_SECONDS = 120
+TIMEOUT_SECONDS = 400
 PROBE_INTERVAL_SECONDS = 0.002
 
 
