@@ -302,7 +302,8 @@ impl Transport {
         handler: &mut impl Handler,
     ) -> Result<(), StreamError> {
         let stream = &mut self.connections[get_index(id)].stream;
-        let mut has_node_bytes = false;
+        // An acknowledgement of the link or a closing alert does not show on which connection the peer sends.
+        let (has_frame, mut has_node_bytes) = (stream.has_frame(), false);
         while let Some(frame) = stream.peek_frame(MAX_PEER_FRAME_BYTES)? {
             if !frame.is_empty() {
                 has_node_bytes = true;
@@ -316,7 +317,7 @@ impl Transport {
         self.peers.record_input(node, self.now);
         let peer = self.peers.get_or_insert(node, self.now);
         peer.is_reply_due |= is_from_tcp && has_node_bytes && self.now - peer.last_sent_at >= SILENCE_THRESHOLD;
-        if node < self.node && peer.active != Some(id) {
+        if has_frame && node < self.node && peer.active != Some(id) {
             peer.activate(id);
         }
         Ok(())

@@ -235,12 +235,12 @@ fn refuses_a_node_of_another_cluster() {
 
 #[test]
 fn a_new_authority_replaces_the_connections_of_renewed_peers_and_ends_the_others() {
-    let mut endpoints = create_mesh(3, &NetworkConfig::default());
+    let mut endpoints = create_mesh(4, &NetworkConfig::default());
     run_until(&mut endpoints, |endpoints| {
-        endpoints.iter().all(|endpoint| endpoint.transport.report.peer_connection_count == 2)
+        endpoints.iter().all(|endpoint| endpoint.transport.report.peer_connection_count == 3)
     });
     let authority = CertificateAuthority::generate().unwrap();
-    for Endpoint { transport, .. } in &mut endpoints[..2] {
+    for Endpoint { transport, .. } in &mut endpoints[..3] {
         let identity = authority.issue_certificate(transport.node, &[]).unwrap();
         transport.set_secrets(NodeTls::new(transport.node, &authority.0.certificate, &identity).unwrap(), &[]);
     }
@@ -250,15 +250,16 @@ fn a_new_authority_replaces_the_connections_of_renewed_peers_and_ends_the_others
         sent_count += 1;
         endpoints.iter().all(|endpoint| endpoint.transport.count_outdated_connections() == 0)
     });
+    assert!(endpoints[..3].iter().all(|endpoint| (1..=3).all(|node| !endpoint.has_event(node, PeerEvent::Reset))));
     let count_frames =
         |endpoints: &[Endpoint], node| endpoints[0].recorder.frames.iter().filter(|(peer, _)| peer.0 == node).count();
-    let final_count = count_frames(&endpoints, 3);
+    let final_count = count_frames(&endpoints, 4);
     run_until(&mut endpoints, |endpoints| {
-        endpoints[2].transport.send_frame(NodeId(1), b"frame");
-        count_frames(endpoints, 2) == sent_count && endpoints[2].has_event(1, PeerEvent::Failed)
+        endpoints[3].transport.send_frame(NodeId(1), b"frame");
+        [2, 3].map(|node| count_frames(endpoints, node)) == [sent_count; 2]
+            && endpoints[3].has_event(1, PeerEvent::Failed)
     });
-    assert_eq!((count_frames(&endpoints, 3), endpoints[0].transport.report.peer_connection_count), (final_count, 1));
-    assert!(!endpoints[0].has_event(2, PeerEvent::Reset) && !endpoints[1].has_event(1, PeerEvent::Reset));
+    assert_eq!((count_frames(&endpoints, 4), endpoints[0].transport.report.peer_connection_count), (final_count, 2));
 }
 
 #[test]
