@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::{net::TcpStream, time::sleep};
-use vatline_client::{Client, ClientConfig};
+use vatline_client::{Client, ClientConfig, ErrorCode, OPERATOR_CREDENTIAL_FILE};
 use vatline_model::{
     NodeId,
     admin::{
@@ -101,7 +101,7 @@ impl LocalCluster {
             // This is repeated, because a node that seemed to run may have been exiting.
             self.spawn_stopped_nodes(&waiting_nodes).await?;
             self.check_children()?;
-            waiting_nodes = find_silent_nodes(&client, waiting_nodes).await;
+            waiting_nodes = find_silent_nodes(&client, waiting_nodes).await?;
             let cause = match (waiting_nodes.is_empty(), only_node) {
                 (true, Some(_)) => return Ok(()),
                 (true, None) => match find_startup_delay(&client, &nodes).await? {
@@ -243,7 +243,7 @@ impl LocalCluster {
 
 /// Returns those of `nodes` that do not both accept an HTTP connection and answer a request. The connection alone is no
 /// proof, since a killed process keeps its sockets while its memory is being freed.
-async fn find_silent_nodes(client: &Client, mut nodes: Vec<ManifestNode>) -> Vec<ManifestNode> {
+async fn find_silent_nodes(client: &Client, mut nodes: Vec<ManifestNode>) -> anyhow::Result<Vec<ManifestNode>> {
     let mut requests = Vec::new();
     for node in &nodes {
         if TcpStream::connect(node.http_address.get_default_listen_address()).await.is_ok() {
@@ -251,8 +251,12 @@ async fn find_silent_nodes(client: &Client, mut nodes: Vec<ManifestNode>) -> Vec
         }
     }
     let replies = ask_nodes::<serde::de::IgnoredAny>(client, requests).await;
+    for (node, reply) in &replies {
+        let is_denied = reply.as_ref().is_err_and(|error| error.code() == ErrorCode::PermissionDenied);
+        ensure!(!is_denied, "node {node} is running, but refuses the credential in {OPERATOR_CREDENTIAL_FILE}");
+    }
     nodes.retain(|node| !replies.iter().any(|(id, reply)| *id == node.id && reply.is_ok()));
-    nodes
+    Ok(nodes)
 }
 
 /// Returns why the cluster does not serve yet, if it does not. It fails if waiting cannot help.

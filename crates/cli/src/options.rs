@@ -7,10 +7,7 @@ use serde::de::DeserializeOwned;
 use vatline_client::{CLIENT_CONFIG_FILE, Client, ClientConfig, Destination, Error, OPERATOR_CREDENTIAL_FILE};
 use vatline_model::{
     ClassId, ErrorCode, NodeId, Reference, TimelineId, Token,
-    admin::{
-        AdminRequest,
-        directory::{DirectoryRequest, MemberState, Membership},
-    },
+    admin::{AdminRequest, directory::DirectoryRequest},
 };
 use vatline_server::config::read_text_file;
 
@@ -19,7 +16,7 @@ use crate::{output::escape_control_characters, syntax::parse_reference};
 /// The file in the cluster directory in which `deploy` keeps the root's token.
 pub const ROOT_TOKEN_FILE: &str = "root.token";
 /// How long a request to all nodes waits for one of them.
-const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The options of every command that reaches a cluster.
 #[derive(Clone, clap::Args)]
@@ -112,9 +109,7 @@ pub async fn ask_directory<Reply: DeserializeOwned>(
 
 /// Returns the members that have not been removed.
 pub async fn list_node_ids(client: &Client) -> anyhow::Result<Vec<NodeId>> {
-    let memberships: Vec<Membership> = ask_directory(client, DirectoryRequest::ListMembers).await?;
-    let current = memberships.into_iter().filter(|membership| membership.state != MemberState::Removed);
-    Ok(current.map(|membership| membership.member.id).collect())
+    client.list_node_ids().await.map_err(explain_error)
 }
 
 /// Sends each request to its node, and waits at most `NODE_TIMEOUT` for each reply.

@@ -1,5 +1,7 @@
 //! Operator requests and deploys. They need the operator's credential, and all are safe to repeat.
 
+mod dead_letters;
+
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};

@@ -33,6 +33,7 @@ export function renderProblems(overview) {
   const { unavailable_timelines: unavailable, under_replicated_timelines: underReplicated } = overview;
   const lostNodes = overview.nodes.filter((node) => describeNodeState(node)[0] === "critical").map((node) => node.id);
   const degradedNodes = overview.nodes.filter((node) => node.degradation).map((node) => node.id);
+  const { count, is_partial } = overview.dead_letters;
   const degradedCount = underReplicated.length - unavailable.length;
   return [
     unavailable.length > 0 &&
@@ -67,6 +68,12 @@ export function renderProblems(overview) {
         h("b", {}, `${formatCount(degradedNodes.length, "node")} degraded: `),
         linkIds(degradedNodes, linkNode, 8),
         ". Other replicas lead the timelines of a degraded node until it recovers.",
+      ),
+    count > 0 &&
+      renderBanner(
+        "warning",
+        h("b", {}, `${is_partial ? "At least " : ""}${formatCount(count, "message")} failed. `),
+        h("a", { href: "#/dead-letters" }, "Show dead letters"),
       ),
   ].filter(Boolean);
 }

@@ -12,6 +12,9 @@ export interface NodeSummary {
   is_reachable: boolean;
   degradation: "slow_network" | "slow_disk" | "stalls" | "cut_links" | null;
   replica_count: number;
+  /** Empty if the node is reachable. */
+  affected_timelines: number[];
+  version: string | null;
   leader_count: number | null;
   deploy: number | null;
   memory_bytes: number | null;
@@ -57,6 +60,7 @@ export interface Overview {
   moving_timeline_count: number;
   prepared_count: number;
   oldest_prepare_age_ms: number;
+  dead_letters: { count: number; is_partial: boolean };
   hot_objects: HotObject[];
   history: HistoryPoint[];
 }
@@ -116,7 +120,9 @@ export interface Timeline {
 
 export interface List<Item> {
   items: Item[];
-  is_truncated: boolean;
+  is_truncated?: boolean;
+  /** The cursor of the next page. */
+  next?: string | null;
   unreachable_nodes: number[];
 }
 
@@ -131,6 +137,8 @@ export interface DeadLetter extends ObjectName {
   id: string;
   source: number;
   method: string;
+  /** `null` if they are too large. */
+  arguments: Json[] | null;
   failure: { code: string; message: string; stack: string | null; name?: string; data?: unknown };
   wall_time_ms: number;
 }
@@ -140,11 +148,13 @@ export interface StoredObject {
   version: number;
   deploy: number;
   fields: Json;
+  /** The names of the fields that hold a Counter or a collection. */
+  attachments: Json[];
 }
 
 export interface EntryPage {
   entries: [Json, Json][];
-  next?: Json;
+  next?: string;
 }
 
 export interface PageContext {

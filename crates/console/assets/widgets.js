@@ -115,9 +115,9 @@ export function linkTimeline(timeline) {
 export function linkObject({ timeline, object, class: className, is_facet }) {
   return h(
     "a.reference",
-    { href: `#/objects/${timeline}/${object}`, title: `${timeline}/${object}` },
+    { href: `#/objects/${timeline}/${object}` },
     className && h("b", {}, className, " "),
-    `${timeline}/${object.slice(0, 8)}`,
+    `${timeline}/${object}`,
     is_facet && h("i", {}, " facet"),
   );
 }

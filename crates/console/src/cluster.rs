@@ -13,7 +13,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::{DeployDescription, DirectoryRequest},
-        transaction::{EntryPage, TransactionRequest},
+        transaction::{DeadLetterPage, DeadLetterSelection, EntryPage, TransactionRequest},
     },
 };
 
@@ -61,6 +61,14 @@ impl Cluster {
         let requests: Vec<_> = nodes.into_iter().map(|node| (node, request.clone())).collect();
         let replies = self.client.with_timeout(NODE_TIMEOUT).send_admin_requests(requests).await;
         replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?))).collect()
+    }
+
+    pub async fn list_node_ids(&self) -> Result<Vec<NodeId>, Error> {
+        self.client.list_node_ids().await
+    }
+
+    pub async fn list_dead_letters(&self, selection: &DeadLetterSelection) -> Result<DeadLetterPage, Error> {
+        self.client.with_timeout(NODE_TIMEOUT).list_dead_letters(selection).await
     }
 
     /// Returns the root, unless nothing is deployed, and the names of the deployed classes.

@@ -7,29 +7,28 @@ use axum::{
     extract::{Path, Query},
     routing::{get, post},
 };
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::Deserialize;
 use serde_json::{Value as Json, json};
-use vatline_client::Error;
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, Location, MemberState, Membership},
+        directory::{DirectoryRequest, Location},
         replication::{ReplicaDescription, ReplicationRequest},
-        transaction::{DeadLetter, EntryPage, PreparedAttempt, TransactionRequest},
+        transaction::{DeadLetterSelection, EntryPage, PreparedAttempt, TransactionRequest},
     },
 };
 use vatline_value::Value;
 
 use crate::{
-    cluster::Cluster,
     record,
     response::{ApiError, ApiResult, Document, describe_reference, describe_tokens},
     session::Session,
 };
 
-/// The maximum length of the lists of prepared transactions and of dead letters.
+/// The maximum length of the list of prepared transactions.
 const MAX_LIST_LENGTH: u32 = 100;
+const PAGE_LETTER_COUNT: usize = 50;
 
 type SharedSession = Extension<Arc<Session>>;
 
@@ -82,29 +81,12 @@ async fn describe_timeline(
     Ok(Document::new(&json!({"location": location, "replicas": replicas, "page": page})))
 }
 
-/// Concatenates the lists of all nodes, and returns the nodes that did not answer.
-async fn collect_lists<Item: DeserializeOwned>(
-    cluster: &Cluster,
-    request: TransactionRequest,
-) -> Result<(Vec<Item>, Vec<NodeId>), Error> {
-    let mut members: Vec<Membership> = cluster.ask_directory(DirectoryRequest::ListMembers).await?;
-    members.retain(|membership| membership.state != MemberState::Removed);
-    let mut nodes: Vec<_> = members.iter().map(|membership| membership.member.id).collect();
-    let lists = cluster.ask_nodes::<Vec<Item>>(nodes.clone(), &AdminRequest::Transaction(request)).await;
-    nodes.retain(|node| !lists.contains_key(node));
-    Ok((lists.into_values().flatten().collect(), nodes))
-}
-
-fn describe_list(items: impl Iterator<Item = Json>, unreachable_nodes: &[NodeId]) -> Document {
-    let mut items: Vec<_> = items.take(MAX_LIST_LENGTH as usize + 1).collect();
-    let is_truncated = items.len() > MAX_LIST_LENGTH as usize;
-    items.truncate(MAX_LIST_LENGTH as usize);
-    Document::new(&json!({"items": items, "is_truncated": is_truncated, "unreachable_nodes": unreachable_nodes}))
-}
-
 async fn list_prepared(session: SharedSession) -> ApiResult {
     let request = TransactionRequest::ListPrepared { limit: MAX_LIST_LENGTH + 1 };
-    let (mut attempts, unreachable_nodes) = collect_lists::<PreparedAttempt>(&session.cluster, request).await?;
+    let mut nodes = session.cluster.list_node_ids().await?;
+    let lists = session.cluster.ask_nodes::<Vec<_>>(nodes.clone(), &AdminRequest::Transaction(request)).await;
+    nodes.retain(|node| !lists.contains_key(node));
+    let mut attempts: Vec<PreparedAttempt> = lists.into_values().flatten().collect();
     // Each participant that is still prepared reports the attempt.
     attempts.sort_by(|first, second| (first.start, &first.participants).cmp(&(second.start, &second.participants)));
     let groups =
@@ -116,19 +98,32 @@ async fn list_prepared(session: SharedSession) -> ApiResult {
         let prepared_timelines: BTreeSet<_> = group.iter().map(|attempt| attempt.timeline).collect();
         json!({"age_ms": age_ms, "prepared_timelines": prepared_timelines, "participants": participants, "acceptors": acceptors})
     };
-    Ok(describe_list(groups.into_iter().map(describe_group), &unreachable_nodes))
+    let is_truncated = groups.len() > MAX_LIST_LENGTH as usize;
+    let items: Json = groups.into_iter().take(MAX_LIST_LENGTH as usize).map(describe_group).collect();
+    Ok(Document::new(&json!({"items": items, "is_truncated": is_truncated, "unreachable_nodes": nodes})))
 }
 
-async fn list_dead_letters(session: SharedSession) -> ApiResult {
-    let request = TransactionRequest::ListDeadLetters { timeline: None, limit: MAX_LIST_LENGTH + 1 };
-    let (mut letters, unreachable_nodes) = collect_lists::<DeadLetter>(&session.cluster, request).await?;
-    DeadLetter::sort_and_deduplicate(&mut letters);
-    let describe_letter = |letter: &DeadLetter| {
+#[derive(Deserialize)]
+struct LetterSelection {
+    #[serde(default)]
+    filter: String,
+    after: Option<String>,
+}
+
+async fn list_dead_letters(
+    session: SharedSession,
+    Query(LetterSelection { filter, after }): Query<LetterSelection>,
+) -> ApiResult {
+    let selection = DeadLetterSelection { timeline: None, filter, after_id: after, limit: PAGE_LETTER_COUNT };
+    let page = session.cluster.list_dead_letters(&selection).await?;
+    let items = page.letters.iter().map(|letter| {
         let mut description = vatline_value::describe_dead_letter(letter);
         description["object"] = letter.object.to_string().into();
         description
-    };
-    Ok(describe_list(letters.iter().map(describe_letter), &unreachable_nodes))
+    });
+    Ok(Document::new(
+        &json!({"items": Json::from_iter(items), "next": page.next_after_id, "unreachable_nodes": page.unreachable_nodes}),
+    ))
 }
 
 #[derive(PartialEq, Deserialize)]
@@ -156,7 +151,7 @@ async fn get_root(session: SharedSession) -> ApiResult {
 struct EntrySelection {
     /// Asks for the entries of the collection in this field.
     field: Option<String>,
-    /// The first key, in tagged JSON.
+    /// The first key, in tagged JSON or as the `next` of an earlier page.
     start: Option<String>,
 }
 
@@ -166,14 +161,21 @@ async fn inspect_object(
     Query(selection): Query<EntrySelection>,
 ) -> ApiResult {
     let start = selection.start.map_or(Some(Value::Undefined), |start| {
+        let start = session.cursors.resolve_cursor(start)?;
         let json = start.parse().ok()?;
         vatline_value::check_number_literals(start.as_bytes()).and_then(|()| Value::from_json(&json)).ok()
     });
     let start = start.and_then(|start| start.encode().ok()).ok_or_else(|| {
-        ApiError(Failure::new(ErrorCode::InvalidRequest, "start must be a string or a number in JSON"))
+        ApiError(Failure::new(
+            ErrorCode::InvalidRequest,
+            "start must be a string or a number in JSON, or a cursor that has not expired",
+        ))
     })?;
     let entries = selection.field.map(|field| EntryPage { field, start });
     let mut description = session.cluster.inspect_object(timeline, &object, entries).await?;
+    if let Some(next) = description.get_mut("next") {
+        *next = session.cursors.create_cursor(next.to_string()).into();
+    }
     describe_tokens(&mut description, &session.cluster.fetch_deploy().await?.1);
     Ok(Document::new(&description))
 }

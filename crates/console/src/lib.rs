@@ -11,6 +11,7 @@
 mod activity;
 mod assets;
 mod cluster;
+mod cursors;
 mod endpoints;
 mod overview;
 mod record;

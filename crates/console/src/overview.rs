@@ -14,6 +14,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::{ClusterStatus, DirectoryRequest, NodeStatus},
+        transaction::{DeadLetterCount, TransactionRequest},
     },
 };
 
@@ -24,7 +25,7 @@ use crate::{
 };
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
-/// A sample sends two requests to each node, so the serving node sends at most 200 per second in a cluster of any size.
+/// A sample sends three requests to each node, so the serving node sends at most 300 per second in any cluster.
 const SAMPLE_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
 const MAX_HISTORY_LENGTH: usize = 300;
 const MAX_HOT_OBJECT_COUNT: usize = 10;
@@ -66,8 +67,10 @@ impl Sampler {
     pub async fn take_sample(&mut self, cluster: &Cluster) -> ApiResult {
         let status: ClusterStatus = cluster.ask_directory(DirectoryRequest::GetStatus).await?;
         self.node_count = status.nodes.len() as u32;
-        let reachable = status.nodes.iter().filter(|node| node.is_reachable).map(|node| node.member.id);
-        let reports = cluster.ask_nodes(reachable.collect(), &AdminRequest::GetNodeReport).await;
+        let reachable = Vec::from_iter(status.nodes.iter().filter(|node| node.is_reachable).map(|node| node.member.id));
+        let reports = cluster.ask_nodes(reachable.clone(), &AdminRequest::GetNodeReport).await;
+        let request = AdminRequest::Transaction(TransactionRequest::CountDeadLetters);
+        let dead_letters: DeadLetterCount = cluster.ask_nodes(reachable, &request).await.into_values().sum();
         let activities: BTreeMap<NodeId, Activity> = (reports.iter())
             .filter_map(|(node, report)| Some((*node, Activity::from_reports(self.reports.get(node)?, report)?)))
             .collect();
@@ -104,6 +107,7 @@ impl Sampler {
             "moving_timeline_count": status.moving_timeline_count,
             "prepared_count": status.prepared_count,
             "oldest_prepare_age_ms": status.oldest_prepare_age_ms,
+            "dead_letters": dead_letters,
             "hot_objects": self.hot_objects,
             "history": self.history,
         })))
@@ -118,6 +122,8 @@ impl Sampler {
             "is_reachable": node.is_reachable,
             "degradation": node.degradation,
             "replica_count": node.replica_count,
+            "affected_timelines": node.affected_timelines,
+            "version": node.version,
             "leader_count": node.leader_count,
             "deploy": node.deploy,
             "memory_bytes": self.reports.get(&node.member.id).map(|report| report.server.resident_memory_bytes),

@@ -26,6 +26,7 @@ use vatline_model::{ErrorCode, Failure};
 use crate::{
     ConsoleConfig,
     cluster::Cluster,
+    cursors::Cursors,
     overview::Sampler,
     response::{ApiError, ApiResult},
 };
@@ -41,6 +42,7 @@ pub struct Sessions {
 
 pub struct Session {
     pub cluster: Cluster,
+    pub cursors: Cursors,
     last_request_time: Mutex<Instant>,
     /// `None` until the first sample.
     overview: watch::Sender<Option<ApiResult>>,
@@ -80,6 +82,7 @@ impl Sessions {
         let client = Client::new(config.clone()).expect("the node's own client has the same seeds and certificate");
         let session = Arc::new(Session {
             cluster: Cluster::new(client, self.config.node),
+            cursors: Cursors::default(),
             last_request_time: Mutex::new(Instant::now()),
             overview: watch::Sender::new(None),
         });

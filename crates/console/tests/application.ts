@@ -17,7 +17,7 @@ export class Account extends Persistent {
   deposit(amount: number) {
     this.balance.add(amount);
   }
-  receiveStatement() {
+  receiveStatement(_period: string, _account: Ref<Account>) {
     if (!this.isOpen) throw new Error(MARKUP);
     this.deliveryCount += 1;
   }
@@ -26,6 +26,8 @@ export class Account extends Persistent {
 export default class Bank extends Persistent {
   accounts = new PersistentMap<string, Ref<Account>>();
   scores = new PersistentMap<number, number>();
+  codes = new PersistentMap<string, number>();
+  plainData = { type: "Counter", value: 5 };
   paymentCount = 0;
   note = "";
   donations?: Ref<Account>;
@@ -54,7 +56,12 @@ export default class Bank extends Persistent {
     this.paymentCount += 1;
     await account.deposit(1);
   }
-  sendStatement(account: Ref<Account>) {
-    send(account).receiveStatement();
+  fillCodes(token: string) {
+    for (let index = 0; index < 60; index++) {
+      for (const key of [String(index).padStart(3, "0"), `${100 + index}`, `${token} ${index}`]) this.codes.set(key, index);
+    }
+  }
+  sendStatements(account: Ref<Account>, count: number) {
+    for (let index = 0; index < count; index++) send(account).receiveStatement(`period ${index}`, account);
   }
 }

@@ -3,7 +3,9 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { get } from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
@@ -42,13 +44,21 @@ function followLink(name: string | RegExp) {
   return page.getByRole("link", { name }).first().click();
 }
 
-async function submitCredential(text: string) {
-  await page.getByLabel("Operator credential").fill(text);
-  await page.getByRole("button", { name: "Sign in" }).click();
+async function submitSearch(label: string, text: string) {
+  await page.getByLabel(label).fill(text);
+  await page.keyboard.press("Enter");
+}
+
+async function submitCredential(text: string, target = page) {
+  await target.getByLabel("Operator credential").fill(text);
+  await target.getByRole("button", { name: "Sign in" }).click();
 }
 
 before(async () => {
-  runCommand("cluster", "start", "--nodes", "3", "--base-port", String(await findFreePorts(6)));
+  runCommand("cluster", "init", "--hosts=127.0.0.1", "--nodes-per-host=3", `--base-port=${await findFreePorts(6)}`);
+  const configPath = join(directory, "nodes/2/node.toml");
+  writeFileSync(configPath, readFileSync(configPath, "utf8").replace("[http]", "[http]\ntls = true"));
+  runCommand("cluster", "start");
   nodes = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8")).nodes;
   origin = `http://${nodes[0].http_address}`;
   credential = readFileSync(join(directory, "operator.credential"), "utf8").trim();
@@ -129,10 +139,22 @@ test("fields are text, and collections have pages", async () => {
   await waitForText(/^492401$/, "tr");
   await followLink("Next");
   await waitForText(/^502500$/, "tbody tr:first-child");
-  await page.getByLabel("Key or index").fill("119");
-  await page.keyboard.press("Enter");
+  await submitSearch("Key or index", "119");
   await waitForText(/^11914161$/, "tbody");
   assert.equal(await page.getByRole("link", { name: "Next" }).count(), 0);
+});
+
+test("keys that look like numbers or contain tokens are found, and plain data is not a counter", async () => {
+  await callMethod(root, "fillCodes", account);
+  await followLink("Objects");
+  await waitForText(/^plainDataObject\(2\)/, "tr");
+  await followLink("PersistentMap(180)");
+  for (const key of ["007", "142"]) {
+    await submitSearch("Key or index", key);
+    await waitForText(`"${key}"`, "tbody tr:first-child");
+  }
+  await followLink("Next");
+  await waitForText('"vt1_(hidden) 38"', "tbody tr:first-child");
 });
 
 test("references lead from the root to an object and its turns", async () => {
@@ -167,8 +189,14 @@ test("the record shows a transaction by its turn, its id and its object", async 
 });
 
 test("dead letters are retried and discarded", async () => {
-  for (let index = 0; index < 3; index++) await callMethod(root, "sendStatement", { $ref: account });
-  await followLink("Dead letters");
+  await callMethod(root, "sendStatements", { $ref: account }, 52);
+  await followLink("Overview");
+  await waitForText("52 messages failed");
+  await followLink("Show dead letters");
+  await waitForText("50 dead letters on this page");
+  await followLink("Next");
+  await waitForText(/receiveStatement\("period 50", \d+\/[0-9a-f]{24}\).*id [0-9a-f]{32}/, "tbody tr:first-child");
+  await submitSearch("Id, method", "Period 5");
   await waitForText("3 dead letters");
   await waitForText("<img src=x onerror=", "td");
   await callMethod(account, "open");
@@ -176,13 +204,49 @@ test("dead letters are retried and discarded", async () => {
   await waitForText("2 dead letters");
   await page.getByRole("button", { name: "Discard" }).first().click();
   await waitForText("1 dead letter");
-  await page.locator("td a.reference").click();
+  const objectId = await page.locator("td a.reference").first().innerText();
+  await followLink("Objects");
+  await submitSearch("Timeline/object id", objectId);
   await waitForText(/^deliveryCount1$/, "tr");
-  await page.goBack();
-  await waitForText("1 dead letter");
+  await followLink("Overview");
+  await waitForText("50 messages failed");
+  await followLink("Dead letters");
+  await waitForText("50 dead letters");
+});
+
+test("the console works over HTTPS", async () => {
+  const url = `https://${nodes[1].http_address}/console/`;
+  const [response] = await once(get(url, { ca: readFileSync(join(directory, "ca.pem")), agent: false }), "response");
+  assert.equal(response.resume().statusCode, 200);
+  // The browser has no option for another certificate authority.
+  const securePage = await browser.newPage({ ignoreHTTPSErrors: true });
+  await securePage.goto(url);
+  await submitCredential(credential, securePage);
+  await securePage.getByText("50 messages failed").waitFor();
+  await securePage.close();
+});
+
+test("600 nodes and 12,000 timelines fit on one screen", async () => {
+  const headers = { authorization: `Bearer ${credential}` };
+  const json = await (await fetch(`${origin}/console/api/overview`, { headers })).json();
+  json.nodes = Array.from({ length: 600 }, (_, index) => ({ ...json.nodes[0], id: index + 1, is_reachable: index % 20 > 0 }));
+  json.under_replicated_timelines = Array.from({ length: 1700 }, (_, index) => 7 * index);
+  Object.assign(json, { timeline_count: 12_000, unavailable_timelines: json.under_replicated_timelines.slice(0, 80) });
+  await page.route("**/api/overview", (route) => route.fulfill({ json }));
+  for (const name of ["Nodes", "Overview"]) {
+    await followLink(name);
+    await waitForText(name === "Nodes" ? "600 nodes" : "80 timelines unavailable");
+    assert.equal(await page.locator(".node-grid a").count(), 600);
+    const { width, height } = page.viewportSize()!;
+    assert.equal(await page.evaluate("document.documentElement.scrollWidth"), width);
+    for (const grid of await page.locator(".node-grid, .timeline-grid").all()) {
+      assert.ok((await grid.boundingBox())!.height <= height / 2);
+    }
+  }
 });
 
 test("lost nodes and timelines are reported", async () => {
+  await page.unrouteAll();
   await followLink("Overview");
   process.kill(nodes[2].pid, "SIGKILL");
   await waitForText(/Node 3 is unreachable\. Under-replicated and still committing: \d+ timelines/);
@@ -193,6 +257,9 @@ test("lost nodes and timelines are reported", async () => {
   process.kill(nodes[1].pid, "SIGKILL");
   await followLink("Overview");
   await waitForText(/\d+ timelines unavailable: 0, 1/);
+  await page.locator(".banner.warning").getByRole("link", { name: "3", exact: true }).click();
+  await waitForText(/timelines unavailable without it0, 1, 2/, ".card");
+  await page.goBack();
   await page.locator(".banner.critical").getByRole("link", { name: "1", exact: true }).click();
   await waitForText(/no answer.*sendStatement/);
 });

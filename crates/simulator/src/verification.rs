@@ -134,7 +134,8 @@ impl Simulation {
         self.clients.history.records = records;
         let mut dead_letter_count = 0;
         for &timeline in timelines {
-            let request = TransactionRequest::ListDeadLetters { timeline: Some(timeline), limit: u32::MAX };
+            let request =
+                TransactionRequest::ListDeadLetters { timeline: Some(timeline), limit: u32::MAX, after_id: None };
             let letters: Vec<DeadLetter> =
                 self.request_admin(Route::Leader(timeline), &AdminRequest::Transaction(request))?;
             dead_letter_count += letters.len();

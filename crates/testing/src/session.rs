@@ -207,7 +207,11 @@ impl<'a, 'b> Session<'a, 'b> {
     }
 
     fn list_dead_letters(&mut self) -> anyhow::Result<Vec<DeadLetter>> {
-        let request = AdminRequest::Transaction(TransactionRequest::ListDeadLetters { timeline: None, limit: 1000 });
+        let request = AdminRequest::Transaction(TransactionRequest::ListDeadLetters {
+            timeline: None,
+            limit: 1000,
+            after_id: None,
+        });
         let mut letters = Vec::new();
         for node in self.requests.cluster.list_running_nodes() {
             letters.extend(self.ask_node::<Vec<DeadLetter>>(Some(node), &request)?);

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, time::Duration};
 use serde::Serialize;
 use vatline_model::{
     ErrorCode, Failure, InvocationKind, Now,
-    admin::transaction::{CutStatus, TransactionReport, TransactionRequest},
+    admin::transaction::{CutStatus, DeadLetterCount, TransactionReport, TransactionRequest},
     client::ResponseBody,
 };
 
@@ -13,7 +13,7 @@ use crate::{
     Requester,
     context::Context,
     executor::{Executor, Target},
-    leader::Leaders,
+    leader::{Leaders, list_dead_letters},
     services::Services,
 };
 
@@ -49,17 +49,23 @@ pub(crate) fn handle_admin_request(
             };
             context.services.respond(requester, encode_answer(&status));
         }
-        TransactionRequest::ListDeadLetters { timeline, limit } => {
+        TransactionRequest::ListDeadLetters { timeline, limit, after_id } => {
             if timeline.is_some_and(|timeline| context.require_leadership(requester, timeline).is_none()) {
                 return;
             }
-            let mut letters = Vec::new();
-            for leader in context.leaders.values().filter(|leader| timeline.is_none_or(|id| id == leader.timeline)) {
-                if letters.len() < limit as usize {
-                    letters.extend(leader.list_dead_letters(context.host, limit - letters.len() as u32));
-                }
-            }
-            context.services.respond(requester, encode_answer(&letters));
+            let leaders = context.leaders.values().filter(|leader| timeline.is_none_or(|id| id == leader.timeline));
+            let body = match list_dead_letters(leaders.map(Box::as_ref), context.host, after_id.as_deref(), limit) {
+                Some(letters) => encode_answer(&letters),
+                None => ResponseBody::Refused(Failure::new(
+                    ErrorCode::InvalidRequest,
+                    "the id of a dead letter is 32 hexadecimal digits",
+                )),
+            };
+            context.services.respond(requester, body);
+        }
+        TransactionRequest::CountDeadLetters => {
+            let counts = context.leaders.values_mut().map(|leader| leader.count_dead_letters(context.host));
+            context.services.respond(requester, encode_answer(&counts.sum::<DeadLetterCount>()));
         }
         TransactionRequest::ResolveDeadLetter { timeline, id, is_discarded } => {
             if context.require_leadership(requester, timeline).is_none() {

@@ -3,7 +3,7 @@
 use serde_json::{Value as Json, json};
 use vatline_model::{Failure, admin::transaction::DeadLetter};
 
-use crate::Value;
+use crate::{Value, split_annotation};
 
 /// Returns `{ code, message, stack?, name?, data? }`.
 pub fn describe_failure(failure: &Failure) -> Json {
@@ -22,6 +22,8 @@ pub fn describe_failure(failure: &Failure) -> Json {
 
 pub fn describe_dead_letter(letter: &DeadLetter) -> Json {
     let mut document = json!(letter);
+    document["arguments"] =
+        json!(Value::decode(split_annotation(&letter.arguments).1).ok().map(|value| value.to_json()));
     document["failure"] = describe_failure(&letter.failure);
     document["failure"]["stack"] = json!(letter.failure.stack);
     document

@@ -2,24 +2,25 @@
 
 use anyhow::ensure;
 use serde_json::json;
-use vatline_client::Destination;
+use vatline_client::{Client, Destination, NodeId};
 use vatline_model::{
     TimelineId,
     admin::{
         AdminRequest,
         directory::{ClusterStatus, DirectoryRequest, NodeStatus},
-        transaction::{DeadLetter, TransactionRequest},
+        transaction::{DeadLetterSelection, TransactionRequest},
     },
 };
 
+use super::inspect::format_value;
 use crate::{
-    options::{ClusterOptions, ask_directory, ask_nodes, explain_error, list_node_ids},
+    options::{ClusterOptions, NODE_TIMEOUT, ask_directory, explain_error},
     output::{format_list, format_wall_time, print_json, print_line, print_table},
 };
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List dead letters, oldest first.
+    /// List dead letters, in the order in which they were sent.
     List(ListArguments),
     /// Send a dead letter to its receiver again.
     Retry(ResolveArguments),
@@ -32,8 +33,14 @@ pub struct ListArguments {
     /// List only those of this timeline.
     #[arg(long, value_name = "ID")]
     timeline: Option<u32>,
+    /// List only those whose id, object, method, arguments or error contain this text.
+    #[arg(long, value_name = "TEXT")]
+    filter: Option<String>,
+    /// Start after the dead letter with this id.
+    #[arg(long = "after", value_name = "ID")]
+    after_id: Option<String>,
     #[arg(long, value_name = "COUNT", default_value_t = 100)]
-    limit: u32,
+    limit: usize,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -56,48 +63,63 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
-async fn list_dead_letters(ListArguments { timeline, limit, cluster }: ListArguments) -> anyhow::Result<()> {
+async fn list_dead_letters(
+    ListArguments { timeline, filter, after_id, limit, cluster }: ListArguments,
+) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
-    let timeline = timeline.map(TimelineId);
-    let request = AdminRequest::Transaction(TransactionRequest::ListDeadLetters { timeline, limit });
-    let mut letters: Vec<DeadLetter> = Vec::new();
-    if let Some(timeline) = timeline {
-        letters = client.send_admin_request(Destination::Leader(timeline), &request).await.map_err(explain_error)?;
-    } else {
-        let requests = list_node_ids(&client).await?.into_iter().map(|node| (node, request.clone()));
-        let mut silent_nodes = Vec::new();
-        for (node, reply) in ask_nodes::<Vec<DeadLetter>>(&client, requests).await {
-            match reply {
-                Ok(reply) => letters.extend(reply),
-                Err(_) => silent_nodes.push(node),
-            }
-        }
-        if !silent_nodes.is_empty() {
-            let status: ClusterStatus = ask_directory(&client, DirectoryRequest::GetStatus).await?;
-            let may_lead = |node: &NodeStatus| silent_nodes.contains(&node.member.id) && node.is_reachable;
-            ensure!(
-                status.leaderless_timeline_count == 0 && !status.nodes.iter().any(may_lead),
-                "the list would be incomplete: nodes {} did not answer, and leaderless_timeline_count={}; \
-                 try again, or pass --timeline",
-                format_list(&silent_nodes, 20),
-                status.leaderless_timeline_count
-            );
+    let mut selection =
+        DeadLetterSelection { timeline: timeline.map(TimelineId), filter: filter.unwrap_or_default(), after_id, limit };
+    let mut letters = Vec::new();
+    loop {
+        let page = client.with_timeout(NODE_TIMEOUT).list_dead_letters(&selection).await.map_err(explain_error)?;
+        check_completeness(&client, &page.unreachable_nodes).await?;
+        selection.limit -= page.letters.len();
+        selection.after_id = page.next_after_id;
+        letters.extend(page.letters);
+        if selection.limit == 0 || selection.after_id.is_none() {
+            break;
         }
     }
-    DeadLetter::sort_and_deduplicate(&mut letters);
-    letters.truncate(limit as usize);
 
+    let documents = Vec::from_iter(letters.iter().map(vatline_value::describe_dead_letter));
     if cluster.is_json {
-        return print_json(&Vec::from_iter(letters.iter().map(vatline_value::describe_dead_letter)));
+        print_json(&documents)?;
+    } else if letters.is_empty() {
+        print_line(if selection.filter.is_empty() { "There are no dead letters." } else { "No dead letter matches." })?;
+    } else {
+        let rows = letters.into_iter().zip(documents).map(|(letter, document)| {
+            let arguments = Some(&document["arguments"]).filter(|arguments| !arguments.is_null());
+            vec![
+                letter.timeline.to_string(),
+                letter.id,
+                format_wall_time(letter.wall_time_ms),
+                format!("{}/{}", letter.timeline, letter.object),
+                letter.method,
+                arguments.map_or("(too large)".into(), format_value),
+                letter.failure.to_string(),
+            ]
+        });
+        print_table(&["TIMELINE", "ID", "TIME", "OBJECT", "METHOD", "ARGUMENTS", "ERROR"], rows)?;
     }
-    if letters.is_empty() {
-        return print_line("There are no dead letters.");
+    selection.after_id.iter().for_each(|id| eprintln!("More may follow. Continue with --after {id}"));
+    Ok(())
+}
+
+/// Fails if one of `silent_nodes` may lead a timeline.
+async fn check_completeness(client: &Client, silent_nodes: &[NodeId]) -> anyhow::Result<()> {
+    if silent_nodes.is_empty() {
+        return Ok(());
     }
-    let rows = letters.into_iter().map(|letter| {
-        let DeadLetter { timeline, id, object, method, failure, wall_time_ms, .. } = letter;
-        vec![timeline.to_string(), id, format_wall_time(wall_time_ms), object.to_string(), method, failure.to_string()]
-    });
-    print_table(&["TIMELINE", "ID", "TIME", "OBJECT", "METHOD", "ERROR"], rows)
+    let status: ClusterStatus = ask_directory(client, DirectoryRequest::GetStatus).await?;
+    let may_lead = |node: &NodeStatus| silent_nodes.contains(&node.member.id) && node.is_reachable;
+    ensure!(
+        status.leaderless_timeline_count == 0 && !status.nodes.iter().any(may_lead),
+        "the list would be incomplete: nodes {} did not answer, and leaderless_timeline_count={}; \
+         try again, or pass --timeline",
+        format_list(silent_nodes, 20),
+        status.leaderless_timeline_count
+    );
+    Ok(())
 }
 
 async fn resolve_dead_letter(arguments: ResolveArguments, is_discarded: bool) -> anyhow::Result<()> {

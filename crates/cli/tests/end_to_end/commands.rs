@@ -28,10 +28,17 @@ fn deploys_calls_and_observes() {
 
     let status = cluster.run_json(&["status"]);
     assert_eq!((status["nodes"].as_array().unwrap().len(), &status["unavailable_timelines"]), (3, &json!([])));
+    assert_eq!(status["nodes"][2]["version"], env!("CARGO_PKG_VERSION"));
     assert!(cluster.run(&["status"]).contains("3 of 3 reachable"));
     assert_eq!(cluster.run_json(&["inspect", &payer])["fields"]["name"], "Ada");
     let table = cluster.run(&["inspect", &payer]);
     assert!(table.starts_with("Account ") && table.contains("\"Ada\""), "{table}");
+    let object_id = table.split_whitespace().nth(1).unwrap();
+    assert_eq!(cluster.run(&["inspect", object_id]), table);
+    assert_eq!(
+        cluster.run_json(&["locate", &format!("Account({object_id})")])["timeline"],
+        cluster.run_json(&["locate", &payer])["timeline"]
+    );
     cluster.run(&["call", "root", "appendSquares", "52"]);
     assert_eq!(cluster.run_json(&["inspect", "root", "squares"])["next"], 50);
     let last_page = cluster.run_json(&["inspect", "root", "squares", "--start", "50"]);
@@ -41,6 +48,7 @@ fn deploys_calls_and_observes() {
     cluster.run(&["call", &payer, "addNote", "\u{1b}[2Jhello"]);
     let logs = cluster.run(&["logs"]);
     assert!(logs.contains("new note: ") && logs.contains("hello") && !logs.contains('\u{1b}'), "{logs}");
+    assert!(logs.contains(object_id), "{logs}");
     assert_eq!(cluster.run_json(&["logs"])[0]["class_name"], "Account");
     assert!(cluster.run(&["completions", "bash"]).contains("dead-letters"));
 }
@@ -95,6 +103,37 @@ fn dead_letters_are_listed_retried_and_discarded() {
 }
 
 #[test]
+fn dead_letters_are_paged_and_filtered_across_timelines() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let accounts = [(); 5].map(|()| cluster.open_account(0));
+    accounts.iter().for_each(|account| drop(cluster.run(&["call", account, "setFrozen", "true"])));
+    let expected = Vec::from_iter((0..20).map(|index| json!([format!("note {index}")])));
+    for (arguments, account) in expected.iter().zip(accounts.iter().cycle()) {
+        assert_eq!(cluster.call(1, &accounts[0], "sendNote", json!([{"$ref": account}, arguments[0]])).0, 200);
+    }
+    let list_letters =
+        |options: &[&str]| cluster.run_json(&[&["dead-letters", "list"], options].concat()).as_array().unwrap().clone();
+    wait_until(|| list_letters(&[]).len() == expected.len());
+
+    let mut letters = list_letters(&["--limit", "7"]);
+    for _ in 0..3 {
+        letters.extend(list_letters(&["--limit", "7", "--after", letters.last().unwrap()["id"].as_str().unwrap()]));
+    }
+    assert_eq!(Vec::from_iter(letters.iter().map(|letter| letter["arguments"].clone())), expected);
+    assert_eq!(list_letters(&["--filter", "Note 1", "--limit", "3"]), [1, 10, 11].map(|index| letters[index].clone()));
+    cluster.assert_failure(&["dead-letters", "list", "--after", "last"], "32 hexadecimal digits");
+}
+
+#[test]
+fn slow_call_is_logged() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    cluster.assert_failure(&["call", "root", "spin", "1e15", "--timeout-ms", "120000"], "limit_exceeded");
+    wait_until(|| cluster.read_node_log(1).lines().any(|line| line.contains("slow call") && line.contains("spin")));
+}
+
+#[test]
 fn dead_letters_are_not_listed_in_part() {
     let cluster = TestCluster::start(3);
     cluster.run(&["cluster", "stop", "--node", "3"]);
@@ -125,6 +164,7 @@ fn bad_input_gets_an_error_that_names_the_cause() {
 
     fs::write(cluster.path.join("operator.credential"), "wrong").unwrap();
     cluster.assert_failure(&["status"], "operator_credential");
+    cluster.assert_failure(&["cluster", "start"], "refuses the credential");
     fs::remove_file(cluster.path.join("operator.credential")).unwrap();
     cluster.assert_failure(&["deploy", BANK_PATH], "operator.credential");
     assert_eq!(cluster.run(&["query", "root", "echo", "1"]), "1");

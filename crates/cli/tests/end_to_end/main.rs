@@ -3,6 +3,8 @@
 mod archive;
 mod backup;
 mod bench;
+#[cfg(target_os = "linux")]
+mod clock;
 mod commands;
 mod compatibility;
 mod founding;

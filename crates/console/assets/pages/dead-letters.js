@@ -2,6 +2,7 @@
 import { fetchDocument } from "../api.js";
 import { h } from "../dom.js";
 import { formatCount, formatDateTime } from "../format.js";
+import { renderValue } from "../value.js";
 import {
   linkObject,
   linkTimeline,
@@ -10,6 +11,8 @@ import {
   renderCard,
   renderHeading,
   renderListLimits,
+  renderPageLink,
+  renderSearch,
   renderTable,
 } from "../widgets.js";
 
@@ -26,10 +29,24 @@ function renderFailure({ id, failure: { code, message, stack, name, data } }) {
   return h("div.failure", {}, renderBadge("warning", code), " ", text, details, trace);
 }
 
+/** @param {DeadLetter} letter */
+function renderMessage(letter) {
+  const values = letter.arguments?.map((value, index) => [index > 0 && ", ", renderValue(value)]);
+  return [
+    h("div.value", {}, h("b", {}, letter.method), "(", values ?? h("span.muted", {}, "too large to show"), ")"),
+    h("div", {}, "to ", linkObject(letter), " from timeline ", linkTimeline(letter.source)),
+    h("div.muted", {}, "id ", h("code", {}, letter.id)),
+  ];
+}
+
 /** @type {RenderPage} */
-export async function renderDeadLetters({ reloadPage }) {
+export async function renderDeadLetters({ query, reloadPage }) {
+  const filter = query.get("filter") ?? "";
+  const after = query.get("after");
+  /** @param {Record<string, string>} changes */
+  const getPath = (changes) => `dead-letters?${new URLSearchParams({ filter, ...changes })}`;
   /** @type {List<DeadLetter>} */
-  const letters = await fetchDocument("dead-letters");
+  const letters = await fetchDocument(getPath(after ? { after } : {}));
   /** @param {DeadLetter} letter @param {"retry" | "discard"} action */
   const resolveLetter = async ({ timeline, id, method }, action) => {
     if (action === "discard" && !confirm(`Discard the message to ${method}? It cannot be restored.`)) return;
@@ -56,19 +73,23 @@ export async function renderDeadLetters({ reloadPage }) {
   /** @type {import("../widgets.js").Column<DeadLetter>[]} */
   const columns = [
     { title: "Failed at, UTC", render: (letter) => formatDateTime(letter.wall_time_ms).slice(0, 19) },
-    { title: "From timeline", render: (letter) => linkTimeline(letter.source) },
-    { title: "Target", render: linkObject },
-    { title: "Method", render: (letter) => h("code", {}, letter.method) },
+    { title: "Message", render: renderMessage },
     { title: "Error", render: renderFailure },
     { title: "", render: renderActions },
   ];
-  const title = `${letters.is_truncated ? "More than " : ""}${formatCount(letters.items.length, "dead letter")}`;
+  const pager = Boolean(after || letters.next) && [
+    renderPageLink("First", after !== null && `#/${getPath({})}`),
+    renderPageLink("Next", typeof letters.next === "string" && `#/${getPath({ after: letters.next })}`),
+  ];
+  const title = [formatCount(letters.items.length, "dead letter"), pager && " on this page"];
+  const placeholder = "Id, method, argument or error";
+  const search = renderSearch("Filter", { placeholder, value: filter }, (filter) => `#/${getPath({ filter })}`);
   return [
-    renderHeading("Dead letters", "Messages and timers whose handler failed. Fix the cause, then retry them."),
+    renderHeading("Dead letters", "Messages and timers whose handler failed. Fix the cause, then retry them.", search),
     renderCard(
       title,
-      null,
-      renderTable(columns, letters.items, "No failed message is waiting."),
+      pager,
+      renderTable(columns, letters.items, filter ? `No dead letter matches${letters.next ? " so far. Select Next to continue" : ""}.` : "No failed message is waiting."),
       renderListLimits(letters),
     ),
   ];

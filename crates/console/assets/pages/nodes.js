@@ -4,7 +4,9 @@ import { h } from "../dom.js";
 import { formatBytes, formatCount, formatDuration, formatNumber, formatPercentage } from "../format.js";
 import { describeNodeState, renderNodeGrid } from "../health.js";
 import {
+  linkIds,
   linkNode,
+  linkTimeline,
   renderBadge,
   renderBanner,
   renderCard,
@@ -66,6 +68,7 @@ function renderNodeList({ overview, query }) {
     { title: renderSortLink("State", undefined), render: (node) => renderBadge(...describeNodeState(node)) },
     { title: "Address", render: (node) => h("code", {}, node.address) },
     { title: "Failure domain", render: (node) => node.failure_domain || "–" },
+    { title: "Version", render: (node) => node.version ?? "–" },
     ...MEASUREMENTS.map(([field, title, format]) => ({
       title: renderSortLink(title, field),
       render: (/** @type {NodeSummary} */ node) => format(getMeasurement(node, field)),
@@ -106,7 +109,14 @@ async function renderNode({ overview, path }) {
   if (!node.is_reachable) {
     const advice = "Restart its process, or retire it with ";
     const replicas = `It does not answer node ${overview.serving_node}, and has ${formatCount(node.replica_count, "replica")}. `;
-    return [heading, renderBanner("warning", replicas, advice, h("code", {}, `vatline node drain ${node.id}`), ".")];
+    const unavailable = new Set(overview.unavailable_timelines);
+    const cards = [true, false].map((isUnavailable) => {
+      const timelines = node.affected_timelines.filter((timeline) => unavailable.has(timeline) === isUnavailable);
+      const title = `${formatCount(timelines.length, "timeline")} ${isUnavailable ? "unavailable" : "still committing"}`;
+      return renderCard(`${title} without it`, null, h("p.note", {}, linkIds(timelines, linkTimeline, Infinity)));
+    });
+    const banner = renderBanner("warning", replicas, advice, h("code", {}, `vatline node drain ${node.id}`), ".");
+    return [heading, banner, cards];
   }
   const report = await fetchDocument(`nodes/${node.id}`);
   const sections = REPORT_SECTIONS.map((section) => {

@@ -1,10 +1,12 @@
 /** @import { Content } from "../dom.js" */
-/** @import { EntryPage, Json, ObjectName, RenderPage, StoredObject } from "../types.js" */
+/** @import { EntryPage, ObjectName, RenderPage, StoredObject } from "../types.js" */
 import { fetchDocument } from "../api.js";
 import { h } from "../dom.js";
 import { formatNumber } from "../format.js";
 import { listProperties, renderValue } from "../value.js";
 import { linkTimeline, renderCard, renderHeading, renderPageLink, renderSearch, renderTable } from "../widgets.js";
+
+const OBJECT_ID = /\d+\/[0-9a-f]{24}/;
 
 /** @type {RenderPage} */
 export async function renderObjects({ path, query }) {
@@ -21,12 +23,12 @@ export async function renderObjects({ path, query }) {
 
   const search = renderSearch(
     "Open",
-    { placeholder: "Timeline/object id", pattern: "\\s*\\d+/[0-9a-f]{24}\\s*", required: true },
-    (id) => `#/objects/${id}`,
+    { placeholder: "Timeline/object id", pattern: `.*${OBJECT_ID.source}\\W*`, required: true },
+    (text) => `#/objects/${OBJECT_ID.exec(text)?.[0]}`,
   );
   const subtitle = [
     "Object ",
-    h("code", {}, name.object),
+    h("code", {}, `${name.timeline}/${name.object}`),
     " in timeline ",
     linkTimeline(name.timeline),
     `, stored at version ${object.version} by deploy ${object.deploy}. `,
@@ -43,7 +45,10 @@ export async function renderObjects({ path, query }) {
           null,
           renderPairs(
             "Field",
-            listProperties(object.fields).map(([field, value]) => [field, renderField(objectPath, field, value)]),
+            listProperties(object.fields).map(([field, value]) => [
+              field,
+              object.attachments.includes(field) ? renderAttachment(objectPath, field, value) : renderValue(value),
+            ]),
             "This object has no fields.",
           ),
         )
@@ -61,51 +66,32 @@ function renderPairs(keyTitle, pairs, emptyText) {
   return h("div.pairs", {}, renderTable(columns, pairs, emptyText));
 }
 
-/** @param {string} objectPath @param {string} field @param {Json} value */
-function renderField(objectPath, field, value) {
-  const properties = typeof value === "object" && !Array.isArray(value) ? value : null;
-  const { type, size, value: count, ...bounds } = properties ?? {};
-  const isInteger = (/** @type {Json} */ value) => Number.isInteger(value);
-  const hasOnlyBounds = Object.entries(bounds).every(
-    ([name, bound]) => ["min", "max"].includes(name) && isInteger(bound),
-  );
-  if (type === "Counter" && isInteger(count) && size === undefined && hasOnlyBounds) {
-    return [
-      renderValue(count),
-      h(
-        "span.muted",
-        {},
-        " Counter",
-        Object.entries(bounds).map(([name, bound]) => `, ${name} ${Number(bound)}`),
-      ),
-    ];
-  }
-  if (
-    (type === "PersistentMap" || type === "PersistentList") &&
-    isInteger(size) &&
-    Object.keys(properties ?? {}).length === 2
-  ) {
-    return h(
-      "a",
-      { href: `#/${objectPath}?${new URLSearchParams({ field })}` },
-      `${type}(${formatNumber(Number(size))})`,
-    );
-  }
-  return renderValue(value);
+/** Draws a Counter or a collection. @param {string} objectPath @param {string} field @param {any} description */
+function renderAttachment(objectPath, field, { type, size, value, ...bounds }) {
+  if (type !== "Counter")
+    return h("a", { href: `#/${objectPath}?${new URLSearchParams({ field })}` }, `${type}(${formatNumber(size)})`);
+  const limits = Object.entries(bounds).map(([name, bound]) => `, ${name} ${bound}`);
+  return [renderValue(value), h("span.muted", {}, " Counter", limits)];
 }
 
-/** @param {string} objectPath @param {string} field @param {string | null} start the first key, in JSON */
+/** @param {string} objectPath @param {string} field @param {string | null} start a key in JSON, or a cursor */
 async function renderEntries(objectPath, field, start) {
   /** @param {string | null} start */
   const getPath = (start) => `${objectPath}?${new URLSearchParams(start === null ? { field } : { field, start })}`;
   /** @type {EntryPage} */
   const { entries, next } = await fetchDocument(getPath(start));
-  /** A number or a quoted string is taken as it is. @param {string} text */
-  const encodeKey = (text) => (/^(-?\d+(\.\d+)?|".*")$/.test(text) ? text : JSON.stringify(text));
+  // Numbers sort first, so the first page shows whether there are any.
+  /** @type {EntryPage} */
+  const firstPage = start === null ? { entries } : await fetchDocument(getPath(null));
+  const hasNumberKeys = typeof firstPage.entries[0]?.[0] === "number";
+  /** @param {string} text */
+  const isNumberKey = (text) => hasNumberKeys && JSON.stringify(Number(text)) === text;
+  /** @param {string} text */
+  const encodeKey = (text) => (isNumberKey(text) || /^".*"$/.test(text) ? text : JSON.stringify(text));
   const pager = [
     renderSearch("Seek", { placeholder: "Key or index", required: true }, (text) => `#/${getPath(encodeKey(text))}`),
     renderPageLink("First", start !== null && `#/${getPath(null)}`),
-    renderPageLink("Next", next !== undefined && `#/${getPath(JSON.stringify(next))}`),
+    renderPageLink("Next", next !== undefined && `#/${getPath(next)}`),
   ];
   const emptyText = start === null ? "This collection is empty." : "No entry has this key or a later one.";
   return renderCard(

@@ -3,15 +3,23 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, ObjectId, Reference, TimelineId, Timestamp};
+use crate::{Failure, NodeId, ObjectId, Reference, TimelineId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TransactionRequest {
     /// Answered with a list of [`PreparedAttempt`], oldest first.
     ListPrepared { limit: u32 },
-    /// Answered with a list of [`DeadLetter`] from `timeline`, or from every timeline that the node leads.
-    ListDeadLetters { timeline: Option<TimelineId>, limit: u32 },
+    /// Answered with a list of [`DeadLetter`] from `timeline`, or from every timeline that the node leads, in order of id.
+    /// Their size can end the list before `limit`, so only an empty list shows that no more follow.
+    ListDeadLetters {
+        timeline: Option<TimelineId>,
+        limit: u32,
+        #[serde(default)]
+        after_id: Option<String>,
+    },
+    /// Answered with the [`DeadLetterCount`] of the timelines that the node leads.
+    CountDeadLetters,
     /// Sends the message again, or only deletes it if `is_discarded`. Sent to the leader of `timeline`.
     ResolveDeadLetter { timeline: TimelineId, id: String, is_discarded: bool },
     /// Answered with `QueryResult`: the value of an [`crate::InvocationKind::Inspect`], with tokens. Sent to the
@@ -60,16 +68,49 @@ pub struct DeadLetter {
     pub source: TimelineId,
     pub object: ObjectId,
     pub method: String,
+    /// An encoded array, or empty if that exceeds [`Self::MAX_ARGUMENT_BYTES`].
+    #[serde(default, with = "super::base64_encoding")]
+    pub arguments: Bytes,
     pub failure: Failure,
     pub wall_time_ms: u64,
 }
 
 impl DeadLetter {
-    /// Merges the lists of several nodes, oldest first. Two nodes can list one timeline while its leader changes.
-    pub fn sort_and_deduplicate(letters: &mut Vec<Self>) {
-        letters.sort_by_cached_key(|letter| (letter.wall_time_ms, letter.timeline, letter.id.clone()));
-        letters.dedup();
+    pub const MAX_ARGUMENT_BYTES: usize = 16 << 10;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DeadLetterCount {
+    pub count: usize,
+    /// A timeline has more than were counted.
+    pub is_partial: bool,
+}
+
+impl std::iter::Sum for DeadLetterCount {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |sum, other| Self {
+            count: sum.count + other.count,
+            is_partial: sum.is_partial || other.is_partial,
+        })
     }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct DeadLetterSelection {
+    pub timeline: Option<TimelineId>,
+    /// Text that the id, the target, the method, the arguments or the error must contain, in any case.
+    pub filter: String,
+    pub after_id: Option<String>,
+    pub limit: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct DeadLetterPage {
+    pub letters: Vec<DeadLetter>,
+    /// The `after_id` of the next page, if there can be one. A page that has one can be short or empty.
+    pub next_after_id: Option<String>,
+    /// The page lacks the letters of any timeline that these lead.
+    pub unreachable_nodes: Vec<NodeId>,
 }
 
 /// A cell on which transactions have recently conflicted.

@@ -96,6 +96,7 @@ impl Executor {
             transaction.invalidate_cache();
             return self.resume(context, transaction);
         }
+        self.slow_calls.record_end(context.host.now.monotonic, &transaction);
         self.abandon_job(context, &mut transaction);
         self.leave_window(context, &mut transaction, false);
         self.resume_repeats(&transaction);

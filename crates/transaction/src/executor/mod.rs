@@ -23,6 +23,7 @@ mod requests;
 mod retries;
 mod round;
 mod scheduling;
+mod slow_calls;
 mod source;
 mod streaming;
 mod upgrades;
@@ -224,12 +225,14 @@ pub(crate) struct Executor {
     windows: BTreeMap<TimelineId, StreamWindow>,
     large_commits: LargeCommits,
     backlog: Backlog,
+    slow_calls: slow_calls::SlowCallLog,
 }
 
 impl Executor {
     pub fn new(settings: &Settings, first_task: u64, seeds: blake3::OutputReader) -> Self {
         Self {
             next_task: first_task,
+            slow_calls: Default::default(),
             seeds: BufReader::with_capacity(SEED_BUFFER_BYTES, seeds),
             turns: create_turn_queue(settings),
             jobs: JobQueue::new(),

@@ -137,6 +137,8 @@ impl Leader {
                 self.record_change(services, host, change);
             } else if key.is_in(KeySpace::Purge) {
                 self.schedule_purge(services, host);
+            } else if key.is_in(KeySpace::DeadLetter) {
+                self.dead_letter_count = self.dead_letter_count.filter(|count| count.is_partial);
             }
             if is_new {
                 host.timelines.insert_row(self.timeline, key.clone(), after);

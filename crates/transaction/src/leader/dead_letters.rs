@@ -2,11 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    Failure, Key, KeyRange, KeySpace, Message, Row, Scan, TimelineId, Timestamp, admin::transaction::DeadLetter,
+    Failure, Key, KeyRange, KeySpace, Message, Row, Scan, ScanPage, TimelineId, Timestamp,
+    admin::transaction::{DeadLetter, DeadLetterCount},
 };
 
-use super::{Leader, outbox::append_position};
+use super::{Leader, MAX_SCAN_BYTES, outbox::append_position};
 use crate::{Host, codec::decode_row, services::Services, wire::Position};
+
+const MAX_COUNTED_LETTERS: u32 = 1000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct StoredDeadLetter {
@@ -33,24 +36,61 @@ fn parse_id(id: &str) -> Option<Key> {
     Some(StoredDeadLetter::get_key(TimelineId(number as u32), position))
 }
 
+fn describe_letter(timeline: TimelineId, key: &Key, row: &Row) -> Option<DeadLetter> {
+    let StoredDeadLetter { source, message: Message { target, method, arguments, .. }, failure, wall_time_ms } =
+        decode_row(row)?;
+    let arguments = if arguments.len() <= DeadLetter::MAX_ARGUMENT_BYTES { arguments } else { Default::default() };
+    Some(DeadLetter {
+        timeline,
+        id: format_id(key),
+        source,
+        object: target.object,
+        method,
+        arguments,
+        failure,
+        wall_time_ms,
+    })
+}
+
+/// Returns the first dead letters of `leaders` whose id is above `after_id`, or `None` if that is malformed.
+pub(crate) fn list_dead_letters<'a>(
+    leaders: impl Iterator<Item = &'a Leader>,
+    host: &mut Host,
+    after_id: Option<&str>,
+    limit: u32,
+) -> Option<Vec<DeadLetter>> {
+    let mut range = KeyRange::from_space(KeySpace::DeadLetter);
+    if let Some(id) = after_id {
+        range.start = parse_id(id)?.get_successor();
+    }
+    let mut letters = Vec::new();
+    for leader in leaders.filter(|leader| leader.dead_letter_count != Some(DeadLetterCount::default())) {
+        let page = leader.scan_dead_letters(host, range.clone(), limit);
+        // The list must not skip the further letters of this timeline.
+        if let Some((key, _)) = page.rows.last().filter(|_| page.is_full) {
+            range.end = key.get_successor();
+        }
+        letters.extend(
+            page.rows.iter().filter_map(|(key, row)| Some((key.clone(), describe_letter(leader.timeline, key, row)?))),
+        );
+        letters.retain(|(key, _)| *key < range.end);
+        letters.sort_by(|(first, _), (second, _)| first.cmp(second));
+        letters.truncate(limit as usize);
+    }
+    Some(letters.into_iter().map(|(_, letter)| letter).collect())
+}
+
 impl Leader {
-    pub fn list_dead_letters(&self, host: &mut Host, limit: u32) -> Vec<DeadLetter> {
-        let scan = Scan::forward(KeyRange::from_space(KeySpace::DeadLetter), limit);
-        let rows = host.timelines.scan_page(self.timeline, &scan, super::MAX_SCAN_BYTES).rows;
-        let describe = |(key, row): (Key, Row)| {
-            let StoredDeadLetter { source, message, failure, wall_time_ms } = decode_row(&row)?;
-            let (object, method) = (message.target.object, message.method);
-            Some(DeadLetter {
-                timeline: self.timeline,
-                id: format_id(&key),
-                source,
-                object,
-                method,
-                failure,
-                wall_time_ms,
-            })
-        };
-        rows.into_iter().filter_map(describe).collect()
+    fn scan_dead_letters(&self, host: &mut Host, range: KeyRange, limit: u32) -> ScanPage {
+        host.timelines.scan_page(self.timeline, &Scan::forward(range, limit), MAX_SCAN_BYTES)
+    }
+
+    pub fn count_dead_letters(&mut self, host: &mut Host) -> DeadLetterCount {
+        let count = self.dead_letter_count.unwrap_or_else(|| {
+            let page = self.scan_dead_letters(host, KeyRange::from_space(KeySpace::DeadLetter), MAX_COUNTED_LETTERS);
+            DeadLetterCount { count: page.rows.len(), is_partial: page.is_full }
+        });
+        *self.dead_letter_count.insert(count)
     }
 
     /// Deletes a dead letter and, unless `is_discarded`, sends its message again. Returns false if there is none.
@@ -67,6 +107,7 @@ impl Leader {
             return false;
         };
         host.timelines.write_row(self.timeline, key, Row::default());
+        self.dead_letter_count = None;
         // The operator vouches for a message to a reference that has been replaced.
         if message.target.get_revision().is_some() {
             message.target = message.target.with_revision(vatline_model::Revision::ANY);

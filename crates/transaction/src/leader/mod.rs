@@ -31,7 +31,7 @@ use std::{
 };
 
 pub(crate) use contention::touches_columns;
-pub(crate) use dead_letters::StoredDeadLetter;
+pub(crate) use dead_letters::{StoredDeadLetter, list_dead_letters};
 pub(crate) use fetch::MAX_SCAN_BYTES;
 pub(crate) use history::HistoryAccount;
 pub(crate) use locks::LockRequest;
@@ -44,7 +44,7 @@ use vatline_commit::{
 };
 use vatline_model::{
     Epoch, Key, KeyRange, KeySpace, LogEntryNumber, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
-    client::ResponseBody,
+    admin::transaction::DeadLetterCount, client::ResponseBody,
 };
 
 use self::{contention::Contention, history::History, inbox::Inbox, locks::Locks, outbox::Channel};
@@ -109,6 +109,8 @@ pub(crate) struct Leader {
     pub next_timer_ms: Option<u64>,
     /// While a purge is scheduled, its own row and the key from which it continues.
     purge_cursor: Option<(Key, Key)>,
+    /// `None` unless they have been counted since their last change.
+    dead_letter_count: Option<DeadLetterCount>,
 }
 
 impl Leader {
@@ -156,6 +158,7 @@ impl Leader {
             inboxes: BTreeMap::new(),
             next_timer_ms: None,
             purge_cursor: None,
+            dead_letter_count: None,
         };
         for record in prepared {
             let attempt = record.vote.descriptor.id;

@@ -1,0 +1,42 @@
+//! Logs slow calls, queries and handlers, at a rate that does not grow with their number.
+
+use std::time::Duration;
+
+use super::{Origin, Transaction};
+
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
+const MIN_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct SlowCallLog {
+    next_line_at: Duration,
+    /// The slow calls since the last line.
+    omitted_count: u64,
+}
+
+impl SlowCallLog {
+    /// Arguments and ids are left out, because they can hold tokens and personal data.
+    pub fn record_end(&mut self, now: Duration, transaction: &Transaction) {
+        let duration = now.saturating_sub(transaction.started_at);
+        if duration < MIN_SLOW_DURATION || matches!(transaction.origin, Origin::Outcome { .. }) {
+            return;
+        }
+        if now < self.next_line_at {
+            self.omitted_count += 1;
+            return;
+        }
+        self.next_line_at = now + MIN_LOG_INTERVAL;
+        let (invocation, omitted_count) = (&transaction.invocation, std::mem::take(&mut self.omitted_count));
+        tracing::warn!(
+            method = ?invocation.method,
+            object = %format_args!("{}/{}", invocation.target.timeline, invocation.target.object),
+            kind = ?invocation.kind,
+            duration_ms = duration.as_millis() as u64,
+            lane = ?transaction.lane,
+            round_count = transaction.round,
+            has_conflicted = transaction.first_conflict_at.is_some(),
+            omitted_count,
+            "slow call"
+        );
+    }
+}
