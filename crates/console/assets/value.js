@@ -63,7 +63,7 @@ export function renderValue(value, budget = { remainingCount: MAX_ELEMENT_COUNT 
   const [tag, contents] = getTag(value);
   switch (tag) {
     case "$ref":
-      return linkObject(contents);
+      return linkObject({ is_facet: "facet" in contents, ...contents });
     case "$undefined":
       return h("span.muted", {}, "undefined");
     case "$number":

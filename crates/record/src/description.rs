@@ -7,7 +7,8 @@ use chrono::{DateTime, SecondsFormat};
 use serde_json::{Value as Json, value::RawValue};
 use vatline_bundle::Bundle;
 use vatline_model::{
-    Caller, ClassId, ENCODED_UNDEFINED, InvocationKind, ObjectId, RecordedCall, TimelineId, TransactionId, TurnEffect,
+    Caller, ClassId, ENCODED_UNDEFINED, InvocationKind, ObjectId, RecordedCall, Reference, TimelineId, TransactionId,
+    TurnEffect,
     admin::record::{Change, ChangeAction, JsonText, RecordedTurn, TurnKind},
     decode_counter,
 };
@@ -156,7 +157,9 @@ struct TurnBuilder<'a> {
 }
 
 impl<'a> TurnBuilder<'a> {
-    fn add_call(&mut self, RecordedCall { kind, caller, participants, arguments, .. }: RecordedCall) {
+    fn add_call(&mut self, RecordedCall { kind, caller, participants, arguments, facet, .. }: RecordedCall) {
+        let target = Reference { timeline: self.turn.root, object: self.owner.0, class: self.owner.1, facet };
+        self.turn.facet = target.get_facet().map(|facet| facet.0.to_string());
         self.turn.kind = Some(match (kind, caller) {
             (_, Caller::Outbox(_)) => TurnKind::Message,
             (InvocationKind::CreateRoot, _) => TurnKind::CreateRoot,

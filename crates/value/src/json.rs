@@ -56,7 +56,11 @@ impl Value {
             ),
             Self::Set(elements) => create_tagged("$set", Json::from_iter(elements.iter().map(Self::to_json))),
             Self::Reference(reference) => {
-                create_tagged("$ref", json!({"timeline": reference.timeline, "object": reference.object.to_string()}))
+                let mut description = json!({"timeline": reference.timeline, "object": reference.object.to_string()});
+                if let Some(facet) = reference.get_facet() {
+                    description["facet"] = facet.0.to_string().into();
+                }
+                create_tagged("$ref", description)
             }
             Self::Token(token) => create_tagged("$ref", format_token(token)),
         }

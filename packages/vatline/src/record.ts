@@ -15,9 +15,9 @@ const NODE_TIMEOUT_MS = 5000;
 const ARCHIVE_TIMEOUT_MS = 60_000;
 const POLL_INTERVAL_MS = 100;
 const PAGE_TURN_COUNT = 1000;
-const MAX_CONCURRENT_TIMELINES = 16;
+const MAX_CONCURRENT_TIMELINES = 64;
 
-/** An application's value in the tagged JSON of the HTTP API. A reference is `{ $ref: { timeline, object } }`. */
+/** An application's value in the tagged JSON of the HTTP API. A reference is `{ $ref: { timeline, object, facet? } }`. */
 export type RecordedValue = null | boolean | number | string | RecordedValue[] | { [key: string]: RecordedValue };
 
 export interface RecordedChange {
@@ -50,6 +50,7 @@ export interface RecordedTurn {
   error: ErrorCode | null;
   kind?: "call" | "message" | "create_root" | "upgrade" | "replace_reference";
   id?: string;
+  facet?: string;
   source?: number;
   arguments?: RecordedValue[];
   result?: RecordedValue;
@@ -208,8 +209,10 @@ export class RecordFollower {
         throw new RefusedError({ code: "invalid_request", message });
       }
       for (const [timeline, turnCount] of counts) {
-        const knownCount = backlogs.get(timeline)?.turnCount ?? this.#getPosition(timeline);
-        if (turnCount > knownCount) backlogs.set(timeline, { timeline, node, turnCount });
+        const known = backlogs.get(timeline) ?? { node, turnCount: this.#getPosition(timeline) };
+        // The second criterion spreads the reads over the replicas.
+        const preference = turnCount - known.turnCount || (node ^ timeline) - (known.node ^ timeline);
+        if (preference > 0) backlogs.set(timeline, { timeline, node, turnCount });
       }
     };
     const failures = (await Promise.allSettled(this.#members.map(countTurns))).filter(
@@ -218,7 +221,7 @@ export class RecordFollower {
     if (failures.length === this.#members.length) {
       throw (failures.find(({ reason }) => !isRetryable(reason)) ?? failures[0]!).reason;
     }
-    return [...backlogs.values()];
+    return [...backlogs.values()].toSorted((first, second) => first.timeline - second.timeline);
   }
 
   async #askNode<Reply>(node: number, request: object, timeoutMs: number): Promise<Reply> {

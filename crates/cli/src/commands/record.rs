@@ -98,7 +98,8 @@ impl Printer<'_> {
             }
         }
         let gaps: Vec<_> = scan.gaps.iter().map(|gap| format!("{} to {}", gap.start(), gap.end())).collect();
-        let message = format!("the record no longer has the turns {} of timeline={timeline}", format_list(&gaps, 12));
+        let message =
+            format!("no reachable node or archive has the turns {} of timeline={timeline}", format_list(&gaps, 12));
         match &scan.gaps[..] {
             [] if self.count == 0 => eprintln!("No transaction called or changed the object in this period."),
             [] => {}
@@ -138,6 +139,7 @@ fn format_transaction(transaction: &RecordedTurn) -> String {
     let mut lines = vec![format!("{time}  {root}/{object}  {operation}  {outcome}")];
     let facts = [
         ("id", transaction.id.clone()),
+        ("facet", transaction.facet.clone()),
         ("message from", transaction.source.map(|source| format!("timeline {source}"))),
         ("arguments", transaction.arguments.as_ref().map(format_value)),
         ("result", transaction.result.as_ref().map(format_value)),

@@ -68,7 +68,7 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
     let (mut next_index, mut last_index) = (from_index.unwrap_or(1).max(1), is_following.then_some(u64::MAX));
     let mut is_failing = false;
     while last_index.is_none_or(|last_index| next_index <= last_index) {
-        let page = match reader.read_page(next_index).await {
+        let page = match reader.read_page(next_index, has_start).await {
             Ok(page) => page,
             Err(error) if !is_following || !error.is_retryable() => return Err(explain_error(error)),
             Err(error) => {
@@ -111,7 +111,7 @@ struct PageReader {
 }
 
 impl PageReader {
-    async fn read_page(&mut self, from_index: u64) -> Result<RecordPage, Error> {
+    async fn read_page(&mut self, from_index: u64, has_start: bool) -> Result<RecordPage, Error> {
         let timeline = self.timeline;
         let request = PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, ..PageRequest::default() };
         if let Some(node) = self.fixed_node {
@@ -129,9 +129,9 @@ impl PageReader {
             Some(node) => node,
             None => self.client.list_replica_nodes(timeline).await?[0],
         };
-        let (node, page) = self.client.read_record_page(node, &request).await?;
+        let found = self.client.read_record_page(node, &request).await?;
         // A replica without new turns may be cut off, so the leader is looked up again.
-        self.node = (!page.turns.is_empty()).then_some(node);
-        Ok(page)
+        self.node = (!found.page.turns.is_empty()).then_some(found.node);
+        found.outage.filter(|_| has_start).map_or(Ok(found.page), Err)
     }
 }

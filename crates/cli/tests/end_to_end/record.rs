@@ -128,6 +128,11 @@ fn a_transaction_is_found_by_id_object_and_time_after_a_restart() {
         refused
     );
     assert!(cluster.run(&["record", &payer]).contains("balance = -12  (was -5)"));
+    let facet = cluster.run(&["call", &payer, "createCreditFacet", "--id", "grant"]);
+    cluster.run(&["call", &facet, "credit", "1", "--id", "use"]);
+    let [grant, usage] = ["grant", "use"].map(|id| cluster.run_json(&["record", "--id", id])[0].clone());
+    assert_eq!(grant["changes"][0]["action"], "create_facet");
+    assert!(usage["facet"].is_string() && usage["facet"] == grant["result"]["$ref"]["facet"], "{usage}");
     cluster.assert_failure(&["record", "--id", "unknown"], "no call with this id");
     assert_eq!(cluster.post(1, "/v1/record", json!({})).0, 403);
     for request in [json!({"limit": 0}), json!({"cursor": 5}), json!({"cursor": {"cluster_id": "another"}})] {
@@ -191,6 +196,26 @@ fn expired_turns_are_read_from_the_archive() {
     assert_eq!(cluster.run_json(&["record", &payer]).as_array().unwrap().len(), 42);
     let (_, reply) = read_record(&cluster, json!({"timelines": [transaction["root"]], "limit": 1}));
     assert_eq!(reply["turns"][0]["method"], "openAccount");
+}
+
+#[test]
+fn turns_on_a_stopped_node_are_unavailable_and_not_expired() {
+    let cluster = start_cluster(3, "");
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    let timeline = get_timeline(&account);
+    cluster.run(&["timeline", "move", &timeline, "--to", "3"]);
+    cluster.run(&["call", &account, "fillNotes", "1", "50000"]);
+    wait_until(|| cluster.run_json(&["status"])["nodes"][2]["record"]["stored_bytes"].as_u64() > Some(40_000));
+    cluster.run(&["timeline", "move", &timeline, "--to", "2"]);
+    cluster.run(&["call", &account, "credit", "1"]);
+    cluster.run(&["cluster", "stop", "--node", "3"]);
+
+    let request = json!({"timelines": [timeline.parse::<u32>().unwrap()], "cursor": {"positions": {&timeline: 1}}});
+    assert_eq!(read_record(&cluster, request.clone()).1["error"]["code"], "timeline_unavailable");
+    let output = cluster.try_run(&["record", &account]);
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains("balance = 1"));
+    cluster.run(&["cluster", "start"]);
+    assert_eq!(read_record(&cluster, request).1["turns"][0]["method"], "fillNotes");
 }
 
 /// Calls until `is_stopped`. Returns `[method, arguments, result, error]` by timeline and id, as the client was told.

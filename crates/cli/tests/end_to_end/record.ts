@@ -1,4 +1,4 @@
-import { Counter, Persistent, PersistentMap, create, destroy, send, type Ref } from "vatline";
+import { Counter, Persistent, PersistentMap, create, destroy, facet, send, type Ref } from "vatline";
 
 export class Account extends Persistent {
   balance = 0;
@@ -33,6 +33,10 @@ export class Account extends Persistent {
   async fillNotes(count: number, length: number) {
     const text = Array.from({ length: 5000 }, () => Math.random().toString(36).slice(2)).join("");
     for (let index = 0; index < count; index++) await this.notes.set(`${index}`, "".padEnd(length, text));
+  }
+
+  createCreditFacet() {
+    return facet(this, ["credit"]);
   }
 
   reset() {

@@ -18,7 +18,7 @@ use vatline_model::{
     },
 };
 
-use super::{MAX_CONCURRENT_TIMELINES, POLL_INTERVAL};
+use super::{FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL};
 use crate::{Client, Error};
 
 /// Another replica reports the same turns, so a silent node must not hold up the follower for long.
@@ -128,14 +128,14 @@ impl RecordFollower {
     async fn read_page(&self, backlog: Backlog, limit: usize) -> Result<(Backlog, RecordPage), Error> {
         let (timeline, from_index) = (backlog.timeline, self.get_position(backlog.timeline) + 1);
         let request = PageRequest { timeline, from_index, limit, includes_archive: true, ..PageRequest::default() };
-        let (node, page) = self.client.read_record_page(backlog.node, &request).await?;
+        let FoundPage { node, page, outage } = self.client.read_record_page(backlog.node, &request).await?;
         if let Some(end) = page.resumes_after.filter(|_| page.turns.is_empty()) {
             let message = format!(
                 "the cursor is older than the record: the turns from index={from_index} to last_missing_index={} of \
                  timeline={timeline} are gone; to continue without them, set its position to last_missing_index",
                 end.turn_count
             );
-            return Err(Error::Refused(Failure::new(ErrorCode::RecordExpired, message)));
+            return Err(outage.unwrap_or(Error::Refused(Failure::new(ErrorCode::RecordExpired, message))));
         }
         Ok((Backlog { node, ..backlog }, page))
     }
@@ -168,7 +168,10 @@ impl RecordFollower {
             let unread = counts.into_iter().filter(|&(timeline, turn_count)| turn_count > self.get_position(timeline));
             backlogs.extend(unread.map(|(timeline, turn_count)| Backlog { timeline, node, turn_count }));
         }
-        backlogs.sort_by_key(|backlog| (backlog.timeline, Reverse(backlog.turn_count)));
+        // The last part of the key spreads the reads over the replicas.
+        backlogs.sort_by_key(|&Backlog { timeline, node, turn_count }| {
+            (timeline, Reverse(turn_count), node.0 ^ timeline.0)
+        });
         backlogs.dedup_by_key(|backlog| backlog.timeline);
         // Each HTTP request has a new follower, so an order by id would starve the last timelines.
         backlogs.sort_by_key(|backlog| Reverse(backlog.turn_count - self.get_position(backlog.timeline)));

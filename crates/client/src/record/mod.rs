@@ -28,20 +28,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_NODES: usize = 64;
 const MAX_CONCURRENT_TIMELINES: usize = 16;
 
+pub struct FoundPage {
+    /// The node that should be asked for the next page.
+    pub node: NodeId,
+    pub page: RecordPage,
+    /// Set if `page` is a gap that a node which does not answer may fill.
+    pub outage: Option<Error>,
+}
+
 impl Client {
-    /// Returns a page, with the node that should be asked for the next. A page that does not advance is either at the
-    /// end of the timeline, or has `resumes_after` because the record no longer has the turn.
-    pub async fn read_record_page(
-        &self,
-        preferred_node: NodeId,
-        request: &PageRequest,
-    ) -> Result<(NodeId, RecordPage), Error> {
+    /// A page that does not advance is either at the end of the timeline, or has `resumes_after` because no source has
+    /// the turn.
+    pub async fn read_record_page(&self, preferred_node: NodeId, request: &PageRequest) -> Result<FoundPage, Error> {
         let has_advanced = |page: &RecordPage| page.next_index > request.from_index;
         let read_node = |node| self.ask_for_page(node, RecordRequest::Read(request.clone()), NODE_TIMEOUT);
         if let (node, Ok(page)) = read_node(preferred_node).await
             && (has_advanced(&page) || (page.replica.is_some() && page.resumes_after.is_none()))
         {
-            return Ok((node, page));
+            return Ok(FoundPage { node, page, outage: None });
         }
         let members = self.list_record_nodes().await?;
         let nodes: Vec<_> = members.iter().map(|(node, _)| *node).collect();
@@ -49,7 +53,7 @@ impl Client {
         let (mut pages, mut failure) = (Vec::new(), None);
         while let Some((node, reply)) = replies.next().await {
             match reply {
-                Ok(page) if has_advanced(&page) => return Ok((node, page)),
+                Ok(page) if has_advanced(&page) => return Ok(FoundPage { node, page, outage: None }),
                 Ok(page) => pages.push((node, page)),
                 Err(_) if members.contains(&(node, MemberState::Dead)) => {}
                 Err(error) => failure = Some(format!("node={node} may have it: {error}")),
@@ -60,18 +64,20 @@ impl Client {
         {
             let page = self.ask_for_page(node, RecordRequest::ReadArchive(request.clone()), ARCHIVE_TIMEOUT).await.1?;
             if has_advanced(&page) {
-                return Ok((node, page));
+                return Ok(FoundPage { node, page, outage: None });
             }
             pages.push((node, page));
         }
         pages.retain(|(_, page)| page.resumes_after.is_some() || page.replica.is_some());
         let page = pages.into_iter().min_by_key(|(_, page)| page.resumes_after.map_or(u64::MAX, |end| end.turn_count));
-        page.filter(|(_, page)| page.resumes_after.is_none() || failure.is_none()).ok_or_else(|| {
+        let describe_outage = |cause: &str| {
             let PageRequest { timeline, from_index, .. } = request;
-            let cause = failure.unwrap_or_else(|| "no node has a replica".into());
             let message = format!("cannot read turn index={from_index} of timeline={timeline}: {cause}");
             Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, message))
-        })
+        };
+        let (node, page) =
+            page.ok_or_else(|| describe_outage(failure.as_deref().unwrap_or("no node has a replica")))?;
+        Ok(FoundPage { node, outage: page.resumes_after.and(failure.as_deref()).map(describe_outage), page })
     }
 
     /// Returns the nodes that have or get a replica of `timeline`, with its leader first.

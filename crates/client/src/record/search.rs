@@ -13,7 +13,7 @@ use vatline_model::{
     },
 };
 
-use super::{MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL};
+use super::{FoundPage, MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL};
 use crate::{Client, Destination, Error};
 
 const PAGE_TURN_COUNT: usize = 100;
@@ -26,7 +26,7 @@ pub struct TimelineScan {
     request: PageRequest,
     /// The node of the last page, and the index of the last turn. `None` before the first page.
     progress: Option<(NodeId, u64)>,
-    /// The turns so far that the record no longer has, and that the filter might have selected.
+    /// The turns so far that no reachable source has, and that the filter might have selected.
     pub gaps: Vec<RangeInclusive<u64>>,
 }
 
@@ -48,7 +48,7 @@ impl TimelineScan {
                 Some(progress) => progress,
                 None => (self.client.list_replica_nodes(self.request.timeline).await?[0], u64::MAX),
             };
-            let (node, page) = self.client.read_record_page(node, &self.request).await?;
+            let FoundPage { node, page, .. } = self.client.read_record_page(node, &self.request).await?;
             let first_end = page.replica.filter(|_| last_index == u64::MAX);
             self.progress = Some((node, first_end.map_or(last_index, |end| end.turn_count + end.pending_turn_count)));
             if page.next_index > self.request.from_index {

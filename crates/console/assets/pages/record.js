@@ -107,7 +107,7 @@ function renderResults({ transactions, next, gaps, unreachable_nodes }, query) {
     h(
       "div.notices",
       {},
-      ranges && renderBanner("info", `The record no longer has the turns ${ranges} of this timeline.`),
+      ranges && renderBanner("info", `No reachable node or archive has the turns ${ranges} of this timeline.`),
       unreachable_nodes.length > 0 &&
         renderBanner("warning", "No answer from nodes ", linkIds(unreachable_nodes, linkNode), "."),
     ),

@@ -123,6 +123,9 @@ pub struct RecordedTurn {
     /// The id of a call.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub id: Option<String>,
+    /// The facet through which the target was called.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facet: Option<String>,
     /// The timeline that sent a message.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<TimelineId>,
