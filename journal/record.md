@@ -64,3 +64,5 @@ or copying and encrypting a log that is a quarter larger.
   node allows: 19,000 turns/s, on busier cores. Ties now spread over the replicas, and 64 timelines are read at once instead of 16.
 - A missing turn at first failed every search while any node was down, since that node might have it. Only a follower must
   wait; a search reports the gap and continues.
+- Class names come from the deploy, which a node loads shortly after it starts to answer. In between it served `class: null`, and the
+  example would have skipped a payout. A node now refuses a turn with an unknown class, until a minute after its start and the turn.

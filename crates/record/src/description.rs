@@ -5,7 +5,7 @@ use std::{collections::HashMap, ops::RangeInclusive, sync::OnceLock};
 use bytes::Bytes;
 use chrono::{DateTime, SecondsFormat};
 use serde_json::{Value as Json, value::RawValue};
-use vatline_bundle::Bundle;
+use vatline_bundle::{Bundle, compute_class_id};
 use vatline_model::{
     Caller, ClassId, ENCODED_UNDEFINED, InvocationKind, ObjectId, RecordedCall, Reference, TimelineId, TransactionId,
     TurnEffect,
@@ -23,7 +23,7 @@ const MAX_TURN_JSON_BYTES: usize = 24 << 20;
 /// The JSON of a turn or of a change, without its names and values.
 const FIXED_JSON_BYTES: usize = 160;
 
-/// The names of the deployed classes. The bundle is decoded at the first use.
+/// The names of the classes that are or were deployed. The bundle is decoded at the first use.
 #[derive(Default)]
 pub struct ClassNames {
     bundle: Bytes,
@@ -35,10 +35,22 @@ impl ClassNames {
         Self { bundle, names: OnceLock::new() }
     }
 
+    /// An object that the turn has destroyed can have the class 0.
+    pub(crate) fn has_all_classes(&self, turn: &IndexedTurn) -> bool {
+        let is_known = |class| class == [0; 4] || self.get_name(ClassId(u32::from_le_bytes(class))).is_some();
+        !turn
+            .view
+            .decode_details()
+            .1
+            .any(|effect| matches!(effect, TurnEffect::Object { class, .. } if !is_known(class)))
+    }
+
     fn get_name(&self, class: ClassId) -> Option<&String> {
         let decode_names = || {
-            let classes = Bundle::decode(&self.bundle).into_iter().flat_map(|bundle| bundle.classes);
-            classes.map(|class| (class.id, class.name)).collect()
+            let Ok(Bundle { classes, schema, .. }) = Bundle::decode(&self.bundle) else { return HashMap::new() };
+            let names = classes.into_iter().map(|class| class.name);
+            let names = names.chain(schema.histories.into_iter().map(|history| history.class_name));
+            names.map(|name| (compute_class_id(&name), name)).collect()
         };
         self.names.get_or_init(decode_names).get(&class)
     }
@@ -107,6 +119,8 @@ pub(crate) fn describe_turn(turn: &IndexedTurn, class_names: &ClassNames) -> (Re
 #[derive(Clone, Copy, Default)]
 struct CounterUse {
     is_changed: bool,
+    /// The field has become a `Counter`.
+    is_new: bool,
     /// The cell is a collection's size, or has lost its `Counter`. It then changes only with an entry or the field.
     is_hidden: bool,
 }
@@ -121,7 +135,9 @@ fn list_counter_uses<'a>(effects: impl Iterator<Item = TurnEffect<'a>>) -> HashM
             {
                 uses.entry((owner, field)).or_default().is_changed = true;
             }
-            TurnEffect::Cell { value, .. } if is_counter(value) => {}
+            TurnEffect::Cell { column, value, previous } if is_counter(value) => {
+                uses.entry((owner, column)).or_default().is_new = !is_counter(previous);
+            }
             TurnEffect::Cell { column: field, .. } | TurnEffect::Entry { field, .. } => {
                 uses.entry((owner, field)).or_default().is_hidden = true;
             }
@@ -195,18 +211,17 @@ impl<'a> TurnBuilder<'a> {
             TurnEffect::FacetRevoked => self.add_change(ChangeAction::RevokeFacet, None, Default::default()),
             TurnEffect::Truncated => self.turn.is_truncated = true,
             TurnEffect::Addition { column, previous, delta } => {
-                self.add_count(column, previous.wrapping_add(delta), Some(previous));
+                self.add_count(column, previous.wrapping_add(delta), previous);
             }
             TurnEffect::Cell { column, value, previous } if get_counter_field(column).is_some() => {
-                let previous = (!previous.is_empty()).then(|| decode_counter(Some(previous)));
-                self.add_count(column, decode_counter(Some(value)), previous);
+                self.add_count(column, decode_counter(Some(value)), decode_counter(Some(previous)));
             }
             TurnEffect::Cell { column, value, previous } => {
                 let action = match Descriptor::decode(value) {
                     Some(Descriptor::Counter { .. })
                         if Descriptor::decode(previous).is_none() && !self.get_counter_use(column).is_changed =>
                     {
-                        return self.add_count(column, 0, None);
+                        return self.add_count(column, 0, 0);
                     }
                     // Its value is in the counter cell.
                     Some(Descriptor::Counter { .. }) => return,
@@ -228,10 +243,10 @@ impl<'a> TurnBuilder<'a> {
         self.counter_uses.get(&(self.owner.0, field)).copied().unwrap_or_default()
     }
 
-    fn add_count(&mut self, column: &'a [u8], count: i64, previous: Option<i64>) {
+    fn add_count(&mut self, column: &'a [u8], count: i64, previous: i64) {
         let field = get_counter_field(column).unwrap_or(column);
         if !self.get_counter_use(field).is_hidden {
-            let previous = previous.and_then(|previous| self.convert_json(&previous));
+            let previous = if self.get_counter_use(field).is_new { None } else { self.convert_json(&previous) };
             let values = [None, self.convert_json(&count), previous];
             self.add_change(ChangeAction::Set, Some(field), values);
         }

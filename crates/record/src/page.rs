@@ -28,6 +28,9 @@ pub struct PageReader<'a> {
     /// What the id of the filter names, if it has one.
     calls: Option<&'a dyn CallSelector>,
     class_names: &'a ClassNames,
+    /// See [`Self::with_deploy_horizon`].
+    deploy_horizon: Timestamp,
+    lacks_deploy: bool,
     page: RecordPage,
     scanned_bytes: usize,
 }
@@ -44,7 +47,21 @@ pub fn find_calls_in_history(
 impl<'a> PageReader<'a> {
     pub fn new(request: &'a PageRequest, calls: Option<&'a dyn CallSelector>, class_names: &'a ClassNames) -> Self {
         let page = RecordPage { next_index: request.from_index.max(1), ..RecordPage::default() };
-        Self { request, calls, class_names, page, scanned_bytes: 0 }
+        Self {
+            request,
+            calls,
+            class_names,
+            deploy_horizon: Timestamp(u64::MAX),
+            lacks_deploy: false,
+            page,
+            scanned_bytes: 0,
+        }
+    }
+
+    /// Ends the page before a turn after `deploy_horizon` that has an unknown class, whose deploy may be on its way.
+    #[must_use]
+    pub fn with_deploy_horizon(self, deploy_horizon: Timestamp) -> Self {
+        Self { deploy_horizon, ..self }
     }
 
     /// `recent` must have been copied before this call, so that `store` has whatever left the memory earlier.
@@ -85,9 +102,14 @@ impl<'a> PageReader<'a> {
         next_index <= self.request.from_index && replica.is_none_or(|replica| replica.turn_count >= next_index)
     }
 
-    pub fn into_page(mut self) -> RecordPage {
+    pub fn into_page(mut self) -> anyhow::Result<RecordPage> {
+        let index = self.page.next_index;
+        anyhow::ensure!(
+            !self.lacks_deploy || index > self.request.from_index,
+            "the node has not loaded the deploy of turn index={index}"
+        );
         self.page.resumes_after.take_if(|start| start.turn_count < self.page.next_index);
-        self.page
+        Ok(self.page)
     }
 
     fn get_since(&self) -> Timestamp {
@@ -95,7 +117,8 @@ impl<'a> PageReader<'a> {
     }
 
     fn check_limits(&self) -> ControlFlow<()> {
-        let is_full = self.page.turns.len() >= self.request.limit.max(1)
+        let is_full = self.lacks_deploy
+            || self.page.turns.len() >= self.request.limit.max(1)
             || self.page.byte_count >= MAX_PAGE_BYTES
             || self.scanned_bytes >= MAX_SCANNED_BYTES;
         if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -146,6 +169,9 @@ impl<'a> PageReader<'a> {
         for turn in run.iter_turns().filter(|turn| turn.index >= first_index) {
             self.check_limits()?;
             if self.is_selected(&turn) {
+                self.lacks_deploy =
+                    turn.view.timestamp > self.deploy_horizon && !self.class_names.has_all_classes(&turn);
+                self.check_limits()?;
                 let (description, byte_count) = describe_turn(&turn, self.class_names);
                 self.page.turns.push(description);
                 self.page.byte_count += byte_count;

@@ -4,8 +4,8 @@ use std::{fs, ops::RangeInclusive, path::PathBuf};
 
 use tempfile::TempDir;
 use vatline_model::{
-    Caller, InvocationKind, ObjectId, RecordedCall, Reference, TimelineId, Timestamp, TransactionId, TurnOrigin,
-    TurnRecord,
+    Caller, ClassId, InvocationKind, ObjectId, RecordedCall, Reference, TimelineId, Timestamp, TransactionId,
+    TurnEffect, TurnOrigin, TurnRecord,
     admin::{
         record::{PageRequest, TurnFilter, TurnPosition},
         replication::ChainPosition,
@@ -40,7 +40,12 @@ fn append_turns(writer: &mut RecordWriter, indexes: RangeInclusive<u64>) {
             participants,
             arguments: &[0x20],
         };
-        let details = postcard::to_stdvec(&TurnOrigin { tag: None, call: Some(call) }).unwrap()[..].into();
+        let details = postcard::to_stdvec(&(
+            TurnOrigin { tag: None, call: Some(call) },
+            TurnEffect::Object { object: ObjectId([1; 12]), class: [9, 0, 0, 0] },
+        ))
+        .unwrap()[..]
+            .into();
         let (timestamp, object) = (Timestamp(index * 1_000_000), ObjectId([1; 12]));
         TurnRecord { timestamp, root: TIMELINE, object, method: b"buy"[..].into(), error: None, details }
     };
@@ -58,7 +63,7 @@ fn read_page(writer: &RecordWriter, from_index: u64, filter: TurnFilter) -> (Vec
     );
     let mut reader = PageReader::new(&request, None, &class_names);
     reader.read_node(&writer.get_store(), None);
-    let page = reader.into_page();
+    let page = reader.into_page().unwrap();
     assert!(page.turns.iter().all(|turn| turn.id == Some(format!("key-{}", turn.index))));
     (page.turns.iter().map(|turn| turn.index).collect(), page.resumes_after.map(|start| start.turn_count + 1))
 }
@@ -99,6 +104,21 @@ fn a_write_that_is_torn_at_any_offset_is_repeated_after_a_restart() {
         append_turns(&mut writer, 3..=5);
         assert_eq!(read_page(&open_writer(&directory), 1, TurnFilter::default()).0, [1, 2, 3, 4, 5]);
     }
+}
+
+#[test]
+fn a_recent_turn_of_an_unknown_class_waits_for_the_deploy() {
+    let directory = TempDir::new().unwrap();
+    let mut writer = open_writer(&directory);
+    append_turns(&mut writer, 1..=3);
+    let count_turns = |from_index, class_names: ClassNames| {
+        let request = PageRequest { timeline: TIMELINE, from_index, limit: 9, ..PageRequest::default() };
+        let mut reader = PageReader::new(&request, None, &class_names).with_deploy_horizon(Timestamp(2_000_000));
+        reader.read_node(&writer.get_store(), None);
+        reader.into_page().ok().map(|page| page.turns.len())
+    };
+    assert_eq!([1, 3].map(|from_index| count_turns(from_index, ClassNames::default())), [Some(2), None]);
+    assert_eq!(count_turns(3, ClassNames::from_iter([(ClassId(9), "Account".into())])), Some(1));
 }
 
 #[test]

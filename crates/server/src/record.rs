@@ -1,7 +1,10 @@
 //! Answers the requests for this node's part of the record. The protocol thread only copies a bounded part of what is in
 //! memory, and other threads read and convert the turns.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -24,8 +27,11 @@ use crate::{
 const MAX_COPIED_BYTES: usize = 1 << 20;
 /// What looking at a replica counts for.
 const REPLICA_COST_BYTES: usize = 512;
+/// A node has loaded a deploy this long after its own start, and after the deploy's first turn.
+const MAX_DEPLOY_DELAY: Duration = Duration::from_secs(60);
 
 pub struct RecordService {
+    started_at: Instant,
     cluster_id: String,
     inbox: Inbox,
     store: Arc<RecordStore>,
@@ -47,7 +53,16 @@ impl RecordService {
     pub fn new(cluster_id: String, inbox: Inbox, store: Arc<RecordStore>) -> Self {
         let [node_thread, archive_thread] = ["record", "record-archive"].map(ReplyThread::new);
         let (class_names, archive_lookup) = Default::default();
-        Self { cluster_id, inbox, store, class_names, archive_lookup, node_thread, archive_thread }
+        Self {
+            started_at: Instant::now(),
+            cluster_id,
+            inbox,
+            store,
+            class_names,
+            archive_lookup,
+            node_thread,
+            archive_thread,
+        }
     }
 
     pub fn set_deploy(&mut self, bundle: Bytes) {
@@ -62,6 +77,11 @@ impl RecordService {
         self.node_thread.join();
     }
 
+    fn compute_deploy_horizon(&self) -> Timestamp {
+        let wall_time = UNIX_EPOCH.elapsed().ok().filter(|_| self.started_at.elapsed() > MAX_DEPLOY_DELAY);
+        Timestamp(wall_time.unwrap_or_default().saturating_sub(MAX_DEPLOY_DELAY).as_nanos() as u64)
+    }
+
     /// The response arrives in the inbox.
     pub fn handle_request(
         &mut self,
@@ -71,7 +91,8 @@ impl RecordService {
         sources: Sources,
     ) {
         let Sources { replicator, archiver, resolve_id } = sources;
-        let (store, class_names) = (self.store.clone(), self.class_names.clone());
+        let (store, class_names, horizon) =
+            (self.store.clone(), self.class_names.clone(), self.compute_deploy_horizon());
         let resolve_filter_id = |request: &PageRequest| request.filter.id.as_deref().map(resolve_id);
         match request {
             RecordRequest::CountTurns { mut timelines } => {
@@ -87,7 +108,8 @@ impl RecordService {
                 let recent =
                     replicator.copy_recent_history(request.timeline, request.from_index, since, MAX_COPIED_BYTES);
                 let read_page = move || {
-                    let mut reader = PageReader::new(&request, calls.as_deref(), &class_names);
+                    let mut reader =
+                        PageReader::new(&request, calls.as_deref(), &class_names).with_deploy_horizon(horizon);
                     reader.read_node(&store, recent.as_ref());
                     if let Some(archiver) =
                         archiver.as_ref().filter(|_| request.includes_archive && reader.lacks_first_turn())
@@ -95,7 +117,7 @@ impl RecordService {
                     {
                         reader.read_history(&run);
                     }
-                    Ok(RecordPage { has_archive: archiver.is_some(), ..reader.into_page() })
+                    Ok(RecordPage { has_archive: archiver.is_some(), ..reader.into_page()? })
                 };
                 self.node_thread.start_job(&self.inbox, connection, request_id, move || build_reply(read_page()));
             }
@@ -104,7 +126,7 @@ impl RecordService {
                 self.archive_thread.start_job(&self.inbox, connection, request_id, move || {
                     let (mut lookup, reader) = (
                         lookup.lock().expect("one thread uses it"),
-                        PageReader::new(&request, calls.as_deref(), &class_names),
+                        PageReader::new(&request, calls.as_deref(), &class_names).with_deploy_horizon(horizon),
                     );
                     build_reply(read_archive(archiver, &mut lookup, &request, reader))
                 });
@@ -147,7 +169,7 @@ fn read_archive(
         _ => lookup.insert(ArchiveLookup::new(archiver.get_location())?),
     };
     reader.read_archived_runs(&lookup.find_runs(request)?);
-    Ok(RecordPage { has_archive: true, ..reader.into_page() })
+    Ok(RecordPage { has_archive: true, ..reader.into_page()? })
 }
 
 /// Copies some of the entries that no finished checkpoint covers, from `start` on. Also returns where to continue.

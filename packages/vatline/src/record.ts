@@ -23,7 +23,7 @@ export type RecordedValue = null | boolean | number | string | RecordedValue[] |
 export interface RecordedChange {
   timeline: number;
   object: string;
-  /** `null` if the class is no longer deployed. */
+  /** `null` if no deploy names the class. */
   class: string | null;
   action: "create" | "destroy" | "set" | "delete" | "new_map" | "new_list" | "create_facet" | "revoke_facet";
   field?: string;

@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::bail;
 use vatline_client::{Client, Destination, Error};
 use vatline_model::{
-    ErrorCode, Failure, NodeId, TimelineId,
+    ErrorCode, Failure, NodeId, TimelineId, Timestamp,
     admin::{
         AdminRequest,
-        record::{PageRequest, RecordPage, RecordRequest},
+        record::{PageRequest, RecordPage, RecordRequest, TurnFilter},
     },
 };
 
@@ -34,7 +34,7 @@ pub enum Command {
 pub struct TurnsArguments {
     #[arg(value_name = "ID")]
     timeline: u32,
-    /// Start at this turn, counting from 1 [default: the oldest turn on any node].
+    /// Start at this turn, counting from 1 [default: the oldest from which the nodes have all].
     #[arg(long = "from", value_name = "INDEX")]
     from_index: Option<u64>,
     /// Keep printing new turns, through failovers.
@@ -63,12 +63,15 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
         return print_archive(&location, TimelineId(timeline), from_index.map(|index| index.max(1))).await;
     }
     let client = cluster.create_operator_client()?.with_timeout(PAGE_TIMEOUT);
-    let (timeline, mut has_start) = (TimelineId(timeline), from_index.is_some());
+    let timeline = TimelineId(timeline);
     let mut reader = PageReader { client, timeline, fixed_node: node.map(NodeId), node: None };
-    let (mut next_index, mut last_index) = (from_index.unwrap_or(1).max(1), is_following.then_some(u64::MAX));
-    let mut is_failing = false;
+    let mut next_index = match from_index {
+        Some(index) => index.max(1),
+        None => reader.find_first_index().await.map_err(explain_error)?,
+    };
+    let (mut last_index, mut is_failing) = (is_following.then_some(u64::MAX), false);
     while last_index.is_none_or(|last_index| next_index <= last_index) {
-        let page = match reader.read_page(next_index, has_start).await {
+        let page = match reader.read_page(next_index, true).await {
             Ok(page) => page,
             Err(error) if !is_following || !error.is_retryable() => return Err(explain_error(error)),
             Err(error) => {
@@ -83,12 +86,11 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
         last_index = last_index.or(page.replica.map(|replica| replica.turn_count));
         for turn in page.turns.iter().take_while(|turn| last_index.is_none_or(|last_index| turn.index <= last_index)) {
             print_line(serde_json::to_string(turn)?)?;
-            has_start = true;
         }
         match page.resumes_after {
             _ if page.next_index > next_index => next_index = page.next_index,
             // The command reads the archive itself, in order to verify its digests.
-            Some(end) if !has_start || print_dropped_turns(&reader.client, timeline, next_index, end).await? => {
+            Some(end) if print_dropped_turns(&reader.client, timeline, next_index, end).await? => {
                 next_index = end.turn_count + 1
             }
             Some(end) => bail!(
@@ -111,14 +113,32 @@ struct PageReader {
 }
 
 impl PageReader {
-    async fn read_page(&mut self, from_index: u64, has_start: bool) -> Result<RecordPage, Error> {
+    /// Returns the index after the last gap. One node's record has a gap wherever it has received a snapshot.
+    async fn find_first_index(&mut self) -> Result<u64, Error> {
+        let (mut first_index, mut next_index) = (1, 1);
+        loop {
+            let page = self.read_page(next_index, false).await?;
+            match page.resumes_after {
+                _ if page.replica.is_some_and(|replica| page.next_index > replica.turn_count) => {
+                    return Ok(first_index);
+                }
+                _ if page.next_index > next_index => next_index = page.next_index,
+                Some(end) => [first_index, next_index] = [end.turn_count + 1; 2],
+                None => return Ok(first_index),
+            }
+        }
+    }
+
+    /// Without `needs_turns`, the page only tells how far the record continues.
+    async fn read_page(&mut self, from_index: u64, needs_turns: bool) -> Result<RecordPage, Error> {
         let timeline = self.timeline;
-        let request = PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, ..PageRequest::default() };
+        let filter = TurnFilter { until: (!needs_turns).then_some(Timestamp(0)), ..TurnFilter::default() };
+        let request = PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, filter, includes_archive: false };
         if let Some(node) = self.fixed_node {
             let request = AdminRequest::Record(RecordRequest::Read(request));
             let page: RecordPage = self.client.send_admin_request(Destination::Node(node), &request).await?;
             let message = format!("node={node} has no replica of timeline={timeline}");
-            let is_known = page.replica.is_some() || page.resumes_after.is_some() || !page.turns.is_empty();
+            let is_known = page.replica.is_some() || page.resumes_after.is_some() || page.next_index > from_index;
             return if is_known {
                 Ok(page)
             } else {
@@ -132,6 +152,6 @@ impl PageReader {
         let found = self.client.read_record_page(node, &request).await?;
         // A replica without new turns may be cut off, so the leader is looked up again.
         self.node = (!found.page.turns.is_empty()).then_some(found.node);
-        found.outage.filter(|_| has_start).map_or(Ok(found.page), Err)
+        found.outage.filter(|_| needs_turns).map_or(Ok(found.page), Err)
     }
 }

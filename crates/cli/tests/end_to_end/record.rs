@@ -151,6 +151,8 @@ fn expire_first_call(cluster: &TestCluster) -> String {
         restart_cluster(cluster);
         !cluster.run(&read_first_turn).contains("transfer")
     });
+    let read_metrics = || cluster.send_http(1, "GET", "/metrics", b"").unwrap().1;
+    wait_until(|| read_metrics().contains("vatline_replication_uncheckpointed_bytes 0\n"));
     payer
 }
 
@@ -200,20 +202,21 @@ fn expired_turns_are_read_from_the_archive() {
 
 #[test]
 fn turns_on_a_stopped_node_are_unavailable_and_not_expired() {
-    let cluster = start_cluster(3, "");
+    let cluster = start_cluster(2, "");
     let account = cluster.run(&["call", "root", "openAccount"]);
     let timeline = get_timeline(&account);
-    cluster.run(&["timeline", "move", &timeline, "--to", "3"]);
-    cluster.run(&["call", &account, "fillNotes", "1", "50000"]);
-    wait_until(|| cluster.run_json(&["status"])["nodes"][2]["record"]["stored_bytes"].as_u64() > Some(40_000));
     cluster.run(&["timeline", "move", &timeline, "--to", "2"]);
+    cluster.run(&["call", &account, "fillNotes", "1", "50000"]);
+    wait_until(|| cluster.run_json(&["status"])["nodes"][1]["record"]["stored_bytes"].as_u64() > Some(40_000));
+    cluster.run(&["timeline", "move", &timeline, "--to", "1"]);
     cluster.run(&["call", &account, "credit", "1"]);
-    cluster.run(&["cluster", "stop", "--node", "3"]);
+    cluster.run(&["cluster", "stop", "--node", "2"]);
 
     let request = json!({"timelines": [timeline.parse::<u32>().unwrap()], "cursor": {"positions": {&timeline: 1}}});
     assert_eq!(read_record(&cluster, request.clone()).1["error"]["code"], "timeline_unavailable");
     let output = cluster.try_run(&["record", &account]);
-    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains("balance = 1"));
+    let [printed, message] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+    assert!(printed.contains("balance = 1") && message.contains("no reachable node"), "{printed}{message}");
     cluster.run(&["cluster", "start"]);
     assert_eq!(read_record(&cluster, request).1["turns"][0]["method"], "fillNotes");
 }

@@ -164,7 +164,7 @@ pub struct Change {
     pub timeline: TimelineId,
     /// The object's id in hexadecimal.
     pub object: String,
-    /// `None` if the class is no longer deployed.
+    /// `None` if no deploy names the class, as in an archive that is read without a cluster.
     pub class: Option<String>,
     pub action: ChangeAction,
     #[serde(default, skip_serializing_if = "Option::is_none")]
