@@ -27,7 +27,7 @@ one with any call that returns a reference. So a result is signed with the oldes
 travels with the request, because a table by request id would miss the calls that are running when the key changes, and a
 client chooses its request ids. The price is a second pass of `convert-tokens`.
 
-Three wrong answers followed from retiring a key, and each has a test:
+Three wrong answers followed from retiring a key. Tests force the first two:
 
 - An id that the HTTP API assigned is sealed with the key. Without the key it is an unknown id, and its outcome `aborted`.
   Nodes keep retired keys for ids.
@@ -43,7 +43,7 @@ Three wrong answers followed from retiring a key, and each has a test:
 | Rows of the directory | Secrets would reach logs and archives, and a node needs its certificate before it can read them |
 | A signed, versioned document, pushed by the command and fetched from peers | **Chosen.** It needs no quorum of any timeline. Private keys are only pushed, since a stolen certificate also makes a peer. |
 
-A restarted node holds operator requests until it is ready or 2 s have passed, so that a retired credential has no window.
+A restarted node holds operator requests until it is ready or 2 s have passed, so that it first learns of a retired credential.
 
 ## Certificates
 
@@ -53,3 +53,22 @@ certificates. The authorities of 0.1.0 have a path length of 0, so the successor
 
 Closing the old connections at once would look like the death of every peer. Each is replaced first, at 100 per second and node.
 
+The first version still reset about half of the pairs, although no call failed and its unit test passed. The higher node of a
+pair followed the lower to whichever connection had delivered bytes last, and the alert that closes the old connection is bytes.
+It now follows only frames.
+
+## Measurements
+
+30 local nodes on 12 cores, in a cluster that 0.1.0 had created, under `bench furlong --rate 2000 --duration 50 --scale 0.02` of
+0.1.0. During each run the certificates rotated three times, and a new credential and cluster key were added. One run per row.
+
+| | Time per rotation of the certificates | Connections reported lost | Elections | Unanswered calls, violations |
+|---|---|---|---|---|
+| Following bytes | 4.5 to 4.8 s | 1,172 | 65 | 0, 0 |
+| Following frames | 4.5 to 5.1 s | 0 | 0 | 0, 0 |
+
+Afterwards curl and Python with `VERIFY_X509_STRICT` accepted a node with the first and with the last `ca.pem`.
+
+The key table adds 0.12%, 0.09% and 0.16% to the instructions of simulator seeds 1 to 3 (cachegrind, development profile,
+73d96e7 against its parent, no replaced token). That omits the server, where the change is a few branches per frame and iteration
+and a read lock per HTTP request, and the engine, where it is one comparison per call.
