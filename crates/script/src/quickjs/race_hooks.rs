@@ -34,7 +34,7 @@ pub enum ObjectAccess {
 }
 
 impl Context {
-    /// Sets whether [`super::Host::track_access`] is called. It must be called before any code runs.
+    /// Sets whether [`super::Host::track_access`] is called. The first call also enables the reports of strands.
     pub fn set_access_reports(&self, is_enabled: bool) {
         let access_hook = is_enabled.then_some(track_access as AccessHook);
         // SAFETY: the context is live.
