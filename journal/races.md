@@ -64,3 +64,6 @@ reported because they changed nothing: `clear` of an empty `Map`, and a second `
 of functions over eight kinds of location. Of 6,000, all 1,248 that cannot race gave the sequential result, as did 610 others;
 4,142 aborted, and none gave another result. Deleting each of the detector's four comparisons failed a test in three cases, and the
 fourth got a test.
+
+The engine's tests missed two faults of the patch. AddressSanitizer found that the look at the next opcode read past a final tail
+call. And `vatline test` crashed, because its runner is a second runtime that had no hook.

@@ -8,6 +8,8 @@ cd "$(dirname "$0")/.."
 
 # The stack limit compares addresses of local variables, which the first check would move to the heap.
 export ASAN_OPTIONS=detect_stack_use_after_return=0:${ASAN_OPTIONS:-}
+# 1,000 nested calls with instrumented frames exceed the default stack of a test thread.
+export RUST_MIN_STACK=$((64 << 20))
 # An explicit --target keeps the flag away from build scripts. The skipped tests assume stack frames of the usual size.
 RUSTFLAGS="${RUSTFLAGS:-} -Zsanitizer=address -Cforce-frame-pointers" \
   cargo +nightly test --locked --package vatline-script --test engine \
