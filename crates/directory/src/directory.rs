@@ -155,7 +155,7 @@ impl Directory {
         match *message.0 {
             Body::Gossip(version) => return self.gossip.handle_gossip(context, sender, version),
             Body::Fetch(version) => return send_update(context, sender, version),
-            Body::Ping if replicator.is_suspected(context.node_id) => return,
+            Body::Ping if replicator.get_failure_detector().is_suspected(context.node_id) => return,
             Body::Ping => {
                 context.send(sender, Body::Pong);
                 self.exchanges.handle_leader(context, sender);
@@ -164,7 +164,7 @@ impl Directory {
                 return check_claims(context, replicator, sender, purpose, timelines);
             }
             Body::Update { delta, subtree } => {
-                let is_suspected = |node| replicator.is_suspected(node);
+                let is_suspected = |node| replicator.get_failure_detector().is_suspected(node);
                 if let Some(delta) = self.gossip.handle_update(context, sender, delta, &subtree, is_suspected) {
                     match self.update_map(replicator, delta.records) {
                         Ok(()) => self.hosting.handle_map_verified(&self.context, replicator),
@@ -301,7 +301,8 @@ impl Directory {
         self.unknown_vats.tick(context, exchanges);
         self.pools.iter_mut().for_each(|pool| pool.tick(context, exchanges));
         self.hosting.tick(context, exchanges, replicator, is_busy);
-        self.gossip.tick(context, self.hosting.is_map_verified(), |node| replicator.is_suspected(node));
+        self.gossip
+            .tick(context, self.hosting.is_map_verified(), |node| replicator.get_failure_detector().is_suspected(node));
         exchanges.send_requests(context, replicator);
     }
 

@@ -163,7 +163,7 @@ impl Exchanges {
         let survey = &self.surveys[&id];
         let has_failed = |node: &NodeId| {
             survey.suspects.contains(node)
-                || timelines.is_suspected(*node)
+                || timelines.get_failure_detector().is_suspected(*node)
                 || context.map.get_state(*node) == Some(MemberState::Dead)
         };
         let is_complete = survey.silent_nodes.is_empty()
@@ -226,7 +226,7 @@ fn choose_recipient(context: &mut Context, timelines: &impl Timelines, hint: Opt
     let hosts = context.map.get_hosts(TimelineId::DIRECTORY);
     let first_index = context.rng.random_range(0..hosts.len().max(1));
     let rotated = hosts[first_index..].iter().chain(&hosts[..first_index]).copied();
-    hint.into_iter().chain(rotated).min_by_key(|&node| timelines.is_suspected(node))
+    hint.into_iter().chain(rotated).min_by_key(|&node| timelines.get_failure_detector().is_suspected(node))
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp, TurnRecord};
+use crate::{FailureDetector, Key, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp, TurnRecord};
 
 /// Why a node that is alive is so much worse than its peers that they do its work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,7 @@ pub enum Degradation {
     SlowDisk,
     Stalls,
     CutLinks,
+    StealTime,
 }
 
 impl fmt::Display for Degradation {
@@ -26,6 +27,7 @@ impl fmt::Display for Degradation {
             Self::SlowDisk => "slow disk",
             Self::Stalls => "stalls",
             Self::CutLinks => "cut links",
+            Self::StealTime => "steal time",
         })
     }
 }
@@ -140,13 +142,9 @@ pub trait Timelines {
     /// or because the node's [`crate::MemoryBudget`] is exhausted.
     fn is_backlogged(&self, timeline: TimelineId) -> bool;
 
-    /// Returns true if the failure detector watches `node` and currently suspects it.
-    fn is_suspected(&self, node: NodeId) -> bool;
+    fn get_failure_detector(&self) -> &FailureDetector;
 
-    /// Returns the failure detector's verdict on this node.
-    fn get_degradation(&self) -> Option<Degradation> {
-        None
-    }
+    fn get_failure_detector_mut(&mut self) -> &mut FailureDetector;
 
     /// Returns the recent round trip of the median peer, to its own median peer. No minority of slow nodes changes it.
     fn get_round_trip(&self) -> Duration {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use vatline_directory::{Directory, NodeProfile, UnknownVatRequest};
 use vatline_model::{
-    ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId, TimelineEvent,
-    TimelineId, Timelines, Timestamp,
+    ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId, ProcessorScore,
+    TimelineEvent, TimelineId, Timelines, Timestamp,
     admin::backup::BackupRequest,
     client::{Request, Response, ResponseBody},
     prefetch::PREFETCH_GROUP_SIZE,
@@ -221,6 +221,11 @@ impl Node {
     pub fn handle_checkpoint_done(&mut self, now: Now) {
         self.replicator.handle_checkpoint_done(now);
         self.deliver_timeline_events(now);
+    }
+
+    /// See [`Replicator::set_processor_score`].
+    pub fn set_processor_score(&mut self, score: ProcessorScore) {
+        self.replicator.set_processor_score(score);
     }
 
     pub fn handle_job_fetch(&mut self, now: Now, job: JobId, needs: Needs) {

@@ -7,12 +7,14 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vatline_model::Degradation;
+use vatline_model::{Condition, Degradation, ProcessorScore};
 
 /// A duration is an outlier above this multiple of the median peer's, if it also exceeds that by [`MIN_EXCESS`].
 const OUTLIER_RATIO: u32 = 3;
 /// A smaller difference costs requests less than the transfers and the imbalance would.
 const MIN_EXCESS: Duration = Duration::from_millis(25);
+/// Steal time is an outlier if it makes work take this many percent longer than at the median peer.
+const MIN_SLOWDOWN_PERCENT: u32 = 60;
 /// Fewer cut links do not show which end is at fault.
 const MIN_CUT_LINK_COUNT: u32 = 3;
 /// A node is busy above 1.5 times the median peer's operations per second plus this many.
@@ -32,6 +34,7 @@ pub(crate) struct Scores {
     pub sync_time: Duration,
     /// How late the tick ran.
     pub stall_time: Duration,
+    pub processor: ProcessorScore,
     /// Running nodes that are reachable only through a third.
     pub cut_link_count: u32,
     /// Row reads and log records per second.
@@ -44,6 +47,12 @@ pub(crate) struct HealthReport {
     /// The durations are decaying maxima, so that noise on all nodes raises the limits more than the samples.
     pub scores: Scores,
     pub degradation: Option<Degradation>,
+}
+
+impl HealthReport {
+    pub fn get_condition(&self) -> Condition {
+        Condition { is_degraded: self.degradation.is_some(), processor_speed: self.scores.processor.speed }
+    }
 }
 
 #[derive(Default)]
@@ -78,6 +87,7 @@ impl DegradationDetector {
             round_trip: sample.round_trip.max(previous.round_trip * 3 / 4),
             sync_time: sample.sync_time.max(previous.sync_time * 3 / 4),
             stall_time: sample.stall_time.max(previous.stall_time * 3 / 4),
+            processor: sample.processor,
             cut_link_count: sample.cut_link_count,
             operation_rate: (previous.operation_rate * 3 + sample.operation_rate) / 4,
         };
@@ -112,6 +122,14 @@ impl DegradationDetector {
     }
 
     fn find_outlier(&self, sample: Scores, peers: &[HealthReport]) -> Option<Degradation> {
+        // Steal time is relative to the busy time, so load does not explain it.
+        let peer_steal_percent = u32::from(compute_median(peers, |scores| scores.processor.steal_percent)?);
+        let max_slowdown_percent = MIN_SLOWDOWN_PERCENT / if self.report.degradation.is_some() { 2 } else { 1 };
+        if (100 + u32::from(sample.processor.steal_percent)) * 100 / (100 + peer_steal_percent)
+            > 100 + max_slowdown_percent
+        {
+            return Some(Degradation::StealTime);
+        }
         // The queue of a busy node would move with its leaderships. It raises round trips and syncs alike, and a
         // round trip can wait in it several times.
         let (own, peer_rate) = (self.report.scores, compute_median(peers, |scores| scores.operation_rate)?);
@@ -192,6 +210,16 @@ mod tests {
             let mut detector = DegradationDetector::default();
             count_ticks(&mut detector, sample, 0);
             assert_eq!(detector.report.degradation, expected, "sample={sample:?}");
+        }
+    }
+
+    #[test]
+    fn steal_time_degrades_even_a_busy_node_until_it_has_halved() {
+        let mut detector = DegradationDetector::default();
+        for (steal_percent, expected_count) in [(50, None), (100, Some(12)), (50, None), (20, Some(20))] {
+            let sample =
+                Scores { processor: ProcessorScore { speed: 0, steal_percent }, ..create_scores(9, 90, 20_000) };
+            assert_eq!(count_ticks(&mut detector, sample, 0), expected_count, "steal_percent={steal_percent}");
         }
     }
 

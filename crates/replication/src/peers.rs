@@ -1,4 +1,4 @@
-//! The failure detector: one state per peer, however many timelines it shares with this node.
+//! The heartbeats' evidence for the [`FailureDetector`]: one state per peer, however many timelines it shares with this node.
 //!
 //! A peer is suspected if its connection was reset, if it is silent, or if its heartbeats report that it cannot hear
 //! this node or that its disk is stalled. One-way partitions are therefore seen from both ends. Silence is counted in
@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
-use vatline_model::NodeId;
+use vatline_model::{FailureDetector, NodeId};
 
 use crate::{
     GroupMember, Incarnation, Membership,
@@ -33,7 +33,6 @@ pub(crate) struct Peer {
     /// The peer's latest challenge.
     pub echo: u64,
     pub is_watched: bool,
-    pub is_suspected: bool,
     pub is_stopping: bool,
     pub is_disconnected: bool,
     pub silent_tick_count: u32,
@@ -91,6 +90,7 @@ pub(crate) struct Peers {
     suspicion_tick_count: u32,
     peers: FxHashMap<NodeId, Peer>,
     awaited_count: usize,
+    pub detector: FailureDetector,
     pub own_health: DegradationDetector,
     /// Peers that have just become watched, and have not been sent a heartbeat.
     pub newly_watched: Vec<NodeId>,
@@ -105,6 +105,7 @@ impl Peers {
             suspicion_tick_count,
             awaited_count: stored.values().filter(|stored| stored.is_awaited).count(),
             peers: stored.into_iter().map(|(node, stored)| (node, Peer { stored, ..Peer::default() })).collect(),
+            detector: FailureDetector::default(),
             own_health: DegradationDetector::default(),
             newly_watched: Vec::new(),
             is_watch_set_stale: false,
@@ -146,6 +147,13 @@ impl Peers {
         }
     }
 
+    pub fn unwatch_nodes(&mut self, now: Duration, is_selected: impl Fn(NodeId) -> bool) {
+        for (&node, peer) in self.peers.iter_mut().filter(|(node, _)| is_selected(**node)) {
+            (peer.is_watched, peer.is_disconnected) = (false, false);
+            self.detector.set_suspected(now, node, false);
+        }
+    }
+
     pub fn watch_membership(&mut self, membership: &Membership) {
         self.watch_nodes(membership.nodes());
     }
@@ -161,23 +169,20 @@ impl Peers {
     }
 
     /// Recomputes whether `node` is suspected, and returns true if that has changed.
-    pub fn update_suspicion(&mut self, node: NodeId) -> bool {
+    pub fn update_suspicion(&mut self, now: Duration, node: NodeId) -> bool {
         let Some(peer) = self.peers.get(&node) else { return false };
         let is_suspected = peer.is_watched && (!self.is_heard(peer) || peer.reports_unhealthy);
-        let peer = self.peers.get_mut(&node).expect("the peer was just found");
-        std::mem::replace(&mut peer.is_suspected, is_suspected) != is_suspected
+        self.detector.set_suspected(now, node, is_suspected)
     }
 
+    /// Unlike the detector, it never suspects this node.
     pub fn is_suspected(&self, node: NodeId) -> bool {
-        self.get(node).is_some_and(|peer| peer.is_suspected)
+        node != self.own_node && self.detector.is_suspected(node)
     }
 
     /// `node` can be this one.
     pub fn is_degraded(&self, node: NodeId) -> bool {
-        if node == self.own_node {
-            return self.own_health.report.degradation.is_some();
-        }
-        self.get(node).is_some_and(|peer| peer.is_watched && peer.health.degradation.is_some())
+        self.detector.is_degraded(node) && (node == self.own_node || self.get(node).is_some_and(|peer| peer.is_watched))
     }
 
     /// Returns true if `node` is running, and will take part as soon as it has checked its disk.
@@ -191,7 +196,7 @@ impl Peers {
 
     /// Returns the incarnation of `node`, if it has completed the handshake and is not suspected.
     pub fn get_healthy_incarnation(&self, node: NodeId) -> Option<Incarnation> {
-        Some(self.get(node).filter(|peer| !peer.is_suspected)?.boot?.incarnation)
+        Some(self.get(node).filter(|_| !self.is_suspected(node))?.boot?.incarnation)
     }
 
     /// Returns true if the node of `member` is known to run on another disk than the one that holds the replica.

@@ -39,6 +39,7 @@ mod known_members;
 mod memory_limit;
 mod pacing;
 mod process;
+mod processor_meter;
 mod protocol;
 mod record;
 mod reply_thread;

@@ -29,6 +29,7 @@ use crate::{
     known_members::KnownMembers,
     pacing::{Flush, Pacer},
     process,
+    processor_meter::ProcessorMeter,
     record::{RecordService, Sources},
     reply_thread::ReplyThread,
     request_sampler::RequestSampler,
@@ -157,6 +158,7 @@ impl ProtocolThread {
     fn run_event_loop(&mut self) -> anyhow::Result<()> {
         let (mut inputs, mut batches) = (Vec::new(), Vec::new());
         let (mut pacer, mut step_meter) = (Pacer::new(Instant::now()), StepMeter::new(Instant::now()));
+        let mut processor_meter = ProcessorMeter::default();
         self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
         loop {
             self.poll_secrets();
@@ -170,6 +172,9 @@ impl ProtocolThread {
             }
             let now = Instant::now();
             step_meter.end_iteration(now, &mut self.report);
+            if let Some(score) = processor_meter.poll_score(now) {
+                self.dispatcher.node.set_processor_score(score);
+            }
             let pause = pacer.end_iteration(now);
             if !pause.is_zero() {
                 std::thread::sleep(pause);

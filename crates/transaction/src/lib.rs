@@ -119,8 +119,7 @@ impl Transactions {
     pub fn handle_message(&mut self, host: &mut Host, sender: NodeId, message: PeerMessage) {
         let Services { clock, router, counters, .. } = &mut self.services;
         clock.observe(host.now, message.clock);
-        counters.aggregated_requests_total +=
-            router.handle_message(host.now, sender, message, &mut self.inputs.messages);
+        counters.aggregated_requests_total += router.handle_message(host, sender, message, &mut self.inputs.messages);
     }
 
     /// Queues `request` for the next [`Self::run`].
@@ -185,8 +184,8 @@ impl Transactions {
         self.leaders.get(&timeline).is_some_and(|leader| leader.is_busy())
     }
 
-    pub fn handle_peer_disconnect(&mut self, _host: &mut Host, node: NodeId) {
-        self.services.router.handle_disconnect(node);
+    pub fn handle_peer_disconnect(&mut self, host: &mut Host, node: NodeId) {
+        self.services.router.handle_disconnect(host, node);
     }
 
     pub fn handle_job_fetch(&mut self, host: &mut Host, job: JobId, needs: Needs) {
@@ -349,7 +348,7 @@ impl Transactions {
     fn serve_request(&mut self, host: &mut Host, routed: Routed) {
         let services = &mut self.services;
         if let Some(witness) = self.witness.as_mut().filter(|_| routed.timeline == TimelineId::DIRECTORY) {
-            services.router.learn_sender(&routed);
+            services.router.learn_sender(host, &routed);
             if let Request::Witness(message) = routed.request {
                 witness.handle_message(services, host, message);
             }
@@ -358,7 +357,7 @@ impl Transactions {
         let Some(leader) = self.leaders.get_mut(&routed.timeline) else {
             return services.router.redirect_request(host, routed);
         };
-        services.router.learn_sender(&routed);
+        services.router.learn_sender(host, &routed);
 
         match routed.request {
             Request::Fetch(fetch) => leader.handle_fetch(services, host, routed.origin, fetch),

@@ -7,7 +7,7 @@ use vatline_commit::{
     AttemptId, CommitMessage, Conclusion, Descriptor, HolderMessage, legacy,
     stream::{LearnerMessage, MirrorMessage, ParticipantMessage, Process, SequencerMessage, Stream, WitnessMessage},
 };
-use vatline_model::{Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
+use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 use crate::{
     cells::Footprint,
@@ -41,8 +41,8 @@ pub struct PeerMessage {
     /// That of the sender's [`Process`].
     #[serde(with = "postcard::fixint::le")]
     pub(crate) incarnation: u32,
-    /// The failure detector's verdict on the sender, for the nodes that get none of its heartbeats.
-    pub(crate) is_degraded: bool,
+    /// For the nodes that get none of the sender's heartbeats.
+    pub(crate) condition: Condition,
     pub(crate) packet: Packet,
 }
 

@@ -1,5 +1,7 @@
 //! Gives a node to a **dominant** timeline: one with most of the node's load, and more than that of a whole peer.
 //!
+//! If a follower has a much faster processor, the timeline first goes there. Then:
+//!
 //! 1. The node passes on its other leaderships, a few in each window. That is cheap and starts within seconds.
 //! 2. If a high load lasts, the node asks the directory to **dedicate** it, which moves its other replicas away.
 //!
@@ -11,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::{FailureDetector, NodeId, TimelineId};
 
 use super::{
     load::LoadMeter,
@@ -21,6 +23,8 @@ use crate::{context::Context, message::Command, planning::can_dedicate_node};
 
 /// The number of consecutive windows in which a timeline is dominant before the first leaderships are passed on.
 const MIN_DOMINANT_WINDOW_COUNT: u32 = 2;
+/// A smaller difference between two processors is within the error of their scores.
+const MIN_SPEED_RATIO: f64 = 1.3;
 /// Leaderships are passed on, and taken back, in this many windows, unless that makes a step smaller than the minimum.
 const STEP_COUNT: usize = 10;
 const MIN_STEP_SIZE: usize = 4;
@@ -60,7 +64,13 @@ impl Isolation {
     }
 
     /// Called once per window.
-    pub fn choose_command(&mut self, context: &Context, meter: &LoadMeter, peer_loads: &PeerLoads) -> Option<Command> {
+    pub fn choose_command(
+        &mut self,
+        context: &Context,
+        detector: &FailureDetector,
+        meter: &LoadMeter,
+        peer_loads: &PeerLoads,
+    ) -> Option<Command> {
         let mut sorted_loads: Vec<f64> = peer_loads.values().map(|load| load.latest).collect();
         sorted_loads.sort_by(f64::total_cmp);
         // The median, because a peer can have a dominant timeline too.
@@ -89,6 +99,10 @@ impl Isolation {
         self.cool_since = None;
         if self.dominant_window_count < MIN_DOMINANT_WINDOW_COUNT {
             return None;
+        }
+        if let Some(node) = find_faster_follower(context, detector, timeline, get_load(timeline), peer_loads) {
+            let is_preferred = context.map.get_hosts(timeline)[0] == node;
+            return (!is_preferred).then(|| Command::PreferLeaders(vec![(timeline, node)]));
         }
         self.hot_window_count += u32::from(get_load(timeline) >= DEDICATION_LOAD_FACTOR * min_load);
         if self.hot_window_count >= MIN_DEDICATION_WINDOW_COUNT
@@ -138,4 +152,26 @@ impl Isolation {
         let leaders = self.shed_timelines.iter().take(self.step_size).map(|&timeline| (timeline, context.node_id));
         (!self.shed_timelines.is_empty()).then(|| Command::PreferLeaders(leaders.collect()))
     }
+}
+
+/// Returns the fastest follower that is much faster than this node, and has little load beside the timeline's `load`.
+fn find_faster_follower(
+    context: &Context,
+    detector: &FailureDetector,
+    timeline: TimelineId,
+    load: f64,
+    peer_loads: &PeerLoads,
+) -> Option<NodeId> {
+    let get_speed = |node| detector.get_condition(node).processor_speed;
+    let (map, own_speed) = (&context.map, get_speed(context.node_id));
+    let assignment = map.get_assignment(timeline).filter(|assignment| assignment.destination().is_none())?;
+    if own_speed == 0 || map.dedications().values().any(|&dedicated| dedicated == timeline) {
+        return None;
+    }
+    let candidates = assignment.replicas().iter().copied().filter(|node| {
+        f64::from(get_speed(*node)) >= MIN_SPEED_RATIO * f64::from(own_speed)
+            && peer_loads.get(node).is_some_and(|peer_load| peer_load.latest * IMBALANCE_RATIO < load)
+            && !map.dedications().contains_key(node)
+    });
+    candidates.max_by_key(|&node| get_speed(node))
 }

@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::TimelineId;
+use vatline_model::{TimelineId, Timelines};
 use vatline_replication::Replicator;
 
-use super::suspects::SuspectReporter;
 use crate::{
     context::{BUSY_TICK, Context},
     planning::mix_bits,
@@ -58,13 +57,7 @@ impl LeadershipReturn {
         }
     }
 
-    pub fn tick(
-        &mut self,
-        context: &mut Context,
-        replicator: &mut Replicator,
-        suspects: &SuspectReporter,
-        is_busy: impl Fn(TimelineId) -> bool,
-    ) {
+    pub fn tick(&mut self, context: &mut Context, replicator: &mut Replicator, is_busy: impl Fn(TimelineId) -> bool) {
         if self.timelines.is_empty() {
             return;
         }
@@ -82,7 +75,9 @@ impl LeadershipReturn {
             let preferred = assignment.replicas()[0];
             let stable_time = if is_busy(timeline) { BUSY_STABLE_TIME } else { STABLE_TIME };
             if assignment.goal().contains(&preferred)
-                && !suspects.was_suspected_since(preferred, context.now.saturating_sub(stable_time))
+                && !replicator
+                    .get_failure_detector()
+                    .was_suspected_since(preferred, context.now.saturating_sub(stable_time))
                 && replicator.transfer_leadership(timeline, preferred)
             {
                 // A transfer that fails has paused the timeline, so failures must become rare.

@@ -110,7 +110,7 @@ impl Hosting {
         if !self.is_stopping {
             self.mover.tick(context, exchanges, replicator);
             self.shedder.tick(context, exchanges, replicator);
-            self.leadership_return.tick(context, replicator, &self.suspect_reporter, is_busy);
+            self.leadership_return.tick(context, replicator, is_busy);
         }
     }
 }

@@ -49,7 +49,8 @@ impl Mover {
             } else if is_target_set || self.started_moves.contains_key(&key) {
                 started_moves.insert(key, self.started_moves.get(&key).copied().unwrap_or(context.now));
             } else {
-                let is_intact = !assignment.replicas().iter().any(|&node| replicator.is_suspected(node));
+                let is_intact =
+                    !assignment.replicas().iter().any(|&node| replicator.get_failure_detector().is_suspected(node));
                 let is_evacuation = is_intact && !assignment.is_pinned && is_evacuation(&context.map, assignment);
                 if !is_evacuation || context.poll_timer(&mut self.next_evacuation, EVACUATION_INTERVAL) {
                     // An operator is waiting for a pinned timeline. Next come those that have lost a replica.

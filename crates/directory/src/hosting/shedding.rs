@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
+use vatline_model::{NodeId, TimelineId, Timelines, admin::directory::MemberState};
 use vatline_replication::Replicator;
 
 use super::{
@@ -86,7 +86,8 @@ impl Shedder {
         if self.call.is_some() {
             return;
         }
-        let mut command = self.isolation.choose_command(context, &self.meter, peer_loads);
+        let mut command =
+            self.isolation.choose_command(context, replicator.get_failure_detector(), &self.meter, peer_loads);
         // While a peer is down or degraded, loads are not what they will be.
         let is_peer_down = replicator
             .suspected_peers()

@@ -172,7 +172,7 @@ impl Leader {
             recipients.retain(|&node| node != context.node_id);
             let is_suspected = |node| {
                 let is_active = self.map.get_state(node) == Some(MemberState::Active);
-                !is_active || timelines.is_suspected(node) || !self.health.is_reachable(node)
+                !is_active || timelines.get_failure_detector().is_suspected(node) || !self.health.is_reachable(node)
             };
             broadcast_delta(context, &delta, &recipients, is_suspected);
         }

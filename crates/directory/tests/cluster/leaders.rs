@@ -68,6 +68,25 @@ fn a_hot_leader_sheds_early_and_gradually_until_it_cools() {
     cluster.wait_until(50 * SECOND, |cluster| count_leaders(cluster, hot_leader) == leader_count);
 }
 
+#[test]
+fn a_dominant_timeline_moves_only_to_a_much_faster_follower() {
+    for (speeds, expected_index) in [([1000, 1400, 2000], 2), ([1000, 1200, 500], 0)] {
+        let (mut cluster, vats) = start_cluster(9, 1, 30);
+        let replicas = cluster.get_replicas(vats[0]).to_vec();
+        for (&node, speed) in replicas.iter().zip(speeds) {
+            cluster
+                .get_process(node)
+                .replicator
+                .set_processor_score(vatline_model::ProcessorScore { speed, steal_percent: 0 });
+        }
+        for _ in 0..3 {
+            run_load(&mut cluster, 10, &[(vats[0], 50)]);
+            assert_eq!(cluster.find_leader(vats[0]), Some(replicas[expected_index]), "speeds={speeds:?}");
+        }
+        assert_eq!(count_leaders(&mut cluster, replicas[expected_index]), 1);
+    }
+}
+
 /// Returns a cluster in which the leader of the first vat has no other replica.
 fn start_with_dedicated_node(seed: u64) -> (Cluster, Vec<TimelineId>, NodeId) {
     let (mut cluster, vats) = start_cluster(20, seed, 100);

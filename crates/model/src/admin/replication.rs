@@ -73,6 +73,9 @@ pub struct ReplicationReport {
     /// 1 while this node has a [`crate::Degradation`], and otherwise 0.
     pub degraded: u64,
     pub cut_link_count: u64,
+    /// See [`crate::ProcessorScore`].
+    pub processor_speed: u64,
+    pub processor_steal_percent: u64,
     pub cache_bytes: u64,
     /// Log records that wait for a sync.
     pub unsynced_bytes: u64,

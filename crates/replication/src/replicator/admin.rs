@@ -71,6 +71,8 @@ impl Replicator {
             suspected_peer_count: self.suspected_peers().count() as u64,
             degraded: context.peers.is_degraded(context.config.node).into(),
             cut_link_count: self.measurements.cut_link_count.into(),
+            processor_speed: self.measurements.processor.speed.into(),
+            processor_steal_percent: self.measurements.processor.steal_percent.into(),
             cache_bytes: context.cache_account.byte_count as u64,
             cache_hits_total: context.cache_account.hit_count,
             cache_misses_total: context.cache_account.miss_count,

@@ -104,6 +104,8 @@ impl Replicator {
             peer.watcher_tick_count = context.config.suspicion_tick_count;
         }
         peer.accept_heartbeat(context.now, heartbeat, &mut context.rng);
+        let condition = peer.health.get_condition();
+        context.peers.detector.record_message(sender, condition);
         context.peers.set_awaited(sender, false);
         let is_heard_again = !was_heard && context.peers.get(sender).is_some_and(|peer| context.peers.is_heard(peer));
         if is_new_boot || is_new_watcher || is_heard_again {
@@ -139,7 +141,7 @@ impl Replicator {
     }
 
     fn update_peer_health(&mut self, node: NodeId, has_restarted: bool) {
-        let has_changed = self.context.peers.update_suspicion(node);
+        let has_changed = self.context.peers.update_suspicion(self.context.now, node);
         if has_changed {
             let is_suspected = self.context.peers.is_suspected(node);
             self.context.counters.suspicions_total += u64::from(is_suspected);
@@ -156,7 +158,10 @@ impl Replicator {
         let context = &mut self.context;
         let is_ready = context.is_ready
             || (self.boot_sequence <= context.outbox.durable_sequence
-                && context.peers.iter().all(|(_, peer)| !peer.is_watched || peer.boot.is_some() || peer.is_suspected));
+                && context
+                    .peers
+                    .iter()
+                    .all(|(node, peer)| !peer.is_watched || peer.boot.is_some() || context.peers.is_suspected(node)));
         let stall_duration = context.config.tick_interval * context.outbox.stalled_tick_count.saturating_sub(1);
         let is_disk_stalled = stall_duration >= context.config.disk_stall_timeout;
         if (is_ready, is_disk_stalled) != (context.is_ready, context.is_disk_stalled) {
@@ -164,6 +169,7 @@ impl Replicator {
                 tracing::warn!(is_disk_stalled, timeout = ?context.config.disk_stall_timeout, "log sync progress changed");
             }
             (context.is_ready, context.is_disk_stalled) = (is_ready, is_disk_stalled);
+            context.peers.detector.set_suspected(context.now, context.config.node, is_disk_stalled);
             self.broadcast_heartbeat();
             self.notify_replicas(self.context.config.node, false);
         }
@@ -263,8 +269,6 @@ impl Replicator {
     fn unwatch_unrelated_peers(&mut self) {
         let hosted = self.replicas.values().flat_map(|replica| replica.membership().nodes());
         let related: FxHashSet<_> = hosted.chain(self.creations.nodes()).collect();
-        for (_, peer) in self.context.peers.iter_mut().filter(|(node, _)| !related.contains(node)) {
-            (peer.is_watched, peer.is_suspected, peer.is_disconnected) = (false, false, false);
-        }
+        self.context.peers.unwatch_nodes(self.context.now, |node| !related.contains(&node));
     }
 }

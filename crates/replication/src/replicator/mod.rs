@@ -87,9 +87,10 @@ impl Replicator {
         if let NodeMessage::Heartbeat(heartbeat) = &message.0 {
             return self.handle_heartbeat(sender, heartbeat);
         }
+        let is_suspected = self.context.peers.is_suspected(sender);
         // A peer takes part only after it has had the chance to object to this node's disk.
         let Some(peer) = self.context.peers.get_mut(sender).filter(|peer| peer.boot.is_some()) else { return };
-        if !peer.is_suspected {
+        if !is_suspected {
             peer.silent_tick_count = 0;
         }
         match message.0 {
@@ -429,7 +430,7 @@ impl Replicator {
     }
 
     pub fn suspected_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.context.peers.iter().filter(|(_, peer)| peer.is_suspected).map(|(node, _)| node)
+        self.context.peers.detector.suspicions().map(|(node, _)| node).filter(|&node| node != self.context.config.node)
     }
 
     /// Returns the led timelines that had writes since the last call, each with its load in writes.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use vatline_model::{
-    Degradation, Key, LeaderStatus, LogEntryNumber, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId,
-    Timelines, Timestamp, TurnRecord, Urgency,
+    FailureDetector, Key, LeaderStatus, LogEntryNumber, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timelines,
+    Timestamp, TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -151,16 +151,15 @@ impl Timelines for Replicator {
         self.context.peers.own_health.peer_round_trip
     }
 
-    fn get_degradation(&self) -> Option<Degradation> {
-        self.context.peers.own_health.report.degradation
-    }
-
     fn set_cut_link_count(&mut self, cut_link_count: u32) {
         self.measurements.cut_link_count = cut_link_count;
     }
 
-    /// A node suspects itself while its disk is stalled.
-    fn is_suspected(&self, node: NodeId) -> bool {
-        self.context.peers.is_suspected(node) || (self.context.is_disk_stalled && node == self.context.config.node)
+    fn get_failure_detector(&self) -> &FailureDetector {
+        &self.context.peers.detector
+    }
+
+    fn get_failure_detector_mut(&mut self) -> &mut FailureDetector {
+        &mut self.context.peers.detector
     }
 }

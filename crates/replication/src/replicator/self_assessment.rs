@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use vatline_model::NodeId;
+use vatline_model::{Degradation, NodeId, ProcessorScore};
 use vatline_storage::LogSequence;
 
 use super::Replicator;
@@ -15,6 +15,7 @@ const MAX_TRANSFERS_PER_TICK: usize = 256;
 #[derive(Default)]
 pub(super) struct Measurements {
     pub cut_link_count: u32,
+    pub processor: ProcessorScore,
     /// The last record and the submission time of the log batch that is being timed.
     timed_batch: Option<(LogSequence, Duration)>,
     sync_time: Duration,
@@ -42,7 +43,8 @@ impl Replicator {
     /// Call it once per tick, with the time by which the tick is late.
     pub(super) fn assess_own_health(&mut self, stall_time: Duration) {
         let Self { context, measurements, .. } = self;
-        let heard_peers = context.peers.iter().filter(|(_, peer)| peer.is_watched && !peer.is_suspected);
+        let heard_peers =
+            context.peers.iter().filter(|(node, peer)| peer.is_watched && !context.peers.is_suspected(*node));
         let (mut round_trips, reports): (Vec<_>, Vec<_>) =
             heard_peers.filter_map(|(_, peer)| Some((peer.round_trip?, peer.health))).unzip();
         round_trips.sort_unstable();
@@ -53,6 +55,7 @@ impl Replicator {
             round_trip: round_trips.get(round_trips.len().saturating_sub(1) / 2).copied().unwrap_or_default(),
             sync_time: measurements.sync_time,
             stall_time,
+            processor: measurements.processor,
             cut_link_count: measurements.cut_link_count,
             operation_rate: (new_count as f64 / (context.config.tick_interval + stall_time).as_secs_f64()) as u64,
         };
@@ -68,6 +71,7 @@ impl Replicator {
         let detector = &mut context.peers.own_health;
         let previous = detector.report.degradation;
         detector.record_tick(sample, &reports);
+        context.peers.detector.record_message(context.config.node, detector.report.get_condition());
         match (previous, detector.report.degradation) {
             (None, None) => return,
             (Some(_), None) => return tracing::info!("this node is no longer degraded"),
@@ -90,6 +94,15 @@ impl Replicator {
                 return;
             }
         }
+    }
+
+    /// Optional. Without it, steal time degrades no node, and all processors count as equally fast.
+    pub fn set_processor_score(&mut self, score: ProcessorScore) {
+        self.measurements.processor = score;
+    }
+
+    pub fn get_degradation(&self) -> Option<Degradation> {
+        self.context.peers.own_health.report.degradation
     }
 
     pub fn degraded_peers(&self) -> impl Iterator<Item = NodeId> {

@@ -29,8 +29,10 @@ fn count_frames(cluster: &mut Cluster, action: impl FnOnce(&mut Cluster)) -> u64
 #[test]
 fn entry_takes_two_frames_under_load_and_four_alone() {
     let mut cluster = start_idle_cluster(3, 50, |_| {});
-    // An entry shortly before a tick would replace its heartbeats.
-    cluster.run_for(ms(50));
+    // An entry in the second half of a tick would replace the next heartbeats.
+    let initial_count = cluster.frame_count;
+    cluster.run_until(ms(300), |cluster| cluster.frame_count >= initial_count + 6);
+    cluster.run_for(ms(20));
     assert_eq!(count_frames(&mut cluster, |cluster| _ = commit_steps(cluster, 1)), 4);
     let frame_count = count_frames(&mut cluster, |cluster| _ = commit_steps(cluster, 1_000));
     assert!((1_950..2_150).contains(&frame_count), "frame_count={frame_count}");

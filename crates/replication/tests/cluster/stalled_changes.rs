@@ -125,7 +125,7 @@ fn idle_leader_repeats_a_lost_probe_of_a_follower_that_has_every_entry() {
     let now = Now { monotonic: cluster.now, wall: cluster.now };
     cluster.get_replicator(NODE_1).handle_disconnect(now, NODE_2);
     cluster.cut_links.insert((NODE_1, NODE_2));
-    cluster.run_until(ms(500), |cluster| !cluster.get_replicator(NODE_1).is_suspected(NODE_2));
+    cluster.run_until(ms(500), |cluster| !cluster.get_replicator(NODE_1).get_failure_detector().is_suspected(NODE_2));
     cluster.run_for(ms(5));
     cluster.heal_faults();
     cluster.run_for(ms(1_000));

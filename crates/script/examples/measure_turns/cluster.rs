@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use vatline_model::{
-    ConnectionId, DeployNumber, Engine, Epoch, Execution, Failure, Invocation, Key, KeySpace, Lane, LeaderStatus,
-    LogEntryNumber, NodeId, Now, Placement, Reference, Row, Scan, ScanPage, SessionId, TimelineEvent, TimelineId,
-    Timelines, Timestamp, TransactionId, Turn, TurnRecord, Urgency,
+    ConnectionId, DeployNumber, Engine, Epoch, Execution, Failure, FailureDetector, Invocation, Key, KeySpace, Lane,
+    LeaderStatus, LogEntryNumber, NodeId, Now, Placement, Reference, Row, Scan, ScanPage, SessionId, TimelineEvent,
+    TimelineId, Timelines, Timestamp, TransactionId, Turn, TurnRecord, Urgency,
     client::{CallKind, ResponseBody},
 };
 use vatline_script::{Limits, ScriptEngine};
@@ -30,6 +30,7 @@ struct Store {
     other_rows: FxHashMap<TimelineId, BTreeMap<Key, Row>>,
     open_timelines: Vec<TimelineId>,
     open_batch: u64,
+    detector: FailureDetector,
 }
 
 impl Timelines for Store {
@@ -78,8 +79,12 @@ impl Timelines for Store {
         false
     }
 
-    fn is_suspected(&self, _: NodeId) -> bool {
-        false
+    fn get_failure_detector(&self) -> &FailureDetector {
+        &self.detector
+    }
+
+    fn get_failure_detector_mut(&mut self) -> &mut FailureDetector {
+        &mut self.detector
     }
 }
 

@@ -150,7 +150,7 @@ impl Executor {
         let mut has_failed = context.host.now.monotonic > attempt.started_at + timeout;
         for &(timeline, route) in &attempt.routes {
             has_failed |= services.router.probe_timeline(context.host, timeline) != Health::Healthy;
-            has_failed |= route.is_some_and(|route| services.router.is_route_broken(route));
+            has_failed |= route.is_some_and(|route| services.router.is_route_broken(context.host, route));
         }
         for &holder in attempt.descriptor.iter().flat_map(|descriptor| &descriptor.holders) {
             has_failed |= !services.router.check_process(context.host, holder);

@@ -31,7 +31,7 @@ pub(super) fn choose_holders(
         .chain(others.clone().filter(|&node| services.router.processes.was_heard_since(node, recent_time)))
         .chain(others)
         // The votes for a hub would wait at its relays.
-        .filter(|&node| services.router.peers.is_usable(host, node) && !services.router.relays.is_hub(node))
+        .filter(|&node| services.router.detours.is_usable(host, node) && !services.router.relays.is_hub(node))
         .filter_map(|node| services.router.processes.get_process(node));
     let replica_sets = participants.iter().map(|&timeline| host.placement.get_replicas(timeline));
     place_holders(replica_sets, services.node, candidates)

@@ -423,7 +423,7 @@ impl StreamedAttempt {
         let mut has_failed = age > services.timeouts().branch;
         for &(timeline, route) in &self.routes {
             if self.learner.iter_missing_votes().any(|other| other == timeline) {
-                has_failed |= route.is_some_and(|route| services.router.is_route_broken(route))
+                has_failed |= route.is_some_and(|route| services.router.is_route_broken(host, route))
                     || (age >= services.timeouts().probe_delay
                         && services.router.probe_timeline(host, timeline) != Health::Healthy);
             }

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use proptest::{prelude::*, test_runner::RngSeed};
-use vatline_model::{LeaderStatus, LogEntryNumber, NodeId, ScanPage, Timestamp, TurnRecord, Urgency};
+use vatline_model::{FailureDetector, LeaderStatus, LogEntryNumber, ScanPage, Timestamp, TurnRecord, Urgency};
 
 use super::*;
 
@@ -11,6 +11,7 @@ const MAX_RUN_COUNT: usize = 4;
 struct MemoryTimeline {
     rows: BTreeMap<Key, Row>,
     scanned_row_count: usize,
+    detector: FailureDetector,
 }
 
 impl Timelines for MemoryTimeline {
@@ -47,8 +48,12 @@ impl Timelines for MemoryTimeline {
         false
     }
 
-    fn is_suspected(&self, _: NodeId) -> bool {
-        false
+    fn get_failure_detector(&self) -> &FailureDetector {
+        &self.detector
+    }
+
+    fn get_failure_detector_mut(&mut self) -> &mut FailureDetector {
+        &mut self.detector
     }
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use vatline_model::NodeId;
 
 use super::{Packet, Packets};
-use crate::wire::Body;
+use crate::{Host, wire::Body};
 
 /// The time between an answer on the detour and the check that confirms the cut.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(200);
@@ -80,6 +80,12 @@ impl Detours {
 
     pub fn is_link_cut(&self, destination: NodeId) -> bool {
         self.by_destination.get(&destination).is_some_and(Detour::is_link_cut)
+    }
+
+    /// Returns true if `node` may serve this one as a relay, a mirror or a holder.
+    pub fn is_usable(&self, host: &Host, node: NodeId) -> bool {
+        let detector = host.timelines.get_failure_detector();
+        detector.is_reachable(node) && !detector.is_degraded(node) && !self.is_link_cut(node)
     }
 
     fn open_detour(&mut self, now: Duration, destination: NodeId, relay: NodeId) {

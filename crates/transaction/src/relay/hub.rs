@@ -86,6 +86,7 @@ impl Hub {
         now: Duration,
         message_rate: u32,
         peers: &[NodeId],
+        is_fast: impl Fn(NodeId) -> bool,
         random: &mut impl Rng,
         packets: &mut Packets,
     ) {
@@ -96,7 +97,8 @@ impl Hub {
             packets.extend(self.relays.pop_last().map(|(node, _)| (node, Packet::Release)));
         }
         let missing_count = relay_count.saturating_sub(self.relays.len());
-        let candidates = peers.iter().filter(|node| !self.is_relay(**node)).choose_multiple(random, missing_count);
+        let candidates =
+            peers.iter().filter(|&&node| is_fast(node) && !self.is_relay(node)).choose_multiple(random, missing_count);
         self.relays
             .extend(candidates.into_iter().map(|&node| (node, LeaseState { is_confirmed: false, requested_at: now })));
         // With more relays, the wait and this node's packets both grow by the square root.

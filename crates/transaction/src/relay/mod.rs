@@ -25,11 +25,7 @@ use self::{
     leases::Leases,
     traffic::Traffic,
 };
-use crate::{
-    Host,
-    router::{PeerHealth, Processes},
-    wire::Body,
-};
+use crate::{Host, router::Processes, wire::Body};
 
 /// After this time a node sends directly again, which lets the hub spread its peers over its current relays.
 const PATH_LIFETIME: Duration = Duration::from_secs(10);
@@ -153,15 +149,15 @@ impl Relays {
         now: Duration,
         sender: NodeId,
         packet: Packet,
-        health: &mut PeerHealth,
-        mut deliver: impl FnMut(&mut PeerHealth, NodeId, Body),
+        detours: &mut Detours,
+        mut deliver: impl FnMut(NodeId, Body),
     ) -> u64 {
         self.now = now;
         let mut relayed_count = 0;
         match packet {
             Packet::Direct(body) => {
                 self.record_arrival(sender, sender, &body);
-                deliver(health, sender, body);
+                deliver(sender, body);
             }
             Packet::Relayed(messages) => {
                 for message in messages {
@@ -176,7 +172,7 @@ impl Relays {
                     }
                     if let Some(body) = message.body {
                         self.record_arrival(message.source, sender, &body);
-                        deliver(health, message.source, body);
+                        deliver(message.source, body);
                     }
                 }
             }
@@ -186,9 +182,9 @@ impl Relays {
             }
             Packet::Detoured(message) => {
                 let source = message.source;
-                if let Some(body) = health.detours.handle_message(now, sender, message, &mut self.packets) {
+                if let Some(body) = detours.handle_message(now, sender, message, &mut self.packets) {
                     self.record_arrival(source, sender, &body);
-                    deliver(health, source, body);
+                    deliver(source, body);
                 }
             }
             Packet::Lease { message_rate, forwarding_interval, sent_at } => {
@@ -207,7 +203,7 @@ impl Relays {
             Packet::NotLeased { hub } => self.paths.retain(|&node, path| (node, path.relay) != (hub, sender)),
             Packet::Check => self.packets.push((sender, Packet::Checked)),
             Packet::Checked => {
-                health.detours.handle_direct_answer(now, sender);
+                detours.handle_direct_answer(now, sender);
                 self.paths.values_mut().filter(|path| path.relay == sender).for_each(|path| path.check_deadline = None);
             }
         }
@@ -234,40 +230,40 @@ impl Relays {
     }
 
     /// Expires paths.
-    pub fn advance_time(&mut self, host: &Host, health: &mut PeerHealth) {
+    pub fn advance_time(&mut self, host: &mut Host, detours: &mut Detours) {
         let now = host.now.monotonic;
         self.now = now;
-        health.detours.send_checks(now, self.node, &mut self.packets);
+        detours.send_checks(now, self.node, &mut self.packets);
         for (_, path) in self.paths.extract_if(.., |_, path| now >= path.check_deadline.unwrap_or(path.expires_at)) {
             if path.check_deadline.is_some() {
-                health.set_silent(path.relay, true);
+                host.timelines.get_failure_detector_mut().set_silent(path.relay, true);
             }
         }
     }
 
     /// Starts, renews or ends this node's leases.
-    pub fn update_hub(&mut self, host: &Host, health: &PeerHealth, processes: &Processes) {
+    pub fn update_hub(&mut self, host: &Host, detours: &Detours, processes: &Processes) {
         let now = host.now.monotonic;
         if !self.traffic.is_busy(now, self.min_hub_peer_count, self.hub.is_some()) {
             return self.hub.take().into_iter().for_each(|hub| hub.stop(&mut self.packets));
         }
         // A node that is busy with its own requests tells its peers by sending them.
         let is_announcing = self.hub.is_none() && self.traffic.is_serving();
+        let detector = host.timelines.get_failure_detector();
         let is_candidate =
-            |&node: &NodeId| node != self.node && health.is_usable(host, node) && !self.paths.contains_key(&node);
+            |&node: &NodeId| node != self.node && detours.is_usable(host, node) && !self.paths.contains_key(&node);
         let hub = self.hub.get_or_insert_with(|| {
             let is_running = |&node: &NodeId| processes.was_heard_since(node, now.saturating_sub(RENEWAL_INTERVAL));
-            Hub::new(
-                now,
-                processes.get_nodes().iter().copied().filter(is_running).filter(is_candidate),
-                &mut self.random,
-            )
+            let nodes: Vec<_> = processes.get_nodes().iter().copied().filter(is_running).filter(is_candidate).collect();
+            let is_fast = detector.create_speed_filter(&nodes);
+            Hub::new(now, nodes.into_iter().filter(|&node| is_fast(node)), &mut self.random)
         });
         if hub.is_renewal_due(now) {
             let mut peers = host.placement.list_nodes();
-            peers.iter().filter(|&&node| health.is_degraded(node)).for_each(|&node| hub.remove_relay(node));
+            peers.iter().filter(|&&node| detector.is_degraded(node)).for_each(|&node| hub.remove_relay(node));
             peers.retain(is_candidate);
-            hub.renew_leases(now, self.traffic.get_message_rate(now), &peers, &mut self.random, &mut self.packets);
+            let (message_rate, is_fast) = (self.traffic.get_message_rate(now), detector.create_speed_filter(&peers));
+            hub.renew_leases(now, message_rate, &peers, is_fast, &mut self.random, &mut self.packets);
             if is_announcing {
                 hub.announce_relays(self.node, &peers, &mut self.packets);
             }
@@ -289,16 +285,16 @@ impl Relays {
     }
 
     /// Sends `packet` through a third node if `node` has a detour, or is suspected, because only the link may have failed.
-    pub fn detour_packet(&mut self, host: &Host, health: &PeerHealth, node: &mut NodeId, packet: &mut Packet) {
+    pub fn detour_packet(&mut self, host: &Host, detours: &Detours, node: &mut NodeId, packet: &mut Packet) {
         if !matches!(packet, Packet::Direct(_)) {
             return;
         }
-        let mut relay = health.detours.get_relay(*node);
-        if relay.is_none() && host.timelines.is_suspected(*node) {
+        let detector = host.timelines.get_failure_detector();
+        let mut relay = detours.get_relay(*node);
+        if relay.is_none() && detector.is_suspected(*node) {
             let candidates = host.placement.get_replicas(TimelineId::DIRECTORY).iter().copied();
-            relay = candidates
-                .filter(|&relay| relay != self.node && health.is_reachable(host, relay))
-                .choose(&mut self.random);
+            relay =
+                candidates.filter(|&relay| relay != self.node && detector.is_reachable(relay)).choose(&mut self.random);
         }
         if let Some(relay) = relay
             && let Packet::Direct(body) = std::mem::replace(packet, Packet::Check)

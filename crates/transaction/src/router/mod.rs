@@ -1,6 +1,5 @@
 //! Carries the layer's messages: to the leader of a timeline or to a node, and directly, through a relay or on a detour.
 
-mod peers;
 mod probes;
 mod processes;
 mod requests;
@@ -10,19 +9,18 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use peers::PeerHealth;
 pub(crate) use probes::Health;
 pub(crate) use processes::{MIN_KNOWN_PROCESS_COUNT, Processes};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 pub(crate) use requests::Route;
 use rustc_hash::FxHashMap;
 use vatline_commit::Process;
-use vatline_model::{NodeId, Now, TimelineId, Timestamp};
+use vatline_model::{Condition, NodeId, TimelineId, Timestamp};
 
 use self::{probes::Probe, requests::Hint};
 use crate::{
     Host, Output, Settings,
-    relay::{Packet, Relays},
+    relay::{Detours, Packet, Relays},
     timeouts::Timeouts,
     timers::Timers,
     wire::{Body, PeerMessage, Reply},
@@ -31,10 +29,10 @@ use crate::{
 pub(crate) struct Router {
     node: NodeId,
     incarnation: u32,
-    is_degraded: bool,
+    condition: Condition,
     random: SmallRng,
     pub timeouts: Timeouts,
-    pub peers: PeerHealth,
+    pub detours: Detours,
     pub processes: Processes,
     pub relays: Relays,
     hints: FxHashMap<TimelineId, Hint>,
@@ -56,11 +54,11 @@ impl Router {
         Self {
             node,
             incarnation,
-            is_degraded: false,
+            condition: Condition::default(),
             relays: Relays::new(node, settings.min_hub_peer_count, random.random()),
             random,
             timeouts: Timeouts::new(settings, Duration::ZERO, 0),
-            peers: PeerHealth::default(),
+            detours: Detours::default(),
             processes: Processes::default(),
             hints: FxHashMap::default(),
             probes: BTreeMap::new(),
@@ -86,21 +84,25 @@ impl Router {
     }
 
     /// Appends the messages for this node to `bodies`. Returns the number of messages for other nodes.
-    pub fn handle_message(&mut self, now: Now, sender: NodeId, message: PeerMessage, bodies: &mut Vec<Body>) -> u64 {
-        self.peers.set_silent(sender, false);
-        if self.peers.set_degraded(sender, message.is_degraded) {
-            self.hints.retain(|_, hint| hint.leader != sender);
-        }
+    pub fn handle_message(
+        &mut self,
+        host: &mut Host,
+        sender: NodeId,
+        message: PeerMessage,
+        bodies: &mut Vec<Body>,
+    ) -> u64 {
+        let (now, detector) = (host.now, host.timelines.get_failure_detector_mut());
+        detector.record_message(sender, message.condition);
         self.processes.record_message(now.monotonic, Process { node: sender, incarnation: message.incarnation });
-        self.relays.handle_packet(now.monotonic, sender, message.packet, &mut self.peers, |peers, source, body| {
-            peers.set_silent(source, false);
+        self.relays.handle_packet(now.monotonic, sender, message.packet, &mut self.detours, |source, body| {
+            detector.set_silent(source, false);
             bodies.push(body);
         })
     }
 
-    pub fn handle_disconnect(&mut self, node: NodeId) {
-        self.peers.set_silent(node, true);
-        self.peers.detours.remove_relay(node);
+    pub fn handle_disconnect(&mut self, host: &mut Host, node: NodeId) {
+        host.timelines.get_failure_detector_mut().set_silent(node, true);
+        self.detours.remove_relay(node);
         self.relays.handle_disconnect(node);
         self.processes.remove_node(node);
     }
@@ -108,9 +110,13 @@ impl Router {
     /// Updates the timeouts and the relays.
     pub fn advance_time(&mut self, host: &mut Host, settings: &Settings) {
         self.timeouts.update(settings, host.timelines.get_round_trip(), host.placement.get_node_count());
-        self.is_degraded = host.timelines.get_degradation().is_some();
-        host.timelines.set_cut_link_count(self.peers.detours.count_cut_links());
-        self.relays.advance_time(host, &mut self.peers);
+        let detector = host.timelines.get_failure_detector_mut();
+        self.condition = detector.get_condition(self.node);
+        while let Some(node) = detector.poll_degraded_node() {
+            self.hints.retain(|_, hint| hint.leader != node);
+        }
+        host.timelines.set_cut_link_count(self.detours.count_cut_links());
+        self.relays.advance_time(host, &mut self.detours);
     }
 
     /// Call it after the inputs, which may hold the answers that a timer would miss.
@@ -137,21 +143,21 @@ impl Router {
 
     /// Chooses the way of each pending message. They can themselves make this node a hub, as a new leader's reports do.
     pub fn detour_packets(&mut self, host: &Host) {
-        self.relays.update_hub(host, &self.peers, &self.processes);
+        self.relays.update_hub(host, &self.detours, &self.processes);
         self.create_packets();
         for (node, packet, _) in &mut self.packets {
-            self.relays.detour_packet(host, &self.peers, node, packet);
+            self.relays.detour_packet(host, &self.detours, node, packet);
         }
     }
 
     /// Returns the packets that are due, each with `clock`.
     pub fn drain_outputs(&mut self, clock: Timestamp) -> impl Iterator<Item = Output> {
         self.create_packets();
-        let (incarnation, is_degraded) = (self.incarnation, self.is_degraded);
+        let (incarnation, condition) = (self.incarnation, self.condition);
         let relayed = self.relays.drain_packets().map(|(node, packet)| (node, packet, false));
         self.packets.drain(..).chain(relayed).map(move |(node, packet, is_deferrable)| Output::Send {
             node,
-            message: PeerMessage { clock, incarnation, is_degraded, packet },
+            message: PeerMessage { clock, incarnation, condition, packet },
             is_deferrable,
         })
     }

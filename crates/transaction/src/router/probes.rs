@@ -110,7 +110,7 @@ impl Router {
         is_serving: bool,
     ) {
         let now = host.now.monotonic;
-        self.peers.detours.record_probe_answer(reporter);
+        self.detours.record_probe_answer(reporter);
         let mut is_first_answer = false;
         if let Some(probe) = self.probes.get_mut(&timeline) {
             is_first_answer = probe.silent_leader.take_if(|node| *node == reporter).is_some()
@@ -148,8 +148,11 @@ impl Router {
     pub fn confirm_leader(&mut self, host: &mut Host, timeline: TimelineId, leader: NodeId) {
         self.hints.insert(timeline, Hint { leader, confirmed_at: Some(host.now.monotonic) });
         let probe = self.probes.remove(&timeline);
-        probe.iter().filter_map(|probe| probe.silent_leader).for_each(|node| self.peers.set_silent(node, true));
-        self.peers.set_silent(leader, false);
+        probe
+            .iter()
+            .filter_map(|probe| probe.silent_leader)
+            .for_each(|node| host.timelines.get_failure_detector_mut().set_silent(node, true));
+        host.timelines.get_failure_detector_mut().set_silent(leader, false);
         for routed in probe.into_iter().flat_map(|probe| probe.parked) {
             self.send(leader, Body::Request(routed), false);
         }
@@ -183,11 +186,11 @@ impl Router {
         let detour = probe.detour_candidate.filter(|_| probe.health != Health::Healthy);
         // A hub is reached through its relays, which are checked separately.
         if let Some((leader, follower)) = detour.filter(|&(leader, _)| !self.relays.is_hub(leader)) {
-            if self.peers.detours.get_relay(leader).is_some() {
+            if self.detours.get_relay(leader).is_some() {
                 probe.detour_candidate = None;
                 self.send(leader, Body::Probe { timeline, origin: self.node }, false);
             } else {
-                self.peers.detours.start_trial(now, leader, follower);
+                self.detours.start_trial(now, leader, follower);
             }
         }
         self.probe_timers.schedule(now, interval, (timeline, started_at));

@@ -66,7 +66,9 @@ impl Router {
         }
         self.processes.next_discovery_at = host.now.monotonic + DISCOVERY_INTERVAL;
         let unknown = host.placement.list_nodes().into_iter().filter(|&node| {
-            node != self.node && !self.processes.peers.contains_key(&node) && !host.timelines.is_suspected(node)
+            node != self.node
+                && !self.processes.peers.contains_key(&node)
+                && !host.timelines.get_failure_detector().is_suspected(node)
         });
         for node in unknown.choose_multiple(&mut self.random, missing_count) {
             self.relays.send_check(node);

@@ -47,18 +47,18 @@ impl Router {
             return None;
         };
         self.send(node, Body::Request(routed), is_deferrable);
-        let is_detoured = self.peers.detours.get_relay(node).is_some();
+        let is_detoured = self.detours.get_relay(node).is_some();
         Some(Route { node, relay: self.relays.get_relay(node), is_detoured })
     }
 
     /// Returns true if a request that took `route` should be repeated, because it would now go elsewhere.
     pub fn has_better_route(&self, host: &Host, timeline: TimelineId, route: Route) -> bool {
-        Some(route.node) != self.choose_node(host, timeline) || self.is_path_broken(route)
+        Some(route.node) != self.choose_node(host, timeline) || self.is_path_broken(host, route)
     }
 
     /// Returns true if a request that took `route` has probably been lost.
-    pub fn is_route_broken(&self, route: Route) -> bool {
-        self.peers.is_silent(route.node) || self.is_path_broken(route)
+    pub fn is_route_broken(&self, host: &Host, route: Route) -> bool {
+        host.timelines.get_failure_detector().is_silent(route.node) || self.is_path_broken(host, route)
     }
 
     /// Handles a request for a timeline that this node does not serve.
@@ -75,7 +75,7 @@ impl Router {
 
     /// Notes the leader that sent `routed`, if the answer goes to its timeline. Nothing waits for such an answer here,
     /// so nothing would probe that timeline, and every repetition would be answered to a leader that has failed.
-    pub fn learn_sender(&mut self, routed: &Routed) {
+    pub fn learn_sender(&mut self, host: &mut Host, routed: &Routed) {
         let timeline = match routed.request {
             Request::Commit(CommitMessage::Propose { proposal, .. }) => proposal.ballot.timeline,
             Request::Commit(
@@ -95,7 +95,7 @@ impl Router {
             | Request::Witness(WitnessMessage::Inquire(Inquiry { participant: Some(timeline), .. })) => timeline,
             _ => return,
         };
-        self.peers.set_silent(routed.origin, false);
+        host.timelines.get_failure_detector_mut().set_silent(routed.origin, false);
         self.suggest_leader(timeline, routed.origin);
     }
 
@@ -111,19 +111,23 @@ impl Router {
             return Some(leader);
         }
         let replicas = host.placement.get_replicas(timeline);
-        let hint =
-            self.hints.get(&timeline).map(|hint| hint.leader).filter(|&node| self.peers.is_reachable(host, node));
-        let mut reachable = replicas.iter().copied().filter(|&node| self.peers.is_reachable(host, node));
-        hint.or_else(|| reachable.clone().find(|&node| !self.peers.is_degraded(node)))
+        let hint = self
+            .hints
+            .get(&timeline)
+            .map(|hint| hint.leader)
+            .filter(|&node| host.timelines.get_failure_detector().is_reachable(node));
+        let mut reachable =
+            replicas.iter().copied().filter(|&node| host.timelines.get_failure_detector().is_reachable(node));
+        hint.or_else(|| reachable.clone().find(|&node| !host.timelines.get_failure_detector().is_degraded(node)))
             .or_else(|| reachable.next())
             .or(replicas.first().copied())
     }
 
     /// Returns true if the relay of `route` has failed, or a detour has replaced its link.
-    fn is_path_broken(&self, route: Route) -> bool {
+    fn is_path_broken(&self, host: &Host, route: Route) -> bool {
         match route.relay {
-            Some(relay) => self.peers.is_silent(relay),
-            None => !route.is_detoured && self.peers.detours.get_relay(route.node).is_some(),
+            Some(relay) => host.timelines.get_failure_detector().is_silent(relay),
+            None => !route.is_detoured && self.detours.get_relay(route.node).is_some(),
         }
     }
 }

@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use vatline_commit::stream::{Process, Stream};
 use vatline_model::{NodeId, TimelineId};
 
-use crate::{Host, router::Router, services::Services, wire::Body};
+use crate::{Host, services::Services, wire::Body};
 
 const MIRROR_COUNT: usize = 3;
 const MAX_INVITATION_COUNT: usize = 5;
@@ -24,12 +24,7 @@ struct Rank {
     has_no_degraded_node: bool,
 }
 
-fn rank_mirrors(
-    router: &Router,
-    host: &Host,
-    sequencer: TimelineId,
-    nodes: impl Iterator<Item = NodeId> + Clone,
-) -> Rank {
+fn rank_mirrors(host: &Host, sequencer: TimelineId, nodes: impl Iterator<Item = NodeId> + Clone) -> Rank {
     let [sequencer, witness] = [sequencer, TimelineId::DIRECTORY].map(|timeline| host.placement.get_replicas(timeline));
     let count = nodes.clone().count();
     let count_shared = |replicas: &[NodeId]| nodes.clone().filter(|node| replicas.contains(node)).count();
@@ -38,7 +33,7 @@ fn rank_mirrors(
         survives_sequencer: count_survivors(sequencer) >= Stream::get_fence_quorum_size(count),
         survives_witness: count_survivors(witness) >= Stream::get_append_quorum_size(count),
         remote_count: (count - count_shared(sequencer)).min(MIRROR_COUNT),
-        has_no_degraded_node: !nodes.clone().any(|node| router.peers.is_degraded(node)),
+        has_no_degraded_node: !nodes.clone().any(|node| host.timelines.get_failure_detector().is_degraded(node)),
     }
 }
 
@@ -50,17 +45,16 @@ fn needs_own_node(other_count: usize) -> bool {
 /// Returns the nodes to invite, how many of them are needed, and the rank of the result.
 fn plan_mirrors(services: &mut Services, host: &Host, sequencer: TimelineId) -> (Vec<NodeId>, usize, Rank) {
     let mut nodes = host.placement.list_nodes();
-    nodes.retain(|&node| node == services.node || services.router.peers.is_usable(host, node));
+    nodes.retain(|&node| node == services.node || services.router.detours.is_usable(host, node));
     nodes.shuffle(&mut services.random);
     let is_replica = |node: &NodeId| *node == services.node || host.placement.get_replicas(sequencer).contains(node);
     let is_witness = |node: &NodeId| host.placement.get_replicas(TimelineId::DIRECTORY).contains(node);
-    nodes.sort_by_key(|node| (is_replica(node), *node != services.node, is_witness(node)));
+    let is_fast = host.timelines.get_failure_detector().create_speed_filter(&nodes);
+    nodes.sort_by_key(|node| (is_replica(node), *node != services.node, is_witness(node), !is_fast(*node)));
     let count = nodes.partition_point(|node| !is_replica(node)).min(MIRROR_COUNT);
     let own_node = needs_own_node(count).then_some(services.node);
-    let rank = rank_mirrors(&services.router, host, sequencer, nodes[..count].iter().copied().chain(own_node));
-    let wide_rank = nodes
-        .get(..WIDE_MIRROR_COUNT)
-        .map(|nodes| rank_mirrors(&services.router, host, sequencer, nodes.iter().copied()));
+    let rank = rank_mirrors(host, sequencer, nodes[..count].iter().copied().chain(own_node));
+    let wide_rank = nodes.get(..WIDE_MIRROR_COUNT).map(|nodes| rank_mirrors(host, sequencer, nodes.iter().copied()));
     let (count, rank) = wide_rank.filter(|&wide| wide > rank).map_or((count, rank), |wide| (WIDE_MIRROR_COUNT, wide));
     let independent_count = nodes.partition_point(|node| !is_replica(node) && !is_witness(node));
     nodes.truncate(independent_count.min(MAX_INVITATION_COUNT).max(count));
@@ -84,9 +78,8 @@ impl MirrorSearch {
         sequencer: TimelineId,
         current: Option<&Stream>,
     ) -> Option<Self> {
-        let current_rank = current.map(|stream| {
-            rank_mirrors(&services.router, host, sequencer, stream.mirrors.iter().map(|mirror| mirror.node))
-        });
+        let current_rank =
+            current.map(|stream| rank_mirrors(host, sequencer, stream.mirrors.iter().map(|mirror| mirror.node)));
         let (candidates, required_count, rank) = plan_mirrors(services, host, sequencer);
         (Some(rank) > current_rank).then_some(())?;
         for node in candidates {
@@ -109,7 +102,7 @@ impl MirrorSearch {
         if needs_own_node(self.offers.len()) {
             self.add_offer(services.process);
         }
-        let rank = rank_mirrors(&services.router, host, sequencer, self.offers.iter().map(|offer| offer.node));
+        let rank = rank_mirrors(host, sequencer, self.offers.iter().map(|offer| offer.node));
         (Some(rank) > self.current_rank).then_some(self.offers)
     }
 }
