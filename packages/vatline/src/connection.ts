@@ -18,6 +18,8 @@ const MONITOR_INTERVAL_MS = 100;
 const SUSPICION_CHECK_COUNT = 4;
 /** A node that is silent for this many checks is disconnected, so that a healed network does not wait for TCP. */
 const DISCONNECT_CHECK_COUNT = 44;
+/** Most responses arrive within this time and two round trips. */
+const MIN_LOSS_PROBE_DELAY_MS = 10;
 const KEEPALIVE_INTERVAL_MS = 10_000;
 /** Writing a chunk of this size counts as activity of the node, since a ping waits behind a large request. */
 const WRITE_CHUNK_BYTES = 256 << 10;
@@ -70,6 +72,9 @@ export class Connection {
   #timer: NodeJS.Timeout | undefined;
   #isMonitoring = false;
   #silentCheckCount = 0;
+  #lossProbeTimer: NodeJS.Timeout | undefined;
+  #isLossProbePending = false;
+  #roundTripMs = 0;
 
   constructor(node: number, address: string, settings: HandshakeSettings, observer: ConnectionObserver) {
     this.node = node;
@@ -95,8 +100,10 @@ export class Connection {
 
   /** Queues an encoded request body, or returns false if the node is not ready. */
   sendRequest(body: Buffer, handleResponse: ResponseHandler): boolean {
-    if (this.isReady) this.#queueRequest(body, handleResponse);
-    return this.isReady;
+    if (!this.isReady) return false;
+    if (this.#output.length === 0) this.#scheduleLossProbe(MIN_LOSS_PROBE_DELAY_MS + 2 * this.#roundTripMs);
+    this.#queueRequest(body, handleResponse);
+    return true;
   }
 
   /** Like `sendRequest`. The result is `undefined` if the node is not ready or the connection is lost. */
@@ -143,6 +150,7 @@ export class Connection {
     const handlers = [...this.#handlers.values()];
     const wasEstablished = this.#status === "ready" || this.#status === "suspected";
     clearTimeout(this.#timer);
+    clearTimeout(this.#lossProbeTimer);
     this.#socket?.destroy();
     this.#socket = undefined;
     this.#status = "disconnected";
@@ -222,6 +230,26 @@ export class Connection {
     const handleResponse = this.#handlers.get(requestId);
     this.#handlers.delete(requestId);
     handleResponse?.(response);
+  }
+
+  /**
+   * TCP repeats the last packet of either side only after 200 ms, but an earlier one as soon as a later one has arrived.
+   * So a ping and its response repair the loss of a request or of a response. After a longer time, `#checkNode` pings.
+   */
+  #scheduleLossProbe(delayMs: number): void {
+    clearTimeout(this.#lossProbeTimer);
+    const sendProbe = () => {
+      if (this.#handlers.size === 0) return;
+      if (2 * delayMs < MONITOR_INTERVAL_MS) this.#scheduleLossProbe(2 * delayMs);
+      if (this.#isLossProbePending) return;
+      const sendTime = performance.now();
+      this.#isLossProbePending = true;
+      this.#queueRequest(PING, () => {
+        this.#isLossProbePending = false;
+        this.#roundTripMs += (Math.min(performance.now() - sendTime, 2 * this.#roundTripMs + 4) - this.#roundTripMs) / 4;
+      });
+    };
+    this.#lossProbeTimer = setTimeout(sendProbe, Math.min(delayMs, MONITOR_INTERVAL_MS)).unref();
   }
 
   /** Counts checks instead of reading a clock, so that a stall of this process is not attributed to the node. */

@@ -24,6 +24,8 @@ const TOPOLOGY_REFRESH_INTERVAL_MS = 400;
 const SEARCH_INTERVAL_MS = 40;
 /** The time that a search waits for each of its steps. A later answer still updates the route. */
 const SEARCH_STEP_TIMEOUT_MS = 100;
+/** The probes of one step share a packet. They end soon unless more than one in this many leaders has moved. */
+const PROBES_PER_MOVED_LEADER = 8;
 /** A timeline is unavailable after searches have failed for this long. */
 const UNAVAILABILITY_DELAY_MS = 1500;
 /** Failed searches that are further apart than this belong to different outages. */
@@ -80,6 +82,8 @@ export class Router {
   readonly #routes = new Map<number, Route>();
   /** The fetches in progress, by the first timeline of their page. */
   readonly #fetches = new Map<number, Promise<void>>();
+  /** Those for which `#checkRoutes` is running. */
+  readonly #checkedConnections = new Set<Connection>();
   #nextNodeIndex: number;
   #needsNodes = false;
   #isFetchingNodes = false;
@@ -129,6 +133,27 @@ export class Router {
   redirectRoute(route: Route, connection: Connection, hint: number | undefined): void {
     if (route.leader !== connection) return;
     route.leader = hint === undefined || hint === connection.node ? undefined : this.#connections.get(hint);
+    if (route.leader !== undefined && !this.#checkedConnections.has(connection)) void this.#checkRoutes(connection);
+  }
+
+  /**
+   * Probes other timelines of a node that has passed one on. Leaderships mostly move together, and a node that gives them
+   * up because it is slow would otherwise delay one request for each.
+   */
+  async #checkRoutes(connection: Connection): Promise<void> {
+    const checkRoute = async (route: Route) => {
+      const response = await connection.exchange(encodeAcknowledgement(route.timeline, this.#session, []));
+      const hasMoved = response?.type === "not_leader" && response.leader !== undefined;
+      if (hasMoved) this.redirectRoute(route, connection, response.leader);
+      return hasMoved;
+    };
+    this.#checkedConnections.add(connection);
+    const routes = [...this.#routes.values()].filter(({ leader }) => leader === connection);
+    for (let movedCount = 1; movedCount > 0; ) {
+      const results = await Promise.all(routes.splice(-movedCount * PROBES_PER_MOVED_LEADER).map(checkRoute));
+      movedCount = results.filter(Boolean).length;
+    }
+    this.#checkedConnections.delete(connection);
   }
 
   /** Returns a node's rejection of this client if there is one, and otherwise the state of each replica. */
