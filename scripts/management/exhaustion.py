@@ -164,8 +164,8 @@ def measure_large_field(workload):
     return figures
 
 
-def measure_large_writers(workload):
-    children = workload.create_children(1000, 500, 0, True)
+def measure_large_writers(workload, count):
+    children = workload.create_children(count, 100, 0, True)
     figures = workload.measure_action(
         lambda: run_concurrently(lambda child: workload.call(child, "overwriteContent", 4 * MEGABYTE), children)
     )
@@ -285,7 +285,9 @@ STEP_CASES = {
 EXHAUSTION_CASES = {
     "large-handlers": [measure_messages, "sendOverwrites", 10_000, MEGABYTE],
     "large-field": [measure_large_field],
-    "large-writers": [measure_large_writers],
+    "300-writers": [measure_large_writers, 300],
+    # It needs 15 GB of disk space.
+    "1000-writers": [measure_large_writers, 1000],
     "large-vat-queries": [measure_queries, 1200, False, 4, "limit_exceeded"],
     "wide-queries": [measure_queries, 1200, True, 4, "limit_exceeded"],
     "concurrent-queries": [measure_queries, 12, True, 200, 12 * MEGABYTE],
