@@ -46,7 +46,8 @@ fragment is committed, so checkpoints, snapshots and backups never see a part of
 part of the next term's empty entry, but only once that entry is committed, since the true continuation could still replace it.
 
 The first version awaited only the first fragment. A small last one then waited for a heartbeat, and a load of 1 MiB calls ran at 3
-calls a second. The price that remains is 1 MiB per commit latency for one timeline's large batches.
+calls a second. Its window also bounded only a timeline, so 1,000 writers of 4 MB still overflowed the transport. Four leaders of a node
+now send fragments at one time. The price is 1 MiB per commit latency for one timeline's large batches.
 
 ## Rows: parts under locks
 
@@ -67,7 +68,38 @@ The profiles then showed these steps, one after another:
 | 4,000 prepares at once: 88 to 131 ms | 64 in a step |
 | A new leader builds its row cache | 4,096 writes in a flush |
 | The first scan after a bulk load indexes every written key: 22 to 32 ms per 100,000 | A batch of 512 writes starts the index |
+| A row cache of about 900,000 slots rehashes: 127 ms | 128 shards above 16,384 slots |
 | A deploy decodes two bundles: 25 ms | A worker thread, which also frees large values |
 
 From reading the code, and not measured apart: the background thread converts a large workspace, a fetch reads at most 2,048 rows,
 and a block above 16 MiB grows by `mremap` instead of a copy.
+
+## Results
+
+`scripts/management/measure.py steps`, on three nodes with a budget of 1 GiB each. The first column of figures is one run on 20 cores
+at a load average of 50. The others are two runs on 12 unshared cores, with a shared disk. So the CPU times compare better than the waits.
+
+| Case | Before: longest wait; CPU in long steps, ms | Longest wait, ms | CPU in long steps, ms |
+|---|---|---|---|
+| Nothing | 12; 0 | 46, 9 | 0, 0 |
+| 120,000 writes | 300; 291 | 35, 23 | 0, 0 |
+| The same from another vat | 190; 386 | 46, 21 | 0, 0 |
+| 120,000 messages | 585; 335 | 24, 32 | 0, 0 |
+| 100,000 reads | 169; 98 | 20, 28 | 0, 0 |
+| A scan of 100,000 entries | 119; 31 | 88, 20 | 0, 0 |
+| 15,000 scans | 134; 27 | 36, 10 | 0, 0 |
+| 4,000 participants | 1,129; 1,159, and 8,060 recoveries | 82, 82 | 57, 51 |
+| 4 MiB | 82; 36 | 14, 36 | 0, 0 |
+| 23 MiB | 633; 547, and 12 campaigns | 23, 23 | 20, 0 |
+| The same from another vat | 3,741; 4,583, and 182 campaigns | 46, 62 | 106, 22 |
+| Two deploys of 9,000 methods | 198; 52 | 36, 25 | 0, 0 |
+
+No case now has a campaign or a recovery. **The 20 ms are still missed** by most waits, though on this disk also by an idle cluster.
+The step that remains with 4,000 participants was not traced. Those with 23 MiB copy a turn's details of up to 8 MiB, or the unapplied
+fragments at a checkpoint. A second conflict of a large transaction builds its whole lock set in one step, which was not measured.
+
+Under memory pressure the bound is far off: beside 300 concurrent writers of 4 MB, other vats waited up to 2.6 s and 14 of their calls failed.
+Beside a load of 5,000,000 entries they waited up to 335 ms.
+
+The parts cost small transactions nothing measurable. Furlong at 10,000/s took 162, 165 and 164 µs of the protocol threads per
+transaction without them, and 166, 163 and 166 µs with them, in alternating runs. Both builds had fragments, and neither had shards.

@@ -15,10 +15,13 @@ replies overflowed the transport's queue of 32 MiB, and retransmissions filled i
 
 On three nodes the query then reached its limit of 512 MiB in 1.4 s (one run). A leader reads a deferred row twice.
 
-The window was first 4 MiB per execution, which bounded nothing for many concurrent ones. It is now 8 MiB per node
+The window was first 4 MiB per execution, which bounded nothing for many concurrent ones. It is now 4 MiB per node
 (`executor/fetch_window.rs`). Charging the credits to it too would let a few hundred ordinary calls fill it with bytes that never
 come. So a round's credit is instead 4 MiB divided by the number of running rounds, and at least 16 KiB. A round keeps its place in the
 queue for several steps, because strict turns would leave every execution with a partial result in memory.
+
+With 8 MiB, four queries over 1,200 vats of 1 MB still lost 9 frames. A fetch whose leader seemed unhealthy had kept its grant without its
+share of the window. It now asks for a new grant. With that and 4 MiB, one run lost none.
 
 ## What else the same input exposed
 

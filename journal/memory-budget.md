@@ -39,6 +39,7 @@ All with a budget of 1 GiB.
 | 4 queries over 1.2 GB in one vat | `overloaded` forever | An execution's limit was half of the budget, which it could not reach beside 140 MiB of buffers. It is 3/8. |
 | The same over 1,200 vats | Over 3 GiB | The limit was checked where replies arrive, but leaders had built all replies before the first was sent. The first fix served 1/64 of the budget at one instant, and gave further fetches empty replies. Over 600 vats, one node then peaked at 789 MiB and answered `limit_exceeded` in 5 s. Three nodes stayed up, but had not answered after a minute: the transport dropped replies, and two nodes sent 19 GB each. [Flow control](fetch-flow-control.md) replaced it. |
 | 4 HTTP queries that return 14,400,000 numbers | 2,244 MiB | The result became a tree of values and then one of JSON. It is now serialized from its encoding. The results of calls, of at most 4 MiB, still use the trees. |
+| A bulk load, 1,000 writers or wide queries, with the budget taken from `RLIMIT_DATA` | Nodes ended. In the traced bulk load, an allocation failed with 667 MiB in use | That limit counted up to 440 MiB more than the live heap. The budget is now half of it. |
 | Idle after 5,000,000 entries | 265 MiB resident with 36 MiB live | Purges took only whole huge pages. Purging small ones gave 127 MiB. Threads now also give up their stacks of free blocks. |
 
 Ending every large execution at the threshold would let equal ones end each other repeatedly, so the first to meet

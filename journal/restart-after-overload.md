@@ -22,7 +22,7 @@ A plain lower limit has a flaw: after a restart the whole replayed log is one ch
 call until that had finished. So each checkpoint leaves the next at least `checkpoint_bytes`, and replayed rows do not count. The
 price is that a second crash during that checkpoint replays up to 80 MiB more: 2.7 s in one such run.
 
-## The target is still missed
+## Huge pages
 
 At the limit of the backlog, with rows of 4 KiB:
 
@@ -35,8 +35,18 @@ At the limit of the backlog, with rows of 4 KiB:
 
 I first took the 3.3 s for contention on the disk. It is a second mode: recovery ends after 1.0 to 1.1 s in every traced run, and then the
 new leader answers no ping for over 2 s, which is when it builds its row cache. The last row points to huge pages, either their faults
-in this virtual machine or the heap thread's collapse of a heap that has just passed its threshold. The runs did not alternate. The next
-thing to try is to start huge pages only some seconds after the process.
+in this virtual machine or the heap thread's collapse of a heap that has just passed its threshold. The runs did not alternate.
+
+In a later profile of a restart, that collapse had 16% of all samples. Huge pages now start 5 s after the process, and a new leader builds its
+cache in steps, so it keeps answering. With three nodes on 4 cores:
+
+| Rows | Replay in steps | Also late huge pages, and the record's details in the log |
+|---|---|---|
+| 4 KiB | 1.80, 1.63, 1.89 | 1.31, 1.50, 1.61 |
+| 100 bytes | 1.64, 1.66, 1.64 | 1.95, 1.52, 1.55 |
+| 1 byte | 0.92, 0.84, 0.88 | 0.82, 0.99, 0.94 |
+
+The second mode did not appear in these 18 runs, but the margin is thin.
 
 ## What it costs
 
