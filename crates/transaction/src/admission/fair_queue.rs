@@ -186,7 +186,8 @@ impl<T> FairQueue<T> {
 
     /// Returns what clients must limit after a refusal in this flow, so that refusals do not take the node's time.
     pub fn get_overload_scope(&self, id: FlowId, overload: Overload) -> OverloadScope {
-        let Some(flow) = self.flows.get(&id).filter(|flow| flow.mean_cost < MIN_SLOW_COST) else {
+        let queue_mean_cost = self.queued_cost / self.length.max(1) as f64;
+        let Some(flow) = self.flows.get(&id).filter(|flow| flow.mean_cost.max(queue_mean_cost) < MIN_SLOW_COST) else {
             return OverloadScope::Method;
         };
         let own_delay = self.rule.estimate_delay(flow.mean_cost * (flow.len() + 1) as f64);

@@ -131,6 +131,12 @@ fn only_many_cheap_vats_are_limited_together() {
 }
 
 #[test]
+fn cheap_vat_that_slow_vats_delay_limits_no_other() {
+    let loads = [create_load(1..301, 4000, 10.0, 0..3), create_load(0..1, 20, 0.02, 2..3)];
+    assert_eq!(run_loads(&loads, |_, _| true)[1].refusal_scopes, [OverloadScope::Method].into());
+}
+
+#[test]
 fn overloaded_vats_get_equal_execution_time() {
     let loads = [create_load(0..1, 2000, 10.0, 0..3), create_load(1..2, 100, 1.0, 0..3)];
     let tallies = run_loads(&loads, |_, _| true);

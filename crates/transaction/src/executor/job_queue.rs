@@ -67,12 +67,16 @@ impl Executor {
         while self.jobs.running.len() < thread_count {
             let JobQueue { queued, running } = &mut self.jobs;
             // A job cannot be preempted, so the last thread is kept for a vat that has none.
-            let can_start = |flow: FlowId, _: &_| {
+            let can_start = |flow: FlowId, job: &BackgroundJob| {
+                // An expired job needs no thread, and would count as work ahead of later ones.
+                if self.waiting.get(&job.id().0).is_none_or(|owner| owner.check_deadline(context.host).is_err()) {
+                    return true;
+                }
                 let has_thread = || running.iter().any(|(_, other, _)| other.timeline == flow.timeline);
                 (running.len() + 1 < thread_count || !has_thread())
                     && !context.host.timelines.is_backlogged(flow.timeline)
             };
-            let Some((flow, job)) = queued.pop(can_start) else { return queued.end_backlog() };
+            let Some((flow, job)) = queued.pop(|flow, job| can_start(flow, job)) else { return queued.end_backlog() };
             match self.waiting.get(&job.id().0).map(|owner| owner.check_deadline(context.host)) {
                 Some(Ok(())) => {
                     running.push((job.id(), flow, context.host.now.monotonic));
