@@ -267,8 +267,6 @@ their own. That is 57 to 88% of 200,000/s, in intervals of 0.5 s.
 
 ### Still open
 
-- Refused calls that are repeated later leave gaps in a session's numbers, so their lookups scan archive rows in the state store.
-  That took 15% of the leader of an overloaded hot target, and so prolongs the overload.
 - A hot execution in Furlong costs about 80 µs, by its share of a profile with 2 members per batch. Forming one batch per log
   entry should lower that, and would put the executions on the path of the commit.
 - On starved cores the heap's reserve falls behind, and a growing entry run faults in huge pages for up to 100 ms.
