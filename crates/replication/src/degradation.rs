@@ -58,6 +58,8 @@ impl HealthReport {
 #[derive(Default)]
 pub(crate) struct DegradationDetector {
     pub report: HealthReport,
+    /// It is a hub, a relay or a mirror. That load is messages, which the operation rate does not show.
+    pub is_serving_cluster: bool,
     /// The median of the peers' scores.
     pub peer_round_trip: Duration,
     /// One bit for each tick of the window, the latest lowest.
@@ -133,7 +135,8 @@ impl DegradationDetector {
         // The queue of a busy node would move with its leaderships. It raises round trips and syncs alike, and a
         // round trip can wait in it several times.
         let (own, peer_rate) = (self.report.scores, compute_median(peers, |scores| scores.operation_rate)?);
-        let is_busy = own.operation_rate.saturating_sub(MIN_EXCESS_OPERATION_RATE) * 2 / 3 > peer_rate;
+        let is_busy =
+            self.is_serving_cluster || own.operation_rate.saturating_sub(MIN_EXCESS_OPERATION_RATE) * 2 / 3 > peer_rate;
         // The step that delayed a tick can be a whole tick interval longer than that delay, so its queue time is unknown.
         // Its links then seem cut too, because a detour can overtake the packets that wait in its socket.
         if is_busy && own.stall_time > MIN_EXCESS {

@@ -151,6 +151,10 @@ impl Timelines for Replicator {
         self.context.peers.own_health.peer_round_trip
     }
 
+    fn set_serving_cluster(&mut self, is_serving_cluster: bool) {
+        self.context.peers.own_health.is_serving_cluster = is_serving_cluster;
+    }
+
     fn set_cut_link_count(&mut self, cut_link_count: u32) {
         self.measurements.cut_link_count = cut_link_count;
     }

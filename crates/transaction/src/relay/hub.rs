@@ -73,7 +73,7 @@ impl Hub {
     }
 
     /// Starts with some of `nodes` as its relays, without waiting for their answers. Those would wait behind the
-    /// packets that the relays are to merge, so each of `nodes` must have been heard directly a moment ago.
+    /// packets that the relays are to merge, so `nodes` are those that were last heard directly.
     pub fn new(now: Duration, nodes: impl Iterator<Item = NodeId>, random: &mut impl Rng) -> Self {
         let state = LeaseState { is_confirmed: true, requested_at: now };
         let relays = nodes.choose_multiple(random, MIN_RELAY_COUNT).into_iter().map(|node| (node, state)).collect();

@@ -41,6 +41,10 @@ impl Leases {
         is_granted
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn end_lease(&mut self, hub: NodeId) {
         self.0.entry(hub).and_modify(|lease| lease.expires_at = Duration::ZERO);
     }

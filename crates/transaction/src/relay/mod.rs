@@ -31,6 +31,7 @@ use crate::{Host, router::Processes, wire::Body};
 const PATH_LIFETIME: Duration = Duration::from_secs(10);
 /// How often a hub renews its leases, and how long a relay may take to answer a check.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+const FIRST_RELAY_CANDIDATE_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Packet {
@@ -113,6 +114,11 @@ impl Relays {
     /// Returns [`Hub::get_packet_interval`], if this node is a hub.
     pub fn get_packet_interval(&self) -> Option<Duration> {
         self.hub.as_ref().filter(|hub| hub.has_relays()).map(Hub::get_packet_interval)
+    }
+
+    /// Returns true if this node is a hub or a relay.
+    pub fn has_role(&self) -> bool {
+        self.get_packet_interval().is_some() || !self.leases.is_empty()
     }
 
     pub fn is_hub(&self, node: NodeId) -> bool {
@@ -253,8 +259,8 @@ impl Relays {
         let is_candidate =
             |&node: &NodeId| node != self.node && detours.is_usable(host, node) && !self.paths.contains_key(&node);
         let hub = self.hub.get_or_insert_with(|| {
-            let is_running = |&node: &NodeId| processes.was_heard_since(node, now.saturating_sub(RENEWAL_INTERVAL));
-            let nodes: Vec<_> = processes.get_nodes().iter().copied().filter(is_running).filter(is_candidate).collect();
+            let recent = processes.list_nodes_by_recency().into_iter().filter(is_candidate);
+            let nodes: Vec<_> = recent.take(FIRST_RELAY_CANDIDATE_COUNT).collect();
             let is_fast = detector.create_speed_filter(&nodes);
             Hub::new(now, nodes.into_iter().filter(|&node| is_fast(node)), &mut self.random)
         });

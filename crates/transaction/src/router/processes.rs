@@ -51,6 +51,13 @@ impl Processes {
         self.peers.get(&node).is_some_and(|peer| peer.heard_at >= time)
     }
 
+    /// Returns the known nodes, with the one that was heard last first.
+    pub fn list_nodes_by_recency(&self) -> Vec<NodeId> {
+        let mut nodes = self.nodes.clone();
+        nodes.sort_by_key(|node| std::cmp::Reverse(self.peers[node].heard_at));
+        nodes
+    }
+
     pub fn get_nodes(&self) -> &[NodeId] {
         &self.nodes
     }

@@ -28,7 +28,10 @@ impl StreamMirror {
             // Nothing here waits for the witness, so nothing else would correct the route of the answer.
             services.router.suggest_leader(TimelineId::DIRECTORY, origin);
         }
-        services.counters.mirrored_batches_total += u64::from(matches!(message, MirrorMessage::Append { .. }));
+        if matches!(message, MirrorMessage::Append { .. }) {
+            services.counters.mirrored_batches_total += 1;
+            services.router.mirroring_until = host.now.monotonic + services.timeouts().recovery;
+        }
         let mut envelopes = Vec::new();
         self.mirror.handle_message(message, &mut envelopes);
         envelopes.into_iter().for_each(|envelope| services.send_envelope(host, envelope));
