@@ -2,6 +2,7 @@
 //!
 //! - Huge pages halve the cost of a cache miss, and double the size of a small heap. They start at a threshold,
 //!   and then replace the small pages too, which hold the oldest and most used state.
+//! - With one core, the time of this thread would be that of the protocol thread, so the heap keeps its small pages.
 //! - A page fault on a huge page takes up to milliseconds, so a busy heap is faulted in ahead of its use.
 //! - A busy node would reuse purged memory within a checkpoint interval, so it purges rarely. It purges only whole huge
 //!   pages, because a smaller purge splits one. An idle node with a small live heap goes back to small pages.
@@ -89,6 +90,7 @@ fn shrink_heap() {
 }
 
 fn manage_heap(limit_bytes: u64) {
+    let has_spare_core = thread::available_parallelism().is_ok_and(|count| count.get() > 1);
     let (mut last_cpu_seconds, mut is_large) = (0.0, false);
     let started_at = Instant::now();
     let (mut purged_at, mut busy_at) = (started_at, started_at);
@@ -97,7 +99,8 @@ fn manage_heap(limit_bytes: u64) {
         let (cpu_seconds, resident_bytes) = (get_process_cpu_seconds(), get_resident_memory_bytes().unwrap_or(0));
         let is_sparse =
             (get_allocated_bytes() as u64) < MIN_LARGE_HEAP_BYTES / 2 && busy_at.elapsed() >= IDLE_PURGE_INTERVAL;
-        if !is_large
+        if has_spare_core
+            && !is_large
             && !is_sparse
             && started_at.elapsed() >= MIN_HUGE_PAGE_UPTIME
             && (MIN_LARGE_HEAP_BYTES..limit_bytes / 4).contains(&resident_bytes)
