@@ -20,18 +20,22 @@ use crate::{
     planning::get_copyset_peers,
 };
 
-/// The pause after shedding. A transfer interrupts turns and empties the row cache, and the receivers' averages need
-/// time to show it.
-const COOL_DOWN: Duration = Duration::from_secs(60);
-/// A step that began with the averages of an earlier load is too small, which a nearly saturated node cannot afford.
-const SATURATED_COOL_DOWN: Duration = Duration::from_secs(15);
-/// The number of windows in which the imbalance with one peer must show. A window without it cancels two.
-const MIN_IMBALANCED_WINDOW_COUNT: u32 = 10;
-/// A peer receives leaderships only if this node's load is this many times its own.
 pub(super) const IMBALANCE_RATIO: f64 = 1.3;
-/// From this load on a core is nearly saturated, so that a smaller imbalance is worth a transfer.
-const SATURATING_LOAD: f64 = 40_000.0;
-const SATURATED_IMBALANCE_RATIO: f64 = 1.12;
+
+struct Policy {
+    /// A peer receives leaderships only if this node's load is this many times its own.
+    min_ratio: f64,
+    /// The number of windows in which the imbalance with one peer must show. A window without it cancels two.
+    min_window_count: u32,
+    /// The pause after shedding. A transfer interrupts turns and empties the row cache, and the receivers' averages need
+    /// time to show it.
+    cool_down: Duration,
+}
+
+const NORMAL_POLICY: Policy =
+    Policy { min_ratio: IMBALANCE_RATIO, min_window_count: 10, cool_down: Duration::from_secs(60) };
+/// Near saturation the busiest node limits the cluster. See `journal/efficiency.md`.
+const SATURATED_POLICY: Policy = Policy { min_ratio: 1.05, min_window_count: 3, cool_down: Duration::from_secs(4) };
 
 pub(super) type PeerLoads = BTreeMap<NodeId, Load>;
 
@@ -93,20 +97,19 @@ impl Shedder {
             .suspected_peers()
             .chain(replicator.degraded_peers())
             .any(|node| context.map.get_state(node) == Some(MemberState::Active));
-        let is_saturated = self.meter.get_node_load().latest >= SATURATING_LOAD;
-        let cool_down = if is_saturated { SATURATED_COOL_DOWN } else { COOL_DOWN };
-        let is_cooling_down = self.shed_at.is_some_and(|time| context.now < time + cool_down);
+        let policy = if self.meter.is_saturated() { SATURATED_POLICY } else { NORMAL_POLICY };
+        let is_cooling_down = self.shed_at.is_some_and(|time| context.now < time + policy.cool_down);
         if self.isolation.is_active(context) || is_peer_down || is_cooling_down {
             self.imbalanced_window_counts.clear();
         } else if command.is_none() {
-            command = self.spread_leaders(context, peer_loads);
+            command = self.spread_leaders(context, peer_loads, policy);
         }
         self.call = command.map(|command| exchanges.start_call(context, command, CALL_TIMEOUT));
     }
 
-    fn spread_leaders(&mut self, context: &Context, peer_loads: &PeerLoads) -> Option<Command> {
+    fn spread_leaders(&mut self, context: &Context, peer_loads: &PeerLoads, policy: Policy) -> Option<Command> {
         let own_load = self.meter.get_node_load();
-        let min_ratio = if own_load.average >= SATURATING_LOAD { SATURATED_IMBALANCE_RATIO } else { IMBALANCE_RATIO };
+        let Policy { min_ratio, min_window_count, .. } = policy;
         // For each peer that can receive leaderships: its load, and the load that it has received.
         let mut receivers = BTreeMap::new();
         for (&node, load) in peer_loads {
@@ -114,14 +117,13 @@ impl Shedder {
             let is_imbalanced = own_load.average > load.average * min_ratio
                 && own_load.latest > load.latest * f64::midpoint(1.0, min_ratio);
             let count = self.imbalanced_window_counts.entry(node).or_default();
-            *count =
-                if is_imbalanced { (*count + 1).min(MIN_IMBALANCED_WINDOW_COUNT) } else { count.saturating_sub(2) };
+            *count = if is_imbalanced { (*count + 1).min(min_window_count) } else { count.saturating_sub(2) };
             // All peers that are well on their way take part, because the next chance is a cool-down away.
-            if is_imbalanced && *count > MIN_IMBALANCED_WINDOW_COUNT - 2 {
+            if is_imbalanced && *count > min_window_count - 2 {
                 receivers.insert(node, (load.average, 0.0));
             }
         }
-        if receivers.keys().all(|node| self.imbalanced_window_counts[node] < MIN_IMBALANCED_WINDOW_COUNT) {
+        if receivers.keys().all(|node| self.imbalanced_window_counts[node] < min_window_count) {
             return None;
         }
         // A peer receives only this part of the difference in load, because its other peers shed to it too.

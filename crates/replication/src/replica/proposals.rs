@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Turns on one row share a write, so the load of a timeline counts each turn too, as this many writes.
-const WRITES_PER_TURN: usize = 2;
+const WRITES_PER_TURN: usize = 4;
 /// This many full batches make a timeline backlogged.
 const BACKLOG_BATCH_COUNT: usize = 8;
 /// A fragment waits while this many bytes of its timeline are proposed and not committed.

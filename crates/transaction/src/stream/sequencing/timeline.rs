@@ -33,7 +33,7 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 /// A stream with more is replaced, because its closure must fit in a row.
 const MAX_RETAINED_BYTES: usize = 6 << 20;
 /// An execution costs about as much CPU time as this many row writes, and a whole batch writes a hot row once.
-const WRITES_PER_EXECUTION: u64 = 18;
+const WRITES_PER_EXECUTION: u64 = 21;
 /// The number of timers after which a mirror that lacks a committed batch has failed.
 const MAX_MIRROR_LAG: u32 = 3;
 /// The number of timers between searches for missing mirrors.
