@@ -122,22 +122,14 @@ impl Row {
     /// Starts to load the first columns and the reference count, which precedes them.
     #[inline]
     pub fn prefetch(&self) {
-        self.prefetch_prefix(MAX_PREFETCHED_BYTES);
-    }
-
-    /// Starts to load what cloning or dropping the row uses.
-    #[inline]
-    pub fn prefetch_reference_count(&self) {
-        self.prefetch_prefix(0);
-    }
-
-    #[inline]
-    fn prefetch_prefix(&self, max_bytes: usize) {
         if let Representation::Contiguous(bytes) = &self.0
             && bytes.len() > SmallBytes::INLINE_CAPACITY
         {
             let count_bytes = 2 * size_of::<usize>();
-            prefetch_bytes(bytes.as_ptr().wrapping_sub(count_bytes), count_bytes + bytes.len().min(max_bytes));
+            prefetch_bytes(
+                bytes.as_ptr().wrapping_sub(count_bytes),
+                count_bytes + bytes.len().min(MAX_PREFETCHED_BYTES),
+            );
         }
     }
 

@@ -9,7 +9,6 @@ use vatline_model::{
     TimelineEvent, TimelineId, Timelines, Timestamp,
     admin::backup::BackupRequest,
     client::{Request, Response, ResponseBody},
-    prefetch::PREFETCH_GROUP_SIZE,
 };
 use vatline_replication::{BackupReply, ExportJob, Replicator};
 use vatline_storage::{DiskCondition, LogSequence};
@@ -339,12 +338,7 @@ impl Node {
     }
 
     fn deliver_timeline_events(&mut self, now: Now) {
-        for event_index in 0.. {
-            if event_index % PREFETCH_GROUP_SIZE == 0 && self.replicator.events().len() > 1 {
-                let events = self.replicator.events().take(PREFETCH_GROUP_SIZE);
-                self.transactions.prefetch_commits(events.map(TimelineEvent::get_timeline));
-            }
-            let Some(event) = self.replicator.poll_event() else { return };
+        while let Some(event) = self.replicator.poll_event() {
             if !matches!(event, TimelineEvent::Committed { .. } | TimelineEvent::Confirmed { .. }) {
                 tracing::debug!(?event, "leadership changed");
             }

@@ -215,8 +215,8 @@ impl Transactions {
         self.call_executor(host, Executor::review_queues);
         self.handle_inputs(host);
         self.services.router.fire_timers(host);
-        while let Some(mut timers) = self.services.timers.pop_due(host.now.monotonic) {
-            self.drain_in_groups(host, &mut timers, Self::prefetch_timers, Self::handle_timer);
+        while let Some(timers) = self.services.timers.pop_due(host.now.monotonic) {
+            timers.into_iter().for_each(|timer| self.handle_timer(host, timer));
         }
         self.run_bulk_step(host);
         let waiting_time = self.interrupted_at.map_or(Duration::ZERO, |time| host.now.monotonic - time);

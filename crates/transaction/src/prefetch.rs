@@ -15,7 +15,6 @@ use crate::{
     ClientRequest, Host, Requester, Transactions,
     claim::Claim,
     leader::Leader,
-    timers::Timer,
     wire::{Body, Routed},
 };
 
@@ -58,7 +57,7 @@ impl Transactions {
         }
     }
 
-    pub(crate) fn drain_in_groups<T>(
+    fn drain_in_groups<T>(
         &mut self,
         host: &mut Host,
         items: &mut Vec<T>,
@@ -70,21 +69,6 @@ impl Transactions {
             prefetch_group(self, host, &remaining.as_slice()[..remaining.len().min(PREFETCH_GROUP_SIZE)]);
             remaining.by_ref().take(PREFETCH_GROUP_SIZE).for_each(|item| handle_item(self, host, item));
         }
-    }
-
-    /// Starts to load what `Committed` events of `timelines` use.
-    pub fn prefetch_commits(&self, timelines: impl Iterator<Item = TimelineId>) {
-        self.prefetch_leaders(timelines).into_iter().for_each(Leader::prefetch_queues);
-    }
-
-    pub(crate) fn prefetch_timers(&self, _: &Host, timers: &[Timer]) {
-        let timelines = timers.iter().filter_map(|timer| match timer {
-            Timer::Leader { timeline, .. } => Some(*timeline),
-            _ => None,
-        });
-        let leaders = self.prefetch_leaders(timelines);
-        leaders.iter().for_each(|leader| leader.prefetch_queues());
-        leaders.into_iter().for_each(Leader::prefetch_attempts);
     }
 
     /// Starts to load the rows that the next transactions read first.

@@ -325,11 +325,6 @@ impl Replicator {
         self.context.events.pop_front()
     }
 
-    /// Iterates over the events that [`Self::poll_event`] will return.
-    pub fn events(&self) -> impl ExactSizeIterator<Item = &TimelineEvent> {
-        self.context.events.iter()
-    }
-
     /// Returns the next message to send. The recipient is never this node.
     pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {
         self.context.outbox.poll_message()

@@ -5,12 +5,10 @@
 use std::{fmt, mem};
 
 use serde::{Deserialize, Serialize};
-use vatline_model::prefetch::prefetch_bytes;
 
 /// The maximum length of one log record, in bytes.
 pub const MAX_RECORD_BYTES: usize = 1 << 30;
 const LENGTH_BYTES: usize = size_of::<u32>();
-const PREFETCH_BYTES: usize = 384;
 
 /// Numbers the records of a node's log from 1, without gaps. The default, 0, precedes every record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,8 +58,6 @@ impl LogBatch {
         let record_bytes = self.encoded[record_offset..].len();
         assert!(record_bytes <= MAX_RECORD_BYTES, "record_bytes={record_bytes} exceeds {MAX_RECORD_BYTES}");
         self.encoded[record_offset - LENGTH_BYTES..record_offset].copy_from_slice(&(record_bytes as u32).to_le_bytes());
-        // The buffer was last used by the sync thread, so the next record would wait for each of its cache lines.
-        prefetch_bytes(self.encoded.as_ptr_range().end.wrapping_add(PREFETCH_BYTES), PREFETCH_BYTES);
         self.record_count += 1;
         self.last_sequence()
     }

@@ -51,14 +51,6 @@ impl Difference {
             Self::Columns(columns) => columns.iter().map(get_column_bytes).sum(),
         }
     }
-
-    /// Starts to load what dropping it uses.
-    pub fn prefetch_reference_counts(&self) {
-        if let Self::Rows { before, after, .. } = self {
-            before.prefetch_reference_count();
-            after.prefetch_reference_count();
-        }
-    }
 }
 
 impl Change {

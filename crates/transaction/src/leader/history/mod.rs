@@ -4,10 +4,7 @@ mod change;
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatline_model::{
-    Key, MemoryPressure, Timestamp,
-    prefetch::{PREFETCH_GROUP_SIZE, prefetch_queue_ends},
-};
+use vatline_model::{Key, MemoryPressure, Timestamp, prefetch::prefetch_queue_ends};
 
 pub(super) use self::change::{Change, Difference};
 use super::Leader;
@@ -76,13 +73,8 @@ impl History {
 
     /// Returns the number of bytes freed.
     fn discard_oldest(&mut self, count: usize) -> usize {
-        let prefetch_rows = |entry: &Entry| entry.change.difference.prefetch_reference_counts();
-        self.entries.iter().take(count.min(PREFETCH_GROUP_SIZE)).for_each(prefetch_rows);
         let mut freed_bytes = 0;
-        for remaining_count in (0..count).rev() {
-            if remaining_count >= PREFETCH_GROUP_SIZE {
-                prefetch_rows(&self.entries[PREFETCH_GROUP_SIZE]);
-            }
+        for _ in 0..count {
             let Entry { change, clock, .. } = self.entries.pop_front().expect("count is at most the length");
             self.discarded_clock = Some(clock);
             self.floor = self.floor.max(change.committed_at);
