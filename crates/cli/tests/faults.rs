@@ -6,8 +6,15 @@ use vatline_faults::{
     FaultKind, FaultKind::*, LoadOptions, LocalOptions, check_history, format_report, run_local_test,
 };
 
-const LOAD: LoadOptions =
-    LoadOptions { rate: 400, hot_rate: 0, vat_count: 8, accounts_per_vat: 4, max_call_accounts: 32, seed: 0 };
+const LOAD: LoadOptions = LoadOptions {
+    rate: 400,
+    hot_rate: 0,
+    vat_count: 8,
+    accounts_per_vat: 4,
+    max_call_accounts: 32,
+    scenario_worker_count: 0,
+    seed: 0,
+};
 const HOT_LOAD: LoadOptions = LoadOptions { rate: 100, hot_rate: 400, accounts_per_vat: 16, ..LOAD };
 
 async fn assert_promises_hold(faults: &[FaultKind]) {
@@ -59,4 +66,10 @@ async fn promises_hold_without_any_one_role_of_a_stream() {
 async fn promises_hold_while_a_stream_is_interrupted() {
     let faults = [KillMirror, PauseMirror, KillSequencerAndWitness, IsolateHotGroup, KillAll, Deploy, Backup];
     assert_promises_hold_with(7, HOT_LOAD, &faults).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_in_scenarios_and_through_a_rotation() {
+    let load = LoadOptions { rate: 100, scenario_worker_count: 1, ..LOAD };
+    assert_promises_hold_with(5, load, &[KillLeader, Rotate, PauseLeader, Deploy, KillAll, EmptyDisk, Move]).await;
 }

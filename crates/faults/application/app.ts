@@ -2,6 +2,7 @@
 
 import { Counter, Persistent, PersistentMap, create, facet, revoke, send, type Ref } from "vatline";
 import { REVISION } from "./revision.js";
+import { Ledger, Table, Tally } from "./scenarios.js";
 
 type Change = [account: Ref<Account>, delta: number];
 type Entry = { transaction: number; balance: number; revision: number; serial: number | null };
@@ -155,5 +156,21 @@ export default class Bank extends Persistent {
       accounts.push(await create(Account, [firstIndex + offset, balance, credit], { near: first }));
     }
     return accounts;
+  }
+
+  createAccount(near: Ref<Account>) {
+    return create(Account, [0, 0, 0], { near });
+  }
+
+  createTally(multiplier: number, max: number, near: Ref<Account>) {
+    return create(Tally, [multiplier, max], { near });
+  }
+
+  createLedger(near: Ref<Account>) {
+    return create(Ledger, [], { near });
+  }
+
+  createTable(near: Ref<Account>) {
+    return create(Table, [], { near });
   }
 }

@@ -30,7 +30,7 @@ use tokio::{
 };
 
 use crate::{
-    load::Load,
+    load::{Load, create_client, follow_record},
     nemesis::{LocalCluster, Nemesis},
     operator::Operator,
 };
@@ -99,7 +99,7 @@ pub async fn run_external_test(
             fault.detail += &result.err().map(|error| format!(", failed: {error:#}")).unwrap_or_default();
             history.faults.push(fault);
         }
-        tokio::time::sleep_until(deadline).await;
+        tokio::time::sleep_until(deadline.max(Instant::now() + QUIET_DURATION)).await;
     })
     .await
 }
@@ -118,16 +118,26 @@ async fn record_history(
     );
     let (stop, is_stopped) = watch::channel(false);
     let operations = tokio::spawn(load.clone().run_operations(is_stopped.clone()));
+    let (set_idle, is_idle) = watch::channel(false);
+    let follower = tokio::spawn(follow_record(create_client(&load.operator)?, is_idle));
     let mut history = History::default();
     let run_nemesis = async {
         inject_faults(&mut Nemesis::new(&load, seed), &mut history).await;
         stop.send_replace(true);
     };
-    let (turn_samples, metric_samples, ()) =
-        tokio::join!(load.observe_turns(is_stopped.clone()), load.observe_metrics(is_stopped), run_nemesis);
+    let (turn_samples, metric_samples, scenario_runs, ()) = tokio::join!(
+        load.observe_turns(is_stopped.clone()),
+        load.observe_metrics(is_stopped.clone()),
+        load.run_scenarios(is_stopped),
+        run_nemesis
+    );
     (history.turn_samples, history.metric_samples) = (turn_samples, metric_samples);
     history.operations = operations.await??;
-    load.record_final_state(&mut history).await;
+    let followed_turns = async {
+        set_idle.send_replace(true);
+        follower.await?
+    };
+    load.record_final_state(&mut history, scenario_runs, followed_turns).await;
     Ok(history)
 }
 

@@ -32,7 +32,7 @@ enum Command {
         /// In seconds. End your faults before it has passed.
         #[arg(long, default_value_t = 60)]
         duration: u64,
-        /// What the load does itself, in rotation: any of move, deploy, backup and overload.
+        /// What the load does itself, in rotation: any of move, deploy, backup, rotate and overload.
         #[arg(long, value_delimiter = ',')]
         faults: Vec<FaultKind>,
         /// The seconds before each of those.

@@ -14,9 +14,9 @@ use tokio::{
     process::{Child, Command},
     time::{Instant, sleep, timeout},
 };
-use vatline_client::{Token, parse_token};
+use vatline_client::{Token, format_token, parse_token};
 
-use crate::history::{Failure, Transaction, TurnSample};
+use crate::history::{Failure, TurnSample};
 
 /// Bounds every wait for progress. It is far above any recovery target, so that a busy machine does not fail a run.
 pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -39,6 +39,13 @@ pub struct Location {
     pub timeline: u32,
     pub replicas: Vec<u32>,
     pub leader: Option<u32>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct DeadLetter {
+    pub id: String,
+    pub method: String,
+    pub failure: Failure,
 }
 
 #[derive(Debug, Deserialize)]
@@ -93,8 +100,12 @@ impl Operator {
 
     /// Returns the standard output of a command that succeeds.
     pub async fn run_command(&self, arguments: &[&str]) -> anyhow::Result<String> {
+        self.run_command_with_input(arguments, Stdio::null()).await
+    }
+
+    async fn run_command_with_input(&self, arguments: &[&str], input: Stdio) -> anyhow::Result<String> {
         let mut command = Command::new(&self.binary);
-        command.args(arguments).env("VATLINE_CLUSTER", &self.cluster_directory).stdin(Stdio::null()).kill_on_drop(true);
+        command.args(arguments).env("VATLINE_CLUSTER", &self.cluster_directory).stdin(input).kill_on_drop(true);
         let output = timeout(LIVENESS_TIMEOUT, command.output())
             .await
             .with_context(|| format!("{arguments:?} did not end within timeout={LIVENESS_TIMEOUT:?}"))?
@@ -130,6 +141,7 @@ impl Operator {
         let revision = self.revision.fetch_add(1, Ordering::Relaxed) + 1;
         let path = directory.path().join("app.ts");
         fs::write(&path, include_str!("../application/app.ts"))?;
+        fs::write(directory.path().join("scenarios.ts"), include_str!("../application/scenarios.ts"))?;
         fs::write(directory.path().join("revision.ts"), format!("export const REVISION = {revision};"))?;
         let deploy: Deploy = self.run_json_command(&["deploy", &path.to_string_lossy()]).await?;
         self.deployed_revision.store(revision, Ordering::Relaxed);
@@ -170,19 +182,17 @@ impl Operator {
         Ok(node.id)
     }
 
-    /// Returns the operation of each dead letter, which the failed handler has made its error message.
-    pub async fn list_dead_letters(&self, timeline: u32) -> anyhow::Result<Vec<Transaction>> {
-        #[derive(Deserialize)]
-        struct DeadLetter {
-            failure: Failure,
-        }
+    pub async fn list_dead_letters(&self, timeline: u32) -> anyhow::Result<Vec<DeadLetter>> {
         let (timeline, limit) = (timeline.to_string(), u32::MAX.to_string());
-        let letters: Vec<DeadLetter> =
-            self.run_json_command(&["dead-letters", "list", "--timeline", &timeline, "--limit", &limit]).await?;
-        let parse = |DeadLetter { failure }: DeadLetter| {
-            failure.message.parse().with_context(|| format!("timeline={timeline} has a dead letter with {failure:?}"))
-        };
-        letters.into_iter().map(parse).collect()
+        self.run_json_command(&["dead-letters", "list", "--timeline", &timeline, "--limit", &limit]).await
+    }
+
+    /// Returns the tokens of the current cluster key.
+    pub async fn convert_tokens(&self, tokens: &[Token]) -> anyhow::Result<Vec<Token>> {
+        let file = tempfile::NamedTempFile::new()?;
+        fs::write(&file, tokens.iter().map(format_token).collect::<Vec<_>>().join("\n"))?;
+        let output = self.run_command_with_input(&["rotate", "convert-tokens"], file.reopen()?.into()).await?;
+        Ok(output.lines().map(parse_token).collect::<Result<_, _>>()?)
     }
 
     pub async fn sample_turns(&self, timeline: u32, node: u32) -> anyhow::Result<TurnSample> {

@@ -28,6 +28,15 @@ pub fn format_report(history: &History, verdicts: &[Verdict]) -> String {
         *answer_counts.entry(name).or_insert(0) += 1;
     }
     let mut lines = vec![format!("{} operations; first answers: {answer_counts:?}\n", history.operations.len())];
+    let mut step_counts = BTreeMap::<_, [usize; 2]>::new();
+    for step in history.scenarios.runs.iter().flat_map(|run| &run.steps) {
+        step_counts.entry(&step.method).or_default()[usize::from(step.result.is_err())] += 1;
+    }
+    lines.push(format!(
+        "{} followed turns, {} token probes; successes and failures in scenarios: {step_counts:?}\n",
+        history.record.as_ref().map_or(0, |record| record.turns.len()),
+        history.token_probes.len()
+    ));
     if !history.metric_samples.is_empty() {
         let mut totals = BTreeMap::new();
         for ((role, _), increase) in sum_increases(&history.metric_samples) {

@@ -36,8 +36,15 @@ impl History<'_> {
         self.network.contains(Intern::new(Outgoing::Executor(ATTEMPT, conclusion)))
     }
 
+    fn iter_acknowledged_timestamps(&self) -> impl Iterator<Item = Timestamp> {
+        self.network.iter().filter_map(|packet| match *packet {
+            Outgoing::Executor(_, Conclusion::Committed(timestamp)) => Some(timestamp),
+            _ => None,
+        })
+    }
+
     fn is_acknowledged(&self) -> bool {
-        self.network.iter().any(|packet| matches!(*packet, Outgoing::Executor(_, Conclusion::Committed(_))))
+        self.iter_acknowledged_timestamps().next().is_some()
     }
 
     fn has_permit(&self, decision: Decision) -> bool {
@@ -65,15 +72,18 @@ pub const TRUE_CONCLUSION: Condition = Condition {
 };
 
 pub const AT_MOST_ONCE: Condition = Condition {
-    name: "a participant prepares and applies at most once",
-    holds: |history| history.logs.iter().all(|log| log.outcome.prepare_count.max(log.outcome.decisions.len()) <= 1),
+    name: "a participant prepares and applies at most once, and applies only what it has prepared",
+    holds: |history| {
+        history.logs.iter().all(|log| (log.outcome.decisions.len()..=1).contains(&log.outcome.prepare_count))
+    },
 };
 
 pub const VALIDITY: Condition = Condition {
     name: "a commit has every durable vote, and their highest timestamp",
     holds: |history| {
         let vote_count = history.logs.iter().filter(|log| log.outcome.prepare_count > 0).count();
-        let mut timestamps = history.iter_decisions().filter_map(Decision::get_timestamp);
+        let mut timestamps =
+            history.iter_decisions().filter_map(Decision::get_timestamp).chain(history.iter_acknowledged_timestamps());
         let is_valid = vote_count == history.topology.iter_participants().count()
             && timestamps.all(|timestamp| timestamp == history.get_commit_timestamp());
         is_valid || !(history.has_commit() || history.is_acknowledged())

@@ -287,7 +287,7 @@ fn is_request(packet: &Outgoing) -> bool {
 
 #[test]
 fn ballot_0_is_safe() {
-    Search::new(2, 2, 0, 2).check_properties();
+    Search::new(2, 2, 0, 3).check_properties();
     Search::new(3, 2, 0, 1).check_properties();
 }
 

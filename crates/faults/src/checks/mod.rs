@@ -9,6 +9,8 @@ mod messages;
 mod objects;
 mod order;
 mod outcomes;
+mod record;
+mod scenarios;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +20,7 @@ use crate::history::{AccountIndex, Action, History, Operation, Transaction};
 
 type Check = fn(&Evidence) -> Vec<String>;
 
-const CHECKS: [(&str, Check); 17] = [
+const CHECKS: [(&str, Check); 24] = [
     ("durability", outcomes::check_durability),
     ("atomicity", atomicity::check_atomicity),
     ("serial numbers", atomicity::check_serial_numbers),
@@ -34,6 +36,13 @@ const CHECKS: [(&str, Check); 17] = [
     ("revocation", objects::check_revocation),
     ("migration", objects::check_migration),
     ("backups", backups::check_backups),
+    ("record", record::check_record),
+    ("guessed rows", scenarios::check_guessed_rows),
+    ("tried calls", scenarios::check_tried_calls),
+    ("lifecycles", scenarios::check_lifecycles),
+    ("dead letters", scenarios::check_dead_letters),
+    ("large transactions", scenarios::check_large_transactions),
+    ("rotation", objects::check_rotation),
     ("liveness", availability::check_liveness),
     ("coverage", coverage::check_coverage),
 ];

@@ -52,6 +52,12 @@ fn find_revocation<'a>(
     )
 }
 
+/// Every node accepts the current tokens and refuses the others, also if it was down during their rotation.
+pub fn check_rotation(evidence: &Evidence) -> Vec<String> {
+    let probes = evidence.history.token_probes.iter().filter(|probe| probe.is_accepted != probe.is_current);
+    probes.map(|probe| format!("{probe:?}")).collect()
+}
+
 /// An object migrates once from each class version that it had, and older code never writes it again. A transaction
 /// runs on one version of the code, and the last deploy has taken effect.
 pub fn check_migration(evidence: &Evidence) -> Vec<String> {

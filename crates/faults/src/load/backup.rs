@@ -7,7 +7,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
-use super::{Load, create_client, final_state::CONCURRENT_OUTCOME_REQUESTS};
+use super::{
+    Load, create_client,
+    final_state::{CONCURRENT_OUTCOME_REQUESTS, request_final_outcome},
+};
 use crate::{
     history::{Answer, Backup, Operation, Time, get_time},
     operator::{LIVENESS_TIMEOUT, Operator, retry_until},
@@ -47,10 +50,14 @@ impl Load {
 
         let (client, deadline) = (create_client(&operator)?, Instant::now() + LIVENESS_TIMEOUT);
         retry_until(deadline, async || operator.check_health().await).await?;
-        let ask_outcome = async |operation: &Operation| match self
-            .request_final_outcome(&client, operation, deadline)
-            .await?
-            .answer
+        let ask_outcome = async |operation: &Operation| match request_final_outcome(
+            &client,
+            self.get_target(&operation.action),
+            operation,
+            deadline,
+        )
+        .await?
+        .answer
         {
             Answer::Committed(_) => Ok((operation.number, true)),
             Answer::Aborted(_) => Ok((operation.number, false)),

@@ -1,16 +1,26 @@
-//! The end of a run: every outcome once more, then the accounts, the dead letters and the replicas' digests.
+//! The end of a run: every outcome once more, then the objects, the dead letters, the digests and the record.
 
 use std::{collections::HashSet, time::Duration};
 
 use anyhow::{Context, ensure};
-use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{OptionFuture, try_join_all},
+    stream,
+};
 use serde::{Deserialize, de::DeserializeOwned};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use vatline_client::{Client, Token, Value, parse_transaction_id};
 
-use super::{Load, create_client, generator::MAX_TIMER_DELAY_MS, transport::request_outcome};
+use super::{Load, create_client, follow_record, generator::MAX_TIMER_DELAY_MS, transport::request_outcome};
 use crate::{
-    history::{Account, Entry, Exchange, History, Observation, Operation, Request, Transaction, TurnSample, get_time},
+    history::{
+        Account, Entry, Exchange, History, Observation, Operation, Record, Request, Scenario, Transaction, Turn,
+        TurnSample, get_time,
+    },
     operator::{LIVENESS_TIMEOUT, Operator, retry_until},
 };
 
@@ -22,8 +32,14 @@ const PAGE_ENTRY_COUNT: i64 = 2000;
 const FAILED_RUN_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Load {
-    /// Completes `history` after the faults have ended. Each step that fails becomes an incident.
-    pub async fn record_final_state(&self, history: &mut History) {
+    /// Completes `history` after the faults have ended. Each step that fails becomes an incident. `followed_turns` is
+    /// awaited once the cluster is idle.
+    pub async fn record_final_state(
+        &self,
+        history: &mut History,
+        scenario_runs: anyhow::Result<Vec<Scenario>>,
+        followed_turns: impl Future<Output = anyhow::Result<Vec<Turn>>>,
+    ) {
         let get_deadline = |history: &History| {
             Instant::now() + if history.incidents.is_empty() { LIVENESS_TIMEOUT } else { FAILED_RUN_TIMEOUT }
         };
@@ -35,6 +51,11 @@ impl Load {
         (history.accounts, history.dead_letters) = record_result(history, state).unwrap_or_default();
         if !are_messages_handled(&history.operations, &history.accounts, &history.dead_letters) {
             history.incidents.push("after the faults: some messages are not delivered".into());
+        }
+
+        if let Some(runs) = record_result(history, scenario_runs) {
+            let scenarios = self.scenarios.read_final_state(runs, get_deadline(history)).await;
+            history.scenarios = record_result(history, scenarios).unwrap_or_default();
         }
 
         let check_quiescence = async || {
@@ -50,38 +71,34 @@ impl Load {
         let samples = record_result(history, try_join_all(samples).await);
         history.turn_samples.extend(samples.unwrap_or_default().concat());
 
+        let read_record = async {
+            let reread_turns = follow_record(create_client(&self.operator)?, watch::channel(true).1);
+            let (turns, reread_turns) = tokio::try_join!(followed_turns, reread_turns)?;
+            Ok(Record { turns, reread_turns: reread_turns.iter().map(Turn::get_summary).collect() })
+        };
+        let restore_backups =
+            OptionFuture::from(history.incidents.is_empty().then(|| self.restore_backups(&history.operations)));
+        let (record, backups) = tokio::join!(read_record, restore_backups);
+        history.record = record_result(history, record);
+        let backups = backups.transpose().context("cannot restore a backup");
+        history.backups = record_result(history, backups).flatten().unwrap_or_default();
+
         if history.incidents.is_empty() {
-            let backups = self.restore_backups(&history.operations).await.context("cannot restore a backup");
-            history.backups = record_result(history, backups).unwrap_or_default();
+            let rotation = self.finish_rotation(history).await;
+            record_result(history, rotation);
         }
     }
 
     async fn record_outcomes(&self, deadline: Instant, operations: &mut [Operation]) -> anyhow::Result<()> {
         let client = create_client(&self.operator)?;
         let record_outcome = async |operation: &mut Operation| {
-            let exchange = self.request_final_outcome(&client, operation, deadline).await?;
+            let exchange =
+                request_final_outcome(&client, self.get_target(&operation.action), operation, deadline).await?;
             operation.exchanges.push(exchange);
             Ok(())
         };
         let calls = stream::iter(operations.iter_mut().filter(|operation| operation.id.is_some())).map(Ok);
         calls.try_for_each_concurrent(CONCURRENT_OUTCOME_REQUESTS, &record_outcome).await
-    }
-
-    /// Repeats the outcome request until it has a final answer.
-    pub(super) async fn request_final_outcome(
-        &self,
-        client: &Client,
-        call: &Operation,
-        deadline: Instant,
-    ) -> anyhow::Result<Exchange> {
-        let id = parse_transaction_id(call.id.as_deref().context("the operation has no id")?)?;
-        retry_until(deadline, async || {
-            let start = get_time();
-            let answer = request_outcome(client, self.get_target(&call.action), &id).await.answer;
-            ensure!(answer.is_final(), "the outcome of operation={} has answer={answer:?}", call.number);
-            Ok(Exchange { request: Request::Outcome, is_http: false, start, end: get_time(), answer })
-        })
-        .await
     }
 
     /// Returns the accounts and the dead letters once every message is handled, or as they are at `deadline`.
@@ -96,7 +113,11 @@ impl Load {
             let reads = stream::iter(&self.accounts).map(|&token| read_account(&client, token));
             let accounts: Vec<_> = reads.buffered(CONCURRENT_ACCOUNT_READS).try_collect().await?;
             let letters = try_join_all(self.list_timelines().into_iter().map(|id| operator.list_dead_letters(id)));
-            anyhow::Ok((accounts, letters.await?.concat()))
+            // The failed handler of an account has made its operation the error message.
+            let letters = letters.await?.into_iter().flatten().filter(|letter| letter.method != "handleLetter");
+            let numbers =
+                letters.map(|letter| letter.failure.message.parse().with_context(|| format!("unexpected {letter:?}")));
+            anyhow::Ok((accounts, numbers.collect::<Result<Vec<_>, _>>()?))
         };
         // Lets the timers of aborted transactions fire, if they wrongly exist.
         sleep(Duration::from_millis(MAX_TIMER_DELAY_MS)).await;
@@ -124,6 +145,23 @@ impl Load {
     }
 }
 
+/// Repeats the outcome request until it has a final answer.
+pub(super) async fn request_final_outcome(
+    client: &Client,
+    target: Token,
+    call: &Operation,
+    deadline: Instant,
+) -> anyhow::Result<Exchange> {
+    let id = parse_transaction_id(call.id.as_deref().context("the operation has no id")?)?;
+    retry_until(deadline, async || {
+        let start = get_time();
+        let answer = request_outcome(client, target, &id).await.answer;
+        ensure!(answer.is_final(), "the outcome of operation={} has answer={answer:?}", call.number);
+        Ok(Exchange { request: Request::Outcome, is_http: false, start, end: get_time(), answer })
+    })
+    .await
+}
+
 fn record_result<T>(history: &mut History, result: anyhow::Result<T>) -> Option<T> {
     result.map_err(|error| history.incidents.push(format!("after the faults: {error:#}"))).ok()
 }
@@ -147,8 +185,8 @@ async fn read_account(client: &Client, token: Token) -> anyhow::Result<Account> 
         serde_json::from_value(client.query(token, "describe", &[]).await?.to_json())?;
     let log = scan_map::<Entry>(client, token, "scanLog").await?.into_iter().map(|(_, entry)| entry).collect();
     let credit_log = scan_map(client, token, "scanCreditLog").await?;
-    let timeline = token.reference.timeline.0;
-    Ok(Account { timeline, observation, log, credit_log, sizes, revision, migrated_versions })
+    let (timeline, object) = (token.reference.timeline.0, token.reference.object.to_string());
+    Ok(Account { timeline, object, observation, log, credit_log, sizes, revision, migrated_versions })
 }
 
 async fn scan_map<T: DeserializeOwned>(client: &Client, token: Token, method: &str) -> anyhow::Result<Vec<(i64, T)>> {

@@ -5,6 +5,9 @@ mod final_state;
 mod generator;
 mod metrics;
 mod operation;
+mod record;
+mod rotation;
+mod scenarios;
 mod transport;
 
 use std::{
@@ -26,10 +29,13 @@ use tokio::{
 };
 use vatline_client::{Client, ClientConfig, Token, TransactionId, Value, format_token};
 
-pub use self::{metrics::list_nodes_with_role, transport::HttpClient};
-use self::{operation::OperationDriver, transport::Invocation};
+pub use self::{metrics::list_nodes_with_role, record::follow_record, transport::HttpClient};
+use self::{operation::OperationDriver, scenarios::ScenarioLoad, transport::Invocation};
 use crate::{
-    history::{AccountIndex, Action, HOT_ACCOUNT, INITIAL_BALANCE, INITIAL_CREDIT, Operation, Transaction, TurnSample},
+    history::{
+        AccountIndex, Action, HOT_ACCOUNT, INITIAL_BALANCE, INITIAL_CREDIT, Operation, Scenario, Transaction,
+        TurnSample,
+    },
     operator::{LIVENESS_TIMEOUT, Operator},
 };
 
@@ -55,6 +61,10 @@ pub struct LoadOptions {
     /// The most accounts that an audit reads as a call. As a query it reads all. Calls that read hundreds start a backlog.
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
     pub max_call_accounts: u16,
+    /// Workers for each scenario: guessed rows, tryCall, new vats and destroy, dead letters, and large transactions.
+    /// New vats can lose their majority in a fault that is meant to stop one timeline or none.
+    #[arg(long = "scenario-workers", default_value_t = 0)]
+    pub scenario_worker_count: u16,
     /// Determines the operations and the choices of the faults, but not their interleaving.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -63,6 +73,10 @@ pub struct LoadOptions {
 pub struct Load {
     pub operator: Arc<Operator>,
     pub accounts: Vec<Token>,
+    root: Token,
+    scenarios: ScenarioLoad,
+    /// Each old token with its replacement.
+    replaced_tokens: Mutex<Vec<(Token, Token)>>,
     options: LoadOptions,
     clients: Vec<Client>,
     pub http: HttpClient,
@@ -86,7 +100,11 @@ impl Load {
             accounts.extend((0..count).filter_map(|index| created[index].as_token()));
         }
         ensure!(accounts.len() == count * usize::from(options.vat_count), "createVat returned too few references");
+        let first_accounts = accounts.iter().copied().step_by(count).collect();
         Ok(Self {
+            root,
+            scenarios: ScenarioLoad::set_up(operator.clone(), root, first_accounts).await?,
+            replaced_tokens: Mutex::default(),
             clients: (0..CLIENT_COUNT).map(|_| create_client(&operator)).collect::<Result<_, _>>()?,
             http: HttpClient::new(&operator.cluster_directory)?,
             key_prefix: RandomState::new().hash_one(()),
@@ -141,6 +159,10 @@ impl Load {
         Ok(operations)
     }
 
+    pub async fn run_scenarios(&self, is_stopped: watch::Receiver<bool>) -> anyhow::Result<Vec<Scenario>> {
+        self.scenarios.run_workers(self.options.scenario_worker_count, self.options.seed, is_stopped).await
+    }
+
     /// Reads the replicas of one timeline after the other until `is_stopped`. Those that do not answer are skipped.
     pub async fn observe_turns(&self, is_stopped: watch::Receiver<bool>) -> Vec<TurnSample> {
         let mut samples = Vec::new();
@@ -164,7 +186,7 @@ impl Load {
     }
 
     fn build_invocation(&self, number: Transaction, action: &Action) -> Invocation {
-        let refer = |account: AccountIndex| json!({"$ref": format_token(&self.accounts[account])});
+        let refer = |account: AccountIndex| format_reference(&self.accounts[account]);
         let (method, arguments) = match action {
             Action::Transfer { changes, message } | Action::Purchase { changes, message } => {
                 let catalog = action.is_sale().then(|| refer(HOT_ACCOUNT));
@@ -200,6 +222,10 @@ impl Load {
             _ => self.accounts[action.list_accounts()[0]],
         }
     }
+}
+
+fn format_reference(token: &Token) -> Json {
+    json!({"$ref": format_token(token)})
 }
 
 pub fn create_client(operator: &Operator) -> anyhow::Result<Client> {

@@ -34,10 +34,9 @@ impl From<Answer> for Reply {
 
 impl From<Error> for Reply {
     fn from(error: Error) -> Self {
-        let convert = |failure: vatline_client::Failure| Failure { code: failure.code, message: failure.message };
         Self::from(match error {
-            Error::Aborted(failure) => Answer::Aborted(Some(convert(failure))),
-            Error::Refused(failure) => Answer::Refused(convert(failure)),
+            Error::Aborted(failure) => Answer::Aborted(Some(failure.into())),
+            Error::Refused(failure) => Answer::Refused(failure.into()),
             Error::Timeout { .. } => Answer::Unknown,
             Error::InvalidResponse { cause } => Answer::Invalid(cause),
         })

@@ -64,6 +64,8 @@ pub enum FaultKind {
     Move,
     Deploy,
     Backup,
+    /// A token is replaced. The first time, the certificates and the cluster key are rotated too.
+    Rotate,
     Overload,
     KillMirror,
     PauseMirror,
@@ -114,7 +116,7 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Returns the record of the fault, and an error if it could not be injected or the cluster did not recover.
-    /// Without a `cluster`, only moves, deploys, backups and overload are possible.
+    /// Without a `cluster`, only moves, deploys, backups, rotations and overload are possible.
     pub async fn run_fault(
         &mut self,
         kind: FaultKind,
@@ -128,12 +130,14 @@ impl<'a> Nemesis<'a> {
                 | FaultKind::Move
                 | FaultKind::Deploy
                 | FaultKind::Backup
+                | FaultKind::Rotate
         );
         self.fault = Fault { name, is_planned, role: kind.get_role(), start: get_time(), ..Fault::default() };
         let mut result = match (kind, &mut cluster) {
             (FaultKind::Move, _) => self.move_timeline().await,
             (FaultKind::Deploy, _) => self.load.operator.deploy_next_revision().await.map(drop),
             (FaultKind::Backup, _) => self.load.take_backup().await,
+            (FaultKind::Rotate, _) => self.load.rotate_secrets().await,
             (FaultKind::Overload, _) => self.overload_timeline().await,
             (_, Some(cluster)) => self.inject_process_fault(kind, cluster).await,
             (_, None) => Err(anyhow::anyhow!("this fault needs a local cluster")),

@@ -78,7 +78,7 @@ impl Nemesis<'_> {
             FaultKind::MissingDisks => return run_without_disks(cluster).await,
             FaultKind::RollingRestart => return restart_each_node(cluster).await,
             FaultKind::Mixed => return self.mix_faults(cluster, location.timeline).await,
-            FaultKind::Move | FaultKind::Deploy | FaultKind::Backup | FaultKind::Overload => {
+            FaultKind::Move | FaultKind::Deploy | FaultKind::Backup | FaultKind::Rotate | FaultKind::Overload => {
                 unreachable!("{kind:?} needs no process")
             }
         }

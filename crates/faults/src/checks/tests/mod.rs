@@ -1,5 +1,8 @@
 //! Each check accepts a correct history, and rejects a corrupted one.
 
+mod record;
+mod scenarios;
+
 use vatline_client::ErrorCode;
 
 use super::check_history;
@@ -13,7 +16,12 @@ struct Builder(History);
 
 impl Builder {
     fn new() -> Self {
-        let create_account = |index: u32| Account { timeline: 10 + index / 2, revision: 1, ..Account::default() };
+        let create_account = |index: u32| Account {
+            timeline: 10 + index / 2,
+            object: index.to_string(),
+            revision: 1,
+            ..Account::default()
+        };
         let create_sample = |(timeline, node)| TurnSample { timeline, node, digests: vec![(1, "a".into())] };
         let turn_samples = [(10, 1), (10, 2), (11, 1), (11, 2)].map(create_sample).to_vec();
         let mut builder =
@@ -656,4 +664,13 @@ fn detects_unrelated_call_that_is_shed_for_the_queue_of_a_lost_timeline() {
             _ => {}
         });
     });
+}
+
+#[test]
+fn detects_node_that_missed_a_rotation() {
+    for is_current in [false, true] {
+        assert_detected("rotation", |builder, is_corrupted| {
+            builder.0.token_probes.push(TokenProbe { node: 1, is_current, is_accepted: is_current != is_corrupted });
+        });
+    }
 }

@@ -1,5 +1,8 @@
 //! What the clients sent and received, and the final state. The checks see nothing else.
 
+mod record;
+mod scenarios;
+
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -12,6 +15,8 @@ use std::{
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use vatline_client::ErrorCode;
+
+pub use self::{record::*, scenarios::*};
 
 pub const INITIAL_BALANCE: i64 = 500;
 pub const INITIAL_CREDIT: i64 = 100;
@@ -43,6 +48,10 @@ pub struct History {
     pub dead_letters: Vec<Transaction>,
     pub operations: Vec<Operation>,
     pub backups: Vec<Backup>,
+    /// Absent only after an incident.
+    pub record: Option<Record>,
+    pub scenarios: Scenarios,
+    pub token_probes: Vec<TokenProbe>,
     pub faults: Vec<Fault>,
     pub turn_samples: Vec<TurnSample>,
     /// In order of time. Empty unless the load has a `hot_rate`.
@@ -64,10 +73,20 @@ pub struct Backup {
     pub outcomes: Vec<(Transaction, bool)>,
 }
 
+/// A node's answer to a token after a rotation.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TokenProbe {
+    pub node: u32,
+    /// False if the token was replaced or its key retired.
+    pub is_current: bool,
+    pub is_accepted: bool,
+}
+
 /// An account at the end of the run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
     pub timeline: u32,
+    pub object: String,
     pub observation: Observation,
     /// Entry `n` produced version `n + 1`.
     pub log: Vec<Entry>,
@@ -308,7 +327,18 @@ impl Action {
     }
 }
 
+impl From<vatline_client::Failure> for Failure {
+    fn from(failure: vatline_client::Failure) -> Self {
+        Self { code: failure.code, message: failure.message }
+    }
+}
+
 impl Operation {
+    /// Returns true if a node assigned the id. The record has another form of it.
+    pub fn has_assigned_id(&self) -> bool {
+        self.id.as_deref().is_some_and(|id| id.starts_with("vth1_"))
+    }
+
     pub fn is_query(&self) -> bool {
         self.exchanges.iter().any(|exchange| exchange.request == Request::Query)
     }

@@ -1,0 +1,53 @@
+//! Follows the record like a consumer that restarts often, and keeps nothing but its cursor.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+use vatline_client::{Client, RecordCursor};
+
+use crate::{
+    history::Turn,
+    operator::{LIVENESS_TIMEOUT, POLL_INTERVAL},
+};
+
+/// The `limit` of each read of one follower.
+const READ_LIMITS: [usize; 5] = [10_000, 7, 10_000, 10_000, 300];
+
+/// Returns all turns from the first, up to a read that finds none although it began after `is_idle`.
+pub async fn follow_record(client: Client, is_idle: watch::Receiver<bool>) -> anyhow::Result<Vec<Turn>> {
+    let (mut turns, mut saved_cursor) = (Vec::new(), serde_json::to_string(&RecordCursor::default())?);
+    let mut deadline = Instant::now() + LIVENESS_TIMEOUT;
+    loop {
+        let mut follower = client.follow_record(serde_json::from_str(&saved_cursor)?, None);
+        for (read_index, limit) in READ_LIMITS.into_iter().enumerate() {
+            let was_idle = *is_idle.borrow();
+            if !was_idle {
+                deadline = Instant::now() + LIVENESS_TIMEOUT;
+            }
+            ensure!(Instant::now() < deadline, "the follower of the record has not ended at cursor={saved_cursor}");
+            match follower.read_turns(limit, POLL_INTERVAL).await {
+                Ok(page) if page.is_empty() && was_idle && read_index == 0 => return Ok(turns),
+                Ok(page) => page.iter().try_for_each(|turn| convert_turn(turn).map(|turn| turns.push(turn)))?,
+                Err(error) if error.is_retryable() => sleep(POLL_INTERVAL).await,
+                Err(error) => return Err(error).context("cannot follow the record"),
+            }
+            saved_cursor = serde_json::to_string(follower.cursor())?;
+        }
+    }
+}
+
+fn convert_turn(turn: &impl Serialize) -> serde_json::Result<Turn> {
+    let text = serde_json::to_string(turn)?;
+    let json: Json = serde_json::from_str(&text)?;
+    let mut turn = Turn::deserialize(&json)?;
+    turn.changes.retain(|change| change.action != "new_map" && ["log", "creditLog"].contains(&&*change.field));
+    turn.changes.shrink_to_fit();
+    let content_hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(&text);
+    Ok(Turn { first_argument: json["arguments"][0].as_i64(), content_hash, ..turn })
+}
