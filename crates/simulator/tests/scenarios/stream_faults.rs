@@ -494,14 +494,8 @@ fn failed_relay_is_replaced() -> TestResult {
         simulation.run_for(300 * MILLISECOND)?;
         let relays = list_nodes_with(&simulation, |report| report.aggregated_requests_total);
         let relay = *relays.first().expect("a message was relayed");
-        let mut relayed_tasks = Vec::new();
-        for (&task, root) in tasks.iter().zip((2..2 + u32::from(RELAY_ROOT_COUNT)).cycle()) {
-            relayed_tasks.extend((get_first_leader(&simulation, TimelineId(root)) != relay).then_some(task));
-        }
         fault.inject(&mut simulation, relay);
-        expect_commits_within(&mut simulation, &relayed_tasks, 1500 * MILLISECOND)?;
-        // The other calls also wait for their client to find the root's next leader.
-        expect_commits_within(&mut simulation, &tasks, 3 * SECOND)?;
+        expect_commits_within(&mut simulation, &tasks, 1500 * MILLISECOND)?;
         expect_commits_within(&mut simulation, &tasks[1800..], 100 * MILLISECOND)?;
         simulation.verify()?;
     }
@@ -539,13 +533,12 @@ fn degraded_relay_or_mirror_is_replaced() -> TestResult {
 
 #[test]
 fn relays_and_mirrors_are_used_only_after_they_have_answered() -> TestResult {
-    // A mirror can lease relays of its own. One that cannot reach the hot leader then costs as much as a failed one.
-    for (is_contended, limit_ms) in [(false, 200), (true, 1500)] {
+    for is_contended in [false, true] {
         let (mut simulation, uninvolved) = start_relay_cluster()?;
         let leader = get_first_leader(&simulation, HOT);
         uninvolved.into_iter().for_each(|node| simulation.cluster.network.block_link(node, leader));
         let tasks = submit_relayed_calls(&mut simulation, 1200, is_contended);
-        expect_commits_within(&mut simulation, &tasks, limit_ms * MILLISECOND)?;
+        expect_commits_within(&mut simulation, &tasks, 200 * MILLISECOND)?;
         assert!(
             sum_reports(&simulation, None, |report| report.aggregated_requests_total) > 0,
             "no message was relayed"
