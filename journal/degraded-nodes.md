@@ -56,9 +56,38 @@ In a collapse, the hot timeline's next leader received 3,000 to 7,000 frames/s a
 needless detours. That guess was wrong: the collapses remained without them, and ended with the bounded window. The stricter rule
 stays, because it sends less to a saturated node.
 
+## Steal time
+
+In the runs of [packets.md](packets.md), the one-timeline p99 varied from 14 to 82 ms. In the three worst, the busiest machine had
+an ordinary packet rate, and its host withheld the core for 50 to 75% of the time. The detector degraded a node only once in those runs.
+Stalls are sampled once per tick, and most are shorter than 25 ms.
+
+Steal time falls when a node gives up its work, which would make it flap. So the measure is steal time divided by busy time. In four
+runs the median machine had 3 or 4%, the second worst 28 to 36%, and the worst 54, 100, 205 and 250%. A node is degraded when work takes
+1.6 times as long as at its median peer. **The rule has unit tests only; its gain on real machines is not measured.**
+
+## Processor speed
+
+The first version timed a task for 10 ms at the start, and stored the score in the cluster map. On 60 machines, the scores of two
+starts had a correlation of 0.30 with each other, and 0.34 to 0.37 with the packets that a machine handled per busy second. A similar
+task in Python, sampled 150 times over 8 s, reached 0.61. So a node now samples 0.2 ms each second, counts its steal time, and sends the
+score in every message. A dominant timeline moves to a follower that is 1.3 times as fast, and relays and mirrors come from the faster half.
+That gain is not measured either, and the move interrupts a hot timeline once.
+
+## One detector
+
+The router had its own sets of silent and degraded nodes, and the directory its own history of suspicions. Both are now in the
+`FailureDetector` of replication. Silence and suspicion remain different states: one unanswered probe may redirect a request, and must not start
+an election. The directory's leader still pings a reported node before it declares it dead.
+
+## Clients
+
+A client learned each new leader from the slow node, so it paid the delay once for each timeline. After one redirect, both clients now probe
+8 other timelines of that node, and 8 more for each that has moved. A test of the Rust client counts the calls. The run with a delayed node was not repeated.
+
 ## Not done
 
 - The limit of 3 s is missed by up to 0.5 s on 200 nodes. We did not trace those purchases. A relay does not use detours, so a
   cut link between a relay and a root still costs a timeout.
-- Hot leaders are not placed by processor speed. The core reads no clock within an iteration, so the server would have to measure it.
+- A hot timeline chooses only among its own replicas.
 - Packet loss counts only once it raises most round trips.

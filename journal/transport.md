@@ -25,7 +25,7 @@ responses need about 10.1 packets per transaction. No run had a violation.
 | The same | 16 ms | 10.4 | | | |
 
 The chosen design rests on one observation. A reply that carries the acknowledgement of a request needs no acknowledgement
-itself, because its loss makes the requester's timer expire. That takes no knowledge of the messages. The delay is 6 ms.
+itself, because its loss makes the requester's timer expire. That takes no knowledge of the messages. The delay was 6 ms.
 
 TCP stays beside it. It authenticates, reports the end of a process at once, carries snapshots and other large writes, and
 takes over where UDP is blocked. Both paths carry one byte stream, so frames stay in order. Its timers are tuned too. That gains
@@ -69,4 +69,4 @@ purchase p99 of 43 ms at 1% loss against TCP's 234, and sent 13.2 packets per tr
 
 600 idle processes on one machine, 40 s after their start, used 0.48% of a core and 41 MiB each (at most 52).
 
-The TypeScript client uses TCP with the kernel's timers, so a lost packet still costs it 200 ms.
+[packets.md](packets.md) has the later changes: a delay that follows the loss rate, and early repair for the TypeScript client.
