@@ -51,6 +51,7 @@ define_natives! {
     GetRandom = "getRandom",
     HasConsole = "hasConsole",
     WriteConsole = "writeConsole",
+    CollateText = "collateText",
     DecodeText = "decodeText",
     EncodeText = "encodeText",
     ParseUrl = "parseUrl",

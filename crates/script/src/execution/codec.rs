@@ -177,6 +177,22 @@ impl Runner<'_> {
         self.decode_value(&self.encode_cell(value, MAX_VALUE_BYTES, describe_root)?)
     }
 
+    /// Implements `structuredClone`. Its result has an identity of its own in any JavaScript, even for a constant.
+    pub(super) fn clone_value(&self, value: &Value) -> JsResult<Value> {
+        let describe_root = || "structuredClone: value".into();
+        if !value.is_object() {
+            return self.copy_value(value, &describe_root);
+        }
+        let cell = self.encode_cell(value, MAX_VALUE_BYTES, &describe_root)?;
+        match Annotation::split_cell(&cell) {
+            Some((Some(mut annotation), encoded)) => {
+                annotation.constant_offsets.clear();
+                self.decode_value(&annotation.create_cell(encoded))
+            }
+            _ => self.decode_value(&cell),
+        }
+    }
+
     /// Decodes a value, which can have an annotation.
     pub(super) fn decode_value(&self, cell: &[u8]) -> JsResult<Value> {
         self.decode_linked_value(cell, &mut SharedObjects::default())
@@ -213,6 +229,9 @@ impl Runner<'_> {
         let Some((annotation, shared_objects)) = &mut decoder.annotation else { return Ok(value) };
         if annotation.prototypeless_offsets.contains(&offset) {
             value.remove_prototype()?;
+        }
+        if annotation.constant_offsets.contains(&offset) {
+            value.mark_constant_copy();
         }
         for index in annotation.holes.get(&offset).into_iter().flatten().cloned().flatten() {
             self.application.helpers.delete_property.apply(&[value.clone(), self.new_integer(index.into())])?;
@@ -305,8 +324,12 @@ impl Encoder<'_, '_> {
     /// Adds the object that is about to be written to the graph.
     fn record_object(&mut self, object: &Value, kind: Kind) {
         let (Some(graph), Some(identity)) = (&mut self.graph, object.get_identity()) else { return };
+        let has_constant_origin = object.is_constant_or_its_copy();
+        if has_constant_origin {
+            graph.add_constant(self.writer.len());
+        }
         // Decoded objects are mutable. If the copies of a frozen constant were one object, a change would affect all.
-        if !object.is_constant() {
+        if !(has_constant_origin && object.is_constant()) {
             graph.add_mutable_object(identity, self.writer.len());
         }
         if kind == Kind::Plain && !object.has_prototype() {

@@ -94,7 +94,7 @@ impl Runner<'_> {
         let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
         self.release_entry_copies(&key, value)?;
-        self.record_access(Access::classify_write(value), || Location::Entry(collection.index, key.clone()));
+        self.record_write(value, || Location::Entry(collection.index, key.clone()));
         self.record_access(Access::Update, || Location::Attachment(collection.index));
         if let Some((value, cell)) = value.zip(cell.as_ref()) {
             self.track_entry_copy(&collection, &key, value, cell)?;

@@ -98,14 +98,14 @@ impl Runner<'_> {
         let (field, object) = (instance.fields.borrow()[index].clone(), instance.reference);
         let restore_value = match &field.content {
             Content::Dirty(Some(value)) if value.is_object() => {
-                Some(self.application.helpers.capture_state.apply(std::slice::from_ref(value))?)
+                Some(self.apply_unrecorded(&self.application.helpers.capture_state, std::slice::from_ref(value))?)
             }
             _ => None,
         };
         self.record_undo(|| {
             move |runner: &Runner| {
                 runner.tables.find_instance(&object).ok_or(Thrown)?.fields.borrow_mut()[index] = field;
-                restore_value.map_or(Ok(()), |restore| restore.apply(&[]).map(drop))
+                restore_value.map_or(Ok(()), |restore| runner.apply_unrecorded(&restore, &[]).map(drop))
             }
         });
         Ok(())
@@ -256,9 +256,7 @@ impl Runner<'_> {
         if has_dependents {
             self.load_field(instance, index)?;
         }
-        self.record_access(Access::classify_write(value.as_ref()), || {
-            Location::Field(instance.reference.object, name.atom.as_atom().get_id())
-        });
+        self.record_write(value.as_ref(), || Location::Field(instance.reference.object, name.atom.as_atom().get_id()));
         value.iter().for_each(|value| self.watch_value(value));
         let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
         let previous = std::mem::replace(&mut instance.fields.borrow_mut()[index].content, Content::Dirty(value));

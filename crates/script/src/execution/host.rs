@@ -66,7 +66,7 @@ impl Host for Runner<'_> {
                 self.create_collection(Descriptor::List)
             }
             Native::RefuseConversion => Err(self.refuse_conversion(this)),
-            Native::StructuredClone => self.copy_value(first, &|| "structuredClone: value".into()),
+            Native::StructuredClone => self.clone_value(first),
             Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
             Native::GetRandom => Ok(context.new_number(self.with_math_generator(Generator::generate_fraction)?)),
             Native::HasConsole => {
@@ -74,9 +74,11 @@ impl Host for Runner<'_> {
                 Ok(context.new_boolean(self.settings.has_console && has_capacity))
             }
             Native::WriteConsole => self.write_console(first, second).map(return_undefined),
-            Native::DecodeText | Native::EncodeText | Native::FreezePrivateMembers | Native::ParseUrl => {
-                call_pure_native(context, Native::from_id(function_id), arguments)
-            }
+            Native::CollateText
+            | Native::DecodeText
+            | Native::EncodeText
+            | Native::FreezePrivateMembers
+            | Native::ParseUrl => call_pure_native(context, Native::from_id(function_id), arguments),
             Native::AwaitAll => self.await_all(first),
             Native::AwaitCall => self.await_call(arguments),
             Native::AwaitValue => self.await_value(first),

@@ -1,5 +1,5 @@
 //! Preserves what the value format, a tree, cannot express: that several paths lead to one object, that an object has
-//! no prototype, and that an array has holes.
+//! no prototype or was a module-level constant, and that an array has holes.
 //!
 //! A value is always encoded in full, so tools can show it without knowing any of this. If it needs an [`Annotation`],
 //! that precedes it in its cell. Fields that share objects are decoded together, and therefore encoded together.
@@ -31,6 +31,7 @@ pub struct Annotation {
     pub prototypeless_offsets: BTreeSet<u32>,
     /// The missing indexes, by the offset of their array.
     pub holes: BTreeMap<u32, Vec<Range<u32>>>,
+    pub constant_offsets: BTreeSet<u32>,
 }
 
 impl Annotation {
@@ -74,6 +75,10 @@ impl ObjectGraph {
 
     pub fn add_prototypeless_object(&mut self, offset: usize) {
         self.annotations.entry(self.cell_index).or_default().prototypeless_offsets.insert(offset as u32);
+    }
+
+    pub fn add_constant(&mut self, offset: usize) {
+        self.annotations.entry(self.cell_index).or_default().constant_offsets.insert(offset as u32);
     }
 
     pub fn add_hole(&mut self, array_offset: usize, index: u32) {
@@ -149,8 +154,10 @@ mod tests {
             shared_ids: [(1, (0, 2))].into(),
             prototypeless_offsets: [1].into(),
             holes: [(0, vec![1..2, 3..4])].into(),
+            constant_offsets: [1].into(),
         };
-        let cell = b"\x1e\x12\0\0\0\x02\x01a\x01b\x01\x01\0\x02\x01\x01\x01\0\x02\x01\x02\x03\x04\x24\x30\0\x80\0";
+        let cell =
+            b"\x1e\x14\0\0\0\x02\x01a\x01b\x01\x01\0\x02\x01\x01\x01\0\x02\x01\x02\x03\x04\x01\x01\x24\x30\0\x80\0";
         assert_eq!(&annotation.create_cell(b"\x24\x30\0\x80\0")[..], cell);
         assert_eq!(Annotation::split_cell(cell), Some((Some(annotation), &b"\x24\x30\0\x80\0"[..])));
     }

@@ -38,6 +38,8 @@ pub enum Resolver {
 pub struct TaskQueue {
     pub tasks: VecDeque<Task>,
     popped_count: usize,
+    /// The task after the last one that runs application code.
+    calls_end: usize,
     /// The first task that was pushed after the last `pop`.
     first_new: usize,
     /// The first task whose rows have not been requested.
@@ -55,7 +57,14 @@ impl TaskQueue {
         {
             self.last_writes.insert(key.clone(), self.popped_count + self.tasks.len());
         }
+        if operation.is_call() {
+            self.calls_end = self.popped_count + self.tasks.len() + 1;
+        }
         self.tasks.push_back(Task { operation, resolver, position, awaited_since: None });
+    }
+
+    pub fn has_call(&self) -> bool {
+        self.popped_count < self.calls_end
     }
 
     /// Requires that no promise job is pending.

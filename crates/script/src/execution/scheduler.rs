@@ -44,6 +44,12 @@ pub enum Operation {
     ReplaceReference { target: Reference, revokes_facets: bool },
 }
 
+impl Operation {
+    pub fn is_call(&self) -> bool {
+        matches!(self, Self::Call { .. } | Self::Create { .. })
+    }
+}
+
 pub enum Purpose {
     Method(OwnedAtom),
     Constructor,
@@ -80,6 +86,10 @@ impl Runner<'_> {
     pub(super) fn submit_operation(&self, operation: Operation) -> JsResult<Value> {
         let (promise, resolve) = self.context.new_promise()?;
         self.require_await(&promise, self.get_origin(&operation));
+        if operation.is_call() && self.context.is_result_assigned() {
+            // The following statements can reach the contents of a field through a variable.
+            self.record_until_calls_end();
+        }
         self.queue_operation(operation, Resolver::Promise { promise: promise.clone(), resolve }).map(|()| promise)
     }
 
@@ -89,6 +99,7 @@ impl Runner<'_> {
     }
 
     pub(super) fn queue_operation(&self, operation: Operation, resolver: Resolver) -> JsResult<()> {
+        self.races.has_queued_call.update(|has_call| has_call || operation.is_call());
         self.get_current_frame()?.queue.borrow_mut().push(operation, resolver, self.reserve_position());
         // A task's memory is reused once it has run, so only the largest number of queued tasks counts.
         match self.reusable_task_count.get().checked_sub(1) {
@@ -111,6 +122,7 @@ impl Runner<'_> {
             }
             (_, operation) => self.run_operation(operation),
         };
+        self.leave_operation(frame);
         match (result, resolver) {
             (Err(Stop::Thrown), _) => return Err(Thrown),
             (Ok(result), Resolver::Promise { resolve, .. }) => drop(resolve.apply(&[result])?),

@@ -1,5 +1,22 @@
 // Corrects built-in functions that a patch to the C sources of QuickJS cannot.
 
+import { host } from "vatline:host";
+
+/** A comparison cannot be interrupted. */
+const MAX_COLLATED_LENGTH = 16_384;
+
+// QuickJS compares code points.
+Object.assign(String.prototype, {
+  localeCompare(other) {
+    const [first, second] = ["".toWellFormed.call(this), `${other}`.toWellFormed()];
+    const length = Math.max(first.length, second.length);
+    if (length > MAX_COLLATED_LENGTH) {
+      throw new RangeError(`localeCompare: length=${length} exceeds max_length=${MAX_COLLATED_LENGTH}: compare a prefix`);
+    }
+    return host.collateText(first, second);
+  },
+});
+
 /** QuickJS has no locale data, and would ignore a locale and options. They start at the argument `localeIndex`. */
 function refuseLocales(prototype, names, localeIndex = 0) {
   for (const name of names) {

@@ -54,7 +54,8 @@ pub trait Host {
     /// Reports that `promise` is converted to a boolean or another primitive. It must not throw.
     fn track_conversion(&self, _promise: &Value) {}
 
-    /// Reports a comparison of a [constant](Value::is_constant) with a [copy](Value::mark_copy). It must not throw.
+    /// Reports a comparison by application code of a [constant](Value::is_constant) with a [copy](Value::mark_copy), or
+    /// of two [copies of constants](Value::mark_constant_copy). It must not throw.
     fn track_constant_comparison(&self, _constant: &Value, _copy: &Value) {}
 
     /// Returns the id of a new strand within `parent`, or 0 for none. `function` is undefined for a promise's callback.

@@ -1,4 +1,4 @@
-//! The interface of `patches/strands.patch` and `patches/watched-objects.patch`.
+//! The interface of `patches/bytecode-queries.patch`, `patches/strands.patch` and `patches/watched-objects.patch`.
 
 use std::ffi::{c_int, c_void};
 
@@ -12,6 +12,8 @@ type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::J
 unsafe extern "C" {
     fn JS_SetRaceHooks(runtime: *mut qjs::JSRuntime, strand_hook: StrandHook, access_hook: Option<AccessHook>);
     fn JS_WatchValue(value: qjs::JSValue);
+    fn JS_IsOperandComputed(context: *mut qjs::JSContext) -> bool;
+    fn JS_IsResultAssigned(context: *mut qjs::JSContext) -> bool;
 }
 
 #[derive(Clone, Copy)]
@@ -29,7 +31,7 @@ pub enum StrandEvent {
 pub enum ObjectAccess {
     Read,
     Write,
-    /// A write of a number or a `bigint`.
+    /// A write of a number or a `bigint` that is [computed](Context::is_operand_computed).
     NumberWrite,
 }
 
@@ -39,6 +41,18 @@ impl Context {
         let access_hook = is_enabled.then_some(track_access as AccessHook);
         // SAFETY: the context is live.
         unsafe { JS_SetRaceHooks(qjs::JS_GetRuntime(self.as_raw()), track_strand, access_hook) }
+    }
+
+    /// Returns whether the value that the running function assigns, or passes last, comes from an arithmetic operator.
+    pub fn is_operand_computed(&self) -> bool {
+        // SAFETY: the context is live.
+        unsafe { JS_IsOperandComputed(self.as_raw()) }
+    }
+
+    /// Returns whether the result of the running native function is assigned to a local variable.
+    pub fn is_result_assigned(&self) -> bool {
+        // SAFETY: the context is live.
+        unsafe { JS_IsResultAssigned(self.as_raw()) }
     }
 }
 

@@ -197,27 +197,6 @@ impl Value {
         unsafe { self.context.adopt(JS_FreezePrivateMembers(self.context.as_raw(), self.raw)) }
     }
 
-    /// Returns whether it is an object that the sandbox has frozen, as part of a module or of the built-ins.
-    pub fn is_constant(&self) -> bool {
-        // Added by `patches/stored-constants.patch`.
-        unsafe extern "C" {
-            fn JS_IsConstantObject(value: qjs::JSValue) -> bool;
-        }
-        // SAFETY: the value is live.
-        unsafe { JS_IsConstantObject(self.raw) }
-    }
-
-    /// Marks an object as decoded.
-    pub fn mark_copy(self) -> Self {
-        // Added by `patches/stored-constants.patch`.
-        unsafe extern "C" {
-            fn JS_MarkCopiedObject(value: qjs::JSValue);
-        }
-        // SAFETY: the value is live.
-        unsafe { JS_MarkCopiedObject(self.raw) };
-        self
-    }
-
     pub fn remove_prototype(&self) -> JsResult<()> {
         // SAFETY: the value is live.
         check_status(unsafe { qjs::JS_SetPrototype(self.context.as_raw(), self.raw, qjs::JS_NULL) }).map(drop)
@@ -474,5 +453,47 @@ impl Drop for OwnedAtom {
     fn drop(&mut self) {
         // SAFETY: the atom owns one reference.
         unsafe { qjs::JS_FreeAtom(self.context.as_raw(), self.raw) }
+    }
+}
+
+// The origins of an object, from `patches/stored-constants.patch`.
+const CONSTANT: i32 = 1;
+const DECODED: i32 = 2;
+const STORED_CONSTANT: i32 = 4;
+
+unsafe extern "C" {
+    fn JS_GetObjectOrigin(value: qjs::JSValue) -> i32;
+    fn JS_AddObjectOrigin(value: qjs::JSValue, origin: i32);
+}
+
+impl Value {
+    fn has_origin(&self, origins: i32) -> bool {
+        // SAFETY: the value is live.
+        unsafe { JS_GetObjectOrigin(self.as_raw()) & origins != 0 }
+    }
+
+    fn add_origin(&self, origin: i32) {
+        // SAFETY: the value is live.
+        unsafe { JS_AddObjectOrigin(self.as_raw(), origin) }
+    }
+
+    /// Returns whether it is an object that the sandbox has frozen, as part of a module or of the built-ins.
+    pub fn is_constant(&self) -> bool {
+        self.has_origin(CONSTANT)
+    }
+
+    pub fn is_constant_or_its_copy(&self) -> bool {
+        self.has_origin(CONSTANT | STORED_CONSTANT)
+    }
+
+    /// Marks an object as decoded.
+    pub fn mark_copy(self) -> Self {
+        self.add_origin(DECODED);
+        self
+    }
+
+    /// Marks a decoded object as one that was a constant when it was first encoded.
+    pub fn mark_constant_copy(&self) {
+        self.add_origin(STORED_CONSTANT);
     }
 }

@@ -40,3 +40,23 @@ fn random_programs_behave_as_in_node() {
     let shortest = differences[..differences.len().min(20)].join("\n\n");
     assert!(differences.is_empty(), "difference_count={}\n{shortest}", differences.len());
 }
+
+#[test]
+fn strings_collate_as_in_node() {
+    let body = r"const parts = ['', ...'aAbBeEzZäÄéÉßøæłİı019 _-.,@$€яЯωあア中한😀\0\u0301\u0323\u00ad', 'ss', 'ae'];
+        const texts = parts.flatMap((first) => parts.map((second) => first + second));
+        const sorted = texts.toSorted(compare);
+        return JSON.stringify(sorted.map((text, index) => [text, compare(text, sorted.at(index - 1))]));";
+    let script = format!("const compare = (a, b) => a.localeCompare(b, 'en'); console.log((() => {{ {body} }})());");
+    let mut harness = Harness::new(&format!(
+        "const compare = (a, b) => a.localeCompare(b);
+         export default class Root extends Persistent {{
+           run() {{ {body} }}
+           compareLong(length: number) {{ return compare('a'.repeat(length), 'B'); }}
+         }}"
+    ));
+    assert_eq!(harness.call("run", &[]), Ok(run_node(&["--eval", &script]).trim_end().into()));
+    expect_json(harness.call("compareLong", &[16_384.into()]), "-1");
+    let failure = harness.call("compareLong", &[16_385.into()]);
+    expect_failure(failure, vatline_model::ErrorCode::ApplicationError, "max_length=16384");
+}

@@ -70,6 +70,44 @@ fn frozen_object_keeps_its_identity_or_its_comparison_aborts() {
 }
 
 #[test]
+fn lookup_that_misses_a_copy_of_a_constant_aborts() {
+    let run = |expression: &str| {
+        let mut harness = Harness::new(&format!(
+            "const BASIC = {{ name: 'basic' }}, GOLD = {{ name: 'gold' }};
+             export default class Root extends Persistent {{
+               tier = GOLD; tiers = new Set([GOLD]); prices = new Map([[GOLD, 5]]); licenses = [{{ tier: GOLD }}];
+               clones = [structuredClone(GOLD), structuredClone(GOLD), {{ ...GOLD }}];
+               add() {{ this.licenses.push({{ tier: GOLD }}); }}
+               async run() {{ return {expression}; }}
+             }}"
+        ));
+        harness.expect_success("add");
+        harness.call("run", &[])
+    };
+    for expression in [
+        "this.tiers.has(GOLD)",
+        "this.tiers.add(GOLD).size",
+        "this.tiers.delete(GOLD)",
+        "this.tiers.isSubsetOf(new Set([BASIC, GOLD]))",
+        "this.prices.get(GOLD)",
+        "this.prices.get(this.tier)",
+        "new Map([[BASIC, 1], [GOLD, 5]]).get(this.tier)",
+        "Map.groupBy(this.licenses, (license) => license.tier).size",
+        "this.licenses[0].tier === this.licenses[1].tier",
+    ] {
+        expect_failure(run(expression), ErrorCode::InvalidValue, "constant is compared by identity");
+    }
+    for (expression, expected) in [
+        ("[this.tiers.has(BASIC), this.tiers.add(BASIC).has(BASIC)]", "[false, true]"),
+        ("[...this.prices.keys()].map((tier) => this.prices.get(tier))", "[5]"),
+        ("new Set([...this.clones, this.tier]).size", "4"),
+        ("this.licenses && (await tryCall(getRef(this)).add()).ok", "true"),
+    ] {
+        expect_json(run(expression), expected);
+    }
+}
+
+#[test]
 fn calls_entries_and_messages_keep_the_shape_of_a_value() {
     let mut harness = Harness::new(APPLICATION);
     harness.expect_success("storeEverywhere");

@@ -3,7 +3,7 @@
 use vatline_model::ErrorCode;
 use vatline_script::memory::FetchMode;
 
-use crate::harness::*;
+use crate::{differential::run_node, harness::*};
 
 /// Each way to run `this.step` for 1, 2 and 3.
 const SCHEDULES: [&str; 6] = [
@@ -25,11 +25,13 @@ const WAITS: [&str; 4] = [
 fn format_source(step: &str) -> String {
     let schedules = SCHEDULES.iter().enumerate().map(|(index, body)| format!("async run{index}() {{ {body} }}\n"));
     format!(
-        "class Peer extends Persistent {{
+        "enum State {{ Open, Pending, Sold }}
+         class Peer extends Persistent {{
            balance = 1; isSold = false; log = new PersistentList<number>();
            touch() {{}} getBalance() {{ return this.balance; }} setBalance(n) {{ this.balance = n; }}
            check() {{ if (this.isSold) throw new Error('sold'); }} sell() {{ this.isSold = true; }}
            async add(n) {{ const old = this.balance; await this.log.append(0); this.balance = old + n; return this.balance; }}
+           callBack(root) {{ return root.step(0); }}
            close() {{ destroy(this); }}
          }}
          export default class Root extends Persistent {{
@@ -82,6 +84,24 @@ fn race_aborts_and_names_its_location() {
             "const item = this.items[0]; if (item.state === 'sold') return; item.state = 'held'; WAIT; item.state &&= 'sold';",
             "Root.items",
         ),
+        (
+            "if (this.total === State.Sold) return; this.total = State.Pending; WAIT; this.total &&= State.Sold;",
+            "Root.total",
+        ),
+        ("if (this.#other === 2) return; this.total += n; this.#other = 1; WAIT; this.#other &&= 2;", "Root.#other"),
+        (
+            "const { inner } = this.nested, move = (state) => { if (inner.count !== State.Sold) inner.count = state; };
+             move(State.Pending); WAIT; move(State.Sold);",
+            "\"count\" in Root.nested",
+        ),
+        (
+            "for (const state of [State.Pending, State.Sold]) { if (this.numbers[n - n] < 2) this.numbers[n - n] = state; WAIT; }",
+            "\"0\" in Root.numbers",
+        ),
+        (
+            "if (this.map.get(0) === 2) return; this.map.set(0, 1); WAIT; if (this.map.get(0)) this.map.set(0, State.Sold);",
+            "\"0\" in Root.map",
+        ),
         ("const old = this.numbers[0]; WAIT; this.numbers[0] = old + n;", "\"0\" in Root.numbers"),
         ("if (this.numbers.includes(9)) return; WAIT; this.numbers.push(9);", "Root.numbers"),
         ("if (this.numbers.indexOf(9) >= 0) return; WAIT; this.numbers.fill(9);", "Root.numbers"),
@@ -126,6 +146,10 @@ fn race_aborts_and_names_its_location() {
 fn independent_functions_and_atomic_updates_give_the_sequential_result() {
     for step in [
         "WAIT; this.total += n;",
+        "const store = (sum) => { this.total = sum; }; for (const amount of [n, 0]) { WAIT; store(this.total + amount); }",
+        "for (const amount of [n, 0]) { WAIT; this.total = Math.round(this.total + amount); this.#other -= amount; }",
+        "for (const amount of [n, 0]) { WAIT; let sum = this.numbers[0]; sum += amount; this.numbers[0] = sum; }",
+        "for (const amount of [n, 0]) { WAIT; this.entries.set('k', await this.load('k') + amount); this.bytes[0]++; }",
         "WAIT; this.nested = { ...this.nested, sum: n + (this.nested.sum ?? 0) };",
         "for (const amount of [n, 10]) { WAIT; this.total += amount; this.nested.inner.count++; }",
         "for (const amount of [n, 10]) { await this.peer.add(amount); WAIT; }",
@@ -172,9 +196,67 @@ fn race_without_a_call_or_an_async_function_aborts() {
 }
 
 #[test]
+fn read_that_overtakes_a_reentrant_call_aborts() {
+    for (write, read) in [
+        ("this.total++", "this.total"),
+        ("this.numbers.push(1)", "this.numbers.length"),
+        ("this.counter.add(1)", "this.counter.get()"),
+        ("this.list.append(1)", "this.list.getLength()"),
+    ] {
+        let run = |body: &str| {
+            let body = body.replace("CALL", "this.peer.callBack(getRef(this))").replace("READ", read);
+            let step = format!("if (n === 0) return {write}; if (n === 1) {{ {body} }}");
+            // Only a call through a reference runs the blocking variant.
+            ["this", "getRef(this)"].map(|receiver| {
+                create_runner(&format!("if (n > 0) return n === 1 && await {receiver}.step(-1); n = -n; {step}"))(
+                    "runInSequence",
+                )
+            })
+        };
+        for body in [
+            "const promise = CALL, value = READ; await promise; await value;",
+            "await Promise.all([CALL, READ]);",
+            "const promises = [this.peer.touch(), CALL]; await promises[0]; await READ; await promises[1];",
+        ] {
+            run(body).into_iter().for_each(|result| expect_failure(result, ErrorCode::UnawaitedCall, "race on"));
+        }
+        for body in [
+            "await Promise.all([READ, CALL]); await READ;",
+            "const promise = CALL; this.isSold; await promise; await READ;",
+            "await Promise.all([this.peer.touch(), READ]); await CALL;",
+        ] {
+            assert_eq!(
+                run(body).map(Result::unwrap),
+                run("await CALL;").map(Result::unwrap),
+                "body={body}, read={read}"
+            );
+        }
+    }
+    let through_variable = "const { numbers } = this; if (n === 0) return numbers.push(1);
+        const promise = this.peer.callBack(getRef(this)), { length } = numbers; await promise;";
+    expect_failure(create_runner(through_variable)("runInSequence"), ErrorCode::UnawaitedCall, "Root.numbers");
+    let queued_read = "if (n === 0) return this.entries.set(await this.entries.getSize(), 0);
+        if ((await Promise.all([this.peer.callBack(getRef(this)), this.entries.getSize()]))[1] !== n) throw new Error();";
+    create_runner(queued_read)("runInSequence").unwrap();
+}
+
+#[test]
+fn race_on_a_local_variable_gives_the_result_of_node() {
+    let body = "let isSold = false; const buyers = [];
+        await Promise.all([1, 2].map(async (n) => { if (isSold) return; await peer.touch(); isSold = true; buyers.push(n); }));";
+    let script = format!("const peer = {{ async touch() {{}} }}; {body} console.log(JSON.stringify(buyers));");
+    let source = format!(
+        "export default class Root extends Persistent {{
+           touch() {{}} async run() {{ const peer = await create(Root, []); {body} return buyers; }}
+         }}"
+    );
+    Harness::new(&source).expect_result("run", &run_node(&["--input-type=module", "--eval", &script]));
+}
+
+#[test]
 fn upgrade_and_failed_tried_call_are_not_races() {
     let source = format_source(
-        "if (n > 3) { await Promise.all([this.pause(1), Promise.reject(new Error())]); }
+        "if (n > 3 + this.numbers[0]) { await Promise.all([this.pause(1), Promise.reject(new Error())]); }
          await this.pause(n); await tryCall(getRef(this)).step(4); await this.peer.getBalance();",
     );
     let mut harness = Harness::new(&source);

@@ -4,7 +4,6 @@ use rustc_hash::FxHashMap;
 use vatline_model::{Key, ObjectId, Reference};
 
 use super::order::{Position, Strands};
-use crate::quickjs::{Kind, Value};
 
 /// A part of persistent state.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -37,19 +36,10 @@ pub enum Access {
     QueuedRead,
     Observation,
     Write,
+    /// A write of a number that the code has computed, and that may therefore accumulate, unlike an enum member.
     NumberWrite,
     /// A read and a write that accumulate.
     Update,
-}
-
-impl Access {
-    pub fn classify_write(value: Option<&Value>) -> Self {
-        if let Some(Kind::Number(_) | Kind::BigInt) = value.map(Value::get_kind) {
-            Self::NumberWrite
-        } else {
-            Self::Write
-        }
-    }
 }
 
 /// The accesses of one location. Each `latest_` position is the last in serial order.
@@ -58,7 +48,7 @@ pub struct History {
     latest_read: Option<Position>,
     latest_observation: Option<Position>,
     latest_write: Option<Position>,
-    /// The updates that wrote something other than a number, in serial order.
+    /// The updates that wrote something other than a computed number, in serial order.
     replacements: Vec<Position>,
     /// The write that ran last.
     newest_write: Position,
@@ -128,6 +118,8 @@ pub struct Detector {
     /// Of the running code. Within a nested call, it is where that call was made.
     pub position: Position,
     pub running_strand_count: usize,
+    /// The object of the frame, from an access that overtakes one of its queued calls until all of them have ended.
+    pub overtaking_object: Option<ObjectId>,
     /// Whether the next job may belong to other code than the current segment.
     pub has_competing_job: bool,
     segment: u32,
@@ -140,6 +132,10 @@ impl Detector {
     }
 
     pub fn is_recording(&self) -> bool {
+        self.has_running_strand() || self.overtaking_object.is_some()
+    }
+
+    pub fn has_running_strand(&self) -> bool {
         self.running_strand_count > 0 || self.position.strand != 0
     }
 

@@ -5,10 +5,13 @@
 //! a switch to concurrent code; a call through a reference is always within one. A segment that reads and writes a
 //! location **updates** it, and one that only reads it **observes** it.
 //!
+//! A call through a reference starts at its caller's next `await`, but its position in the serial order is where it was
+//! made. So the caller's accesses in between **overtake** it, and race with it if it calls back.
+//!
 //! # Invariants
 //! - In a call that returns, each observation has seen exactly the writes that precede it in [serial order](order).
 //! - Writes depart from that order only if no update is lost. So `this.paid += amount` can run in any order.
-//! - A call without strands records nothing, unless it is nested in a call that has some.
+//! - A call that has no strands and overtakes no call records nothing, unless it is nested in one that does.
 
 mod detector;
 mod order;
@@ -26,12 +29,17 @@ use self::{
     order::{Strand, Strands},
 };
 use super::{Runner, scheduler::Frame};
-use crate::quickjs::{Atom, JsResult, ObjectAccess, OwnedAtom, StrandEvent, Value};
+use crate::{
+    layout::Descriptor,
+    quickjs::{Atom, JsResult, Kind, ObjectAccess, OwnedAtom, StrandEvent, Value},
+};
 
 #[derive(Default)]
 pub struct Races {
-    /// Whether a call of this execution has started a strand. From then on, the objects in fields are watched.
-    has_strands: Cell<bool>,
+    /// Whether a call of this execution has had a detector. From then on, the objects in fields are watched.
+    is_watching: Cell<bool>,
+    /// Whether the running code has made a call that has not started.
+    pub has_queued_call: Cell<bool>,
     /// Whether a detector needs the accesses of the running code.
     is_recording: Cell<bool>,
     /// The identity of a method that the scheduler is about to call, and which is therefore no strand.
@@ -43,7 +51,7 @@ pub struct Races {
 struct State {
     strands: Strands,
     time: u32,
-    /// One for each frame that has started a strand, the innermost last.
+    /// One for each frame that has started a strand or overtaken a call, the innermost last.
     detectors: Vec<Detector>,
     /// Prevents the reuse of the identities and atoms in locations.
     retained_keys: Vec<(Value, Option<OwnedAtom>)>,
@@ -69,14 +77,13 @@ impl Runner<'_> {
         if self.races.is_recording.replace(is_recording) != is_recording {
             self.context.set_access_reports(is_recording);
         }
-        self.races.has_strands.set(!state.strands.is_empty());
         result
     }
 
     /// Runs `action` if the current frame has a detector.
     #[inline]
     fn with_detector<T>(&self, action: impl FnOnce(&mut State) -> T) -> Option<T> {
-        if !self.races.has_strands.get() {
+        if !self.races.is_watching.get() {
             return None;
         }
         let depth = self.current_frame.borrow().as_ref()?.depth;
@@ -86,23 +93,40 @@ impl Runner<'_> {
     /// Returns the id of a new strand within `parent`, or 0 if `function` needs none.
     pub(super) fn fork_strand(&self, parent: u32, function: &Value) -> u32 {
         let is_method = self.races.starting_method.take().is_some_and(|method| function.get_identity() == Some(method));
-        if is_method || self.is_query() || self.is_speculative() {
+        if is_method {
             return 0;
         }
-        let Some(depth) = self.current_frame.borrow().as_ref().map(|frame| frame.depth) else { return 0 };
-        if !self.races.has_strands.get() {
+        let strand = self.with_new_detector(|state, frame| {
+            self.context.budget().charge_heap(size_of::<Strand>());
+            let start = state.enter_strand(parent).position;
+            state.enter_strand(parent).running_strand_count += 1;
+            state.strands.add(start, frame.depth)
+        });
+        strand.unwrap_or(0)
+    }
+
+    /// Records the accesses of the current object until the current frame has no call left.
+    pub(super) fn record_until_calls_end(&self) {
+        self.with_new_detector(|state, frame| {
+            let strand = state.detectors.last().map_or(0, |detector| detector.position.strand);
+            state.enter_strand(strand).overtaking_object = Some(frame.instance.reference.object);
+        });
+    }
+
+    /// Gives the current frame a detector if it has none, and runs `action`. Does nothing where no race matters.
+    fn with_new_detector<T>(&self, action: impl FnOnce(&mut State, &Frame) -> T) -> Option<T> {
+        let frame = self.current_frame.borrow();
+        let frame = frame.as_deref().filter(|_| !self.is_query() && !self.is_speculative())?;
+        if !self.races.is_watching.replace(true) {
             for instance in self.tables.instances.borrow().iter() {
                 instance.list_touched_fields().iter().flat_map(|(_, value)| value).for_each(Value::watch);
             }
         }
-        self.context.budget().charge_heap(size_of::<Strand>());
         self.change_race_state(|state| {
-            if state.detectors.last().is_none_or(|detector| detector.frame_depth != depth) {
-                state.detectors.push(Detector::new(depth, self.context.has_pending_job()));
+            if state.detectors.last().is_none_or(|detector| detector.frame_depth != frame.depth) {
+                state.detectors.push(Detector::new(frame.depth, self.context.has_pending_job()));
             }
-            let start = state.enter_strand(parent).position;
-            state.enter_strand(parent).running_strand_count += 1;
-            state.strands.add(start, depth)
+            Some(action(state, frame))
         })
     }
 
@@ -145,6 +169,7 @@ impl Runner<'_> {
     /// Starts the segment of an operation that was submitted at `position`.
     #[inline]
     pub(super) fn enter_operation(&self, position: Position) {
+        self.races.has_queued_call.set(false);
         self.with_detector(|state| {
             let detector = state.enter_strand(position.strand);
             (detector.position, detector.has_competing_job) = (position, false);
@@ -152,18 +177,57 @@ impl Runner<'_> {
         });
     }
 
+    /// Must be called after each operation of `frame`.
+    #[inline]
+    pub(super) fn leave_operation(&self, frame: &Frame) {
+        let has_call = frame.queue.borrow().has_call();
+        self.races.has_queued_call.set(has_call);
+        if !has_call {
+            self.with_detector(|state| state.detectors.last_mut()?.overtaking_object.take());
+        }
+    }
+
     /// Must be called for each value that enters a field.
     #[inline]
     pub(super) fn watch_value(&self, value: &Value) {
-        if self.races.has_strands.get() {
+        if self.races.is_watching.get() {
             value.watch();
         }
     }
 
     #[inline]
     pub(super) fn record_access(&self, access: Access, get_location: impl FnOnce() -> Location) {
-        if self.races.is_recording.get() {
+        if self.prepare_recording() {
             self.add_access(&get_location(), access);
+        }
+    }
+
+    /// Records the assignment of `value`, or a deletion.
+    #[inline]
+    pub(super) fn record_write(&self, value: Option<&Value>, get_location: impl FnOnce() -> Location) {
+        if self.prepare_recording() {
+            let is_computed_number = matches!(value.map(Value::get_kind), Some(Kind::Number(_) | Kind::BigInt))
+                && self.context.is_operand_computed();
+            self.add_access(&get_location(), if is_computed_number { Access::NumberWrite } else { Access::Write });
+        }
+    }
+
+    /// Returns whether a detector needs the access that the running code is making.
+    #[inline]
+    fn prepare_recording(&self) -> bool {
+        if self.races.has_queued_call.get() {
+            self.record_until_calls_end();
+        }
+        self.races.is_recording.get()
+    }
+
+    /// Returns whether the operations on `location` wait in the same queue as calls, and so cannot overtake one.
+    fn has_queued_accesses(&self, location: &Location) -> bool {
+        match location {
+            Location::Attachment(index) => {
+                matches!(self.tables.attachments.borrow()[*index].descriptor, Descriptor::Map(_))
+            }
+            location => matches!(location, Location::Entry(..)),
         }
     }
 
@@ -181,7 +245,10 @@ impl Runner<'_> {
         let upgrade = frame.iter_stack().take_while(|frame| frame.is_within_upgrade).find(|frame| frame.is_upgrade());
         let (min_depth, mut is_new) = (upgrade.map_or(0, |frame| frame.depth), false);
         for detector in state.detectors.iter_mut().filter(|detector| detector.frame_depth >= min_depth) {
-            if detector.is_recording() && detector.add_access(&state.strands, location, access) {
+            let is_relevant = detector.has_running_strand()
+                || detector.overtaking_object == Some(frame.instance.reference.object)
+                    && !self.has_queued_accesses(location);
+            if is_relevant && detector.add_access(&state.strands, location, access) {
                 self.context.budget().charge_heap(2 * size_of::<(Location, History)>());
                 is_new = true;
             }
@@ -211,9 +278,21 @@ impl Runner<'_> {
         }
     }
 
+    /// Calls a `function` of the sandbox whose accesses are not the application's, such as the undoing of a tried call.
+    pub(super) fn apply_unrecorded(&self, function: &Value, arguments: &[Value]) -> JsResult<Value> {
+        // The reports may be enabled for the execution that a speculation runs ahead of.
+        if !self.races.is_recording.get() {
+            return function.apply(arguments);
+        }
+        self.context.set_access_reports(false);
+        let result = function.apply(arguments);
+        self.context.set_access_reports(true);
+        result
+    }
+
     /// Drops the detectors of the calls that a failure has ended.
     pub(super) fn drop_inner_detectors(&self, caller: &Frame) {
-        if self.races.has_strands.get() {
+        if self.races.is_watching.get() {
             self.change_race_state(|state| state.detectors.retain(|detector| detector.frame_depth <= caller.depth));
         }
     }
@@ -229,7 +308,7 @@ impl Runner<'_> {
     fn fail_on_race(&self, frame: &Frame, location: &Location) -> JsResult<()> {
         let message = format!(
             "concurrent async functions in {} race on {}: one changed it, and another read it out of order; await each \
-             function before calling the next, as in a for...of loop, or call them through getRef(this)",
+             function or call where it is made, as in a for...of loop, or call the functions through getRef(this)",
             self.describe_frame(frame),
             self.describe_location(location)?.unwrap_or_else(|| "a value that was in a field".into())
         );

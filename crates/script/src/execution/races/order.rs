@@ -21,10 +21,6 @@ pub struct Strand {
 pub struct Strands(Vec<Strand>);
 
 impl Strands {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn get(&self, id: u32) -> Option<&Strand> {
         self.0.get((id as usize).checked_sub(1)?)
     }

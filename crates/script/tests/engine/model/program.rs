@@ -131,13 +131,13 @@ impl Statement {
         let format_call = |receiver: String, call: &Call| {
             format!("{receiver}.{}(state)", format_method_name(level + 1, call.method_index))
         };
+        // Reading the field after a call has been made would race with that call.
+        let read_grant_first =
+            |source: String| format!("const {{ grant }} = this; {}", source.replace("this.grant", "grant"));
         let source = match self {
             Self::Calls(style, calls) => {
                 let calls = Vec::from_iter(calls.iter().map(|call| match style {
-                    // A callback that read its target from a field could race with the preceding call.
-                    CallStyle::Callbacks => {
-                        format!("((target) => () => {})({})", format_call("target".into(), call), call.target.format())
-                    }
+                    CallStyle::Callbacks => format!("() => {}", format_call(call.target.format(), call)),
                     _ => format_call(call.target.format(), call),
                 }));
                 let results = match style {
@@ -149,16 +149,17 @@ impl Statement {
                         calls.join(", ")
                     ),
                 };
-                return format!("this.total = state = mix(this.total, ...{results});");
+                let source = format!("this.total = state = mix(this.total, ...{results});");
+                return if *style == CallStyle::InSequence { source } else { read_grant_first(source) };
             }
             Self::TryCalls(calls) => {
                 let calls = calls.iter().map(|call| format_call(format!("tryCall({})", call.target.format()), call));
-                return format!(
+                return read_grant_first(format!(
                     "const {{ items }} = this, outcomes = await Promise.all([{}]);
                      state = mix(state, ...outcomes.map((outcome) => outcome.ok ? outcome.value : outcome.error.code.charCodeAt(0)));
                      items.push(this.latest = {{ count: state }});",
                     Vec::from_iter(calls).join(", ")
-                );
+                ));
             }
             Self::GetStatus(target) => {
                 return format!("state = mix(state, (await getRefStatus({})).length);", target.format());
