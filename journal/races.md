@@ -29,8 +29,17 @@ promises need tracking, and each location keeps little more than its last read a
 fields. A call whose next opcode is `await` starts no concurrent function, so sequential helpers record nothing.
 
 The first version let all updates change places. That still sold twice if `buy` changed a status to "pending" in the code that
-checked it, and read it again when it set "sold". So a function that replaces a value twice must not be overtaken. Numbers are exempt,
-because they accumulate.
+checked it, and read it again when it set "sold". So a function that replaces a value twice must not be overtaken. Computed numbers are
+exempt, because they accumulate.
+
+At first every number was exempt, so the same sale with a numeric enum committed twice, as it does in Node.js.
+
+| How to tell a state from a sum | Verdict |
+|---|---|
+| By the values | A second buyer's 1 to 1 and 2 to 2 look like a payee that adds 0 twice. Not built |
+| By the field's declared type | Misses nested values and plain literals. Not built |
+| Let the interpreter record each addition | Every program pays. Not built |
+| **Read the writer's bytecode, only while a detector records** | Follows local variables, setters and the last argument of a call. A sum that a helper returns counts as a replacement, which errs toward an abort |
 
 A migration is exempt from its caller's check. Otherwise the callback that happens to reach an outdated object first would race
 with the others, but only after a deploy.
@@ -38,10 +47,28 @@ with the others, but only after a deploy.
 ## What it still aborts or misses
 
 - It aborts harmless races: the `isVerified` above, or `if (n > this.max) this.max = n` in functions that end out of order.
-- Updates that do not commute, such as `push`, keep the order in which they run. A numeric enum counts as a number.
+- Updates that do not commute, such as `push`, keep the order in which they run. A state that advances by `++` counts as a sum.
 - Local variables are not watched, because a worker pool or a library races on them on purpose. The compiler refuses only
-  `total += await ...` in a `map` callback.
-- A method that reads a field between making a call and awaiting it sees the value from before that call, even if the callee calls back.
+  `total += await ...` in a `map` callback. A check and a later write of a shared variable give the result of Node.js, and a
+  harmless cache has the same form.
+- If a caller writes a field after making a call that calls back and also writes it, the caller's write is first.
+
+## Reads that overtake a call
+
+`const promise = peer.callBack(getRef(this)); const seen = this.isSold; await promise` saw false. Node.js sees true, because there
+the callee starts at once. The detector already placed a call where it was made, but ran only when there were strands.
+
+| Option | Verdict |
+|---|---|
+| Start each call at once | No later calls are queued, so 40 payees lose their shared fetches. Not built |
+| Start again with recording when a call re-enters | Needs a savepoint in every turn. Not built |
+| **Record the caller's object once it uses a field while a call is queued, or assigns a call's promise to a variable** | Chosen. Furlong does neither |
+
+It misses a read through a variable that already holds a field's object, if the promise is not assigned to a variable, as in
+`Promise.all([peer.callBack(self), other.pay(items.length)])`.
+
+The model test had such a read in its own programs, which now read their targets first. It then found that the undoing of a
+tried call was reported as a write of everything that it restores.
 
 ## Cost
 

@@ -42,7 +42,18 @@ start as one must not change together. At first every frozen object counted as o
 | Refuse to store a constant | Breaks `this.settings = DEFAULTS`. Not built |
 | Make `===` true for an equal copy | Wrong for two constants with equal contents, and for `{ ...DEFAULTS }`. Not built |
 | Refuse the comparison in the compiler | It knows no types, so it cannot tell whether `license.tier` was stored. Not built |
-| **Abort when application code compares a constant with an equal decoded object** | Two flags on each object. Libraries are exempt, since a deep comparison tries identity first. A lookup in a `Map` or `Set` is not seen |
+| **Abort when application code compares a constant with an equal decoded object** | Three flags on each object. Libraries are exempt, since a deep comparison tries identity first |
+
+A `Map` or `Set` hashes addresses, so `prices.get(this.tier)` compared nothing. Hashing the contents fails because copies are
+mutable. Instead each table remembers the flags of its keys, and a miss that could involve a constant compares every key.
+Grouping licenses by their tier involves only copies, so the annotation records which objects were constants. Values that 0.1.0
+stored lack that mark.
+
+## Collation
+
+`localeCompare` sorted "Zoe" before "ada". An exception would break the usual way to sort names, so it uses ICU4X, whose normalizer
+`url` already needs. Two comparisons of strings with 16,000 combining marks then blocked a leader for over 10 s, so a run of
+over 30 is refused.
 
 ## A promise in place of its result
 

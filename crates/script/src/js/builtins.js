@@ -4,6 +4,8 @@ import { host } from "vatline:host";
 
 /** A comparison cannot be interrupted. */
 const MAX_COLLATED_LENGTH = 16_384;
+/** The collator's time is superlinear in such a run. Unicode's stream-safe format also allows 30. */
+const hasLongMarkRun = (text) => text.length > 30 && /[\p{Mark}\p{Grapheme_Extend}]{31}/u.test(text);
 
 // QuickJS compares code points.
 Object.assign(String.prototype, {
@@ -12,6 +14,9 @@ Object.assign(String.prototype, {
     const length = Math.max(first.length, second.length);
     if (length > MAX_COLLATED_LENGTH) {
       throw new RangeError(`localeCompare: length=${length} exceeds max_length=${MAX_COLLATED_LENGTH}: compare a prefix`);
+    }
+    if (hasLongMarkRun(first) || hasLongMarkRun(second)) {
+      throw new RangeError("localeCompare: a run of combining marks exceeds max_mark_count=30");
     }
     return host.collateText(first, second);
   },

@@ -68,9 +68,9 @@ pub trait Host {
         0
     }
 
-    /// Reports an access of a [watched](Value::watch) object: of the member that `atom` or the identity `key` denotes,
+    /// Reports an access of a [watched](Value::watch) object: of the member that `atom` or the object `key` denotes,
     /// or else of all its contents. It must not run JavaScript.
-    fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: Option<usize>, _access: ObjectAccess) {}
+    fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: Option<&Value>, _access: ObjectAccess) {}
 }
 
 pub(super) static HOST_OBJECT_METHODS: qjs::JSClassExoticMethods = qjs::JSClassExoticMethods {

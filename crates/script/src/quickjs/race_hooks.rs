@@ -96,13 +96,13 @@ unsafe extern "C" fn track_access(
     access: c_int,
 ) {
     let access = [ObjectAccess::Read, ObjectAccess::Write, ObjectAccess::NumberWrite][access as usize];
-    // SAFETY: a live context registered the hook, and `object` and `atom` are valid during the call.
+    // SAFETY: a live context registered the hook, and `object`, `atom` and `key_object` are valid during the call.
     unsafe {
         let context = Context::borrow_raw(raw_context);
         let atom = (atom != qjs::JS_ATOM_NULL).then(|| Atom::from_raw(atom));
-        let key = (!key_object.is_null()).then(|| key_object.addr());
+        let key = (!key_object.is_null()).then(|| context.borrow(qjs::JS_MKPTR(qjs::JS_TAG_OBJECT, key_object)));
         let _ = context.with_host(|host| {
-            host.track_access(&context.borrow(object), atom, key, access);
+            host.track_access(&context.borrow(object), atom, key.as_deref(), access);
             Ok(())
         });
     }

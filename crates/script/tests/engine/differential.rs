@@ -52,11 +52,13 @@ fn strings_collate_as_in_node() {
         "const compare = (a, b) => a.localeCompare(b);
          export default class Root extends Persistent {{
            run() {{ {body} }}
-           compareLong(length: number) {{ return compare('a'.repeat(length), 'B'); }}
+           compareLong(text: string) {{ return compare(text, 'B'); }}
          }}"
     ));
     assert_eq!(harness.call("run", &[]), Ok(run_node(&["--eval", &script]).trim_end().into()));
-    expect_json(harness.call("compareLong", &[16_384.into()]), "-1");
-    let failure = harness.call("compareLong", &[16_385.into()]);
-    expect_failure(failure, vatline_model::ErrorCode::ApplicationError, "max_length=16384");
+    expect_json(harness.call("compareLong", &["a".repeat(16_384).as_str().into()]), "-1");
+    for (text, message) in [("a".repeat(16_385), "max_length=16384"), ("\u{f71}".repeat(31), "max_mark_count=30")] {
+        let failure = harness.call("compareLong", &[text.as_str().into()]);
+        expect_failure(failure, vatline_model::ErrorCode::ApplicationError, message);
+    }
 }

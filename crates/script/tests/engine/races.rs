@@ -264,3 +264,15 @@ fn upgrade_and_failed_tried_call_are_not_races() {
     harness.deploy(&source.replace("touch() {}", "static version = 2; migrate() { this.balance *= 10; }"));
     harness.expect_success("run0");
 }
+
+#[test]
+fn key_at_the_address_of_a_freed_key_is_another_location() {
+    let mut run = create_runner(
+        "await this.pause(n);
+         for (let id = 0; id < 100; id++) {
+           const key = { n, id };
+           if (n === 1) this.set.has(key); else { this.set.add(key); this.set.delete(key); }
+         }",
+    );
+    assert_eq!(run("run0").unwrap(), run("runInSequence").unwrap());
+}

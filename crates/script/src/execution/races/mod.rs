@@ -260,11 +260,12 @@ impl Runner<'_> {
         &self,
         object: &Value,
         atom: Option<Atom>,
-        key: Option<usize>,
+        key: Option<&Value>,
         access: ObjectAccess,
     ) {
         let Some(identity) = object.get_identity() else { return };
-        let member = atom.map(|atom| Member::Atom(atom.get_id())).or(key.map(Member::Object));
+        let member =
+            atom.map(|atom| Member::Atom(atom.get_id())).or(key.and_then(Value::get_identity).map(Member::Object));
         let add_access = |member, access| self.add_access(&Location::Nested(identity, member), access);
         let add_write =
             |write| member.is_some_and(|member| add_access(member, write)) | add_access(Member::All, Access::Update);
@@ -274,6 +275,7 @@ impl Runner<'_> {
             ObjectAccess::NumberWrite => add_write(Access::NumberWrite),
         };
         if is_new && let Some(state) = &mut *self.races.state.borrow_mut() {
+            state.retained_keys.extend(key.map(|key| (key.clone(), None)));
             state.retained_keys.push((object.clone(), atom.map(|atom| self.context.share_atom(atom))));
         }
     }
