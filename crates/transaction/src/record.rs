@@ -3,6 +3,9 @@
 //! The effects are derived from the committed footprint, so no prepare, vote or amendment carries them, and an addition
 //! is recorded with the counter's true value. A stream's batch merges the footprints of its members. Until it commits,
 //! the details of each member therefore end in that member's own rows.
+//!
+//! Additions do not conflict, so other footprints can change the counters of one that is partly applied. Their turns are
+//! recorded after its turn, with the totals of that order.
 
 use std::collections::BTreeMap;
 
@@ -77,6 +80,12 @@ pub(crate) struct TurnRecorder {
     owner: Option<(ObjectId, Row)>,
     /// What the earlier members of a batch have made of its rows.
     member_rows: BTreeMap<Key, Row>,
+    /// By object and column, how far a counter's total in the order of the turns is above its stored value.
+    counter_offsets: BTreeMap<(ObjectId, Key), i64>,
+    /// Whether the turns wait for that of a partly applied footprint.
+    is_successor: bool,
+    /// The finished turns that follow the turn of a partly applied footprint.
+    deferred_turns: Vec<TurnRecord>,
 }
 
 impl TurnRecorder {
@@ -87,7 +96,44 @@ impl TurnRecorder {
         footprint: &Footprint,
         committed_at: Timestamp,
     ) -> Self {
-        let mut recorder = Self {
+        let mut recorder = Self::without_turns(timeline, committed_at);
+        recorder.start_turns(timelines, footprint);
+        recorder
+    }
+
+    /// Like [`Self::new`], while the footprint of this recorder still has `unapplied_rows`. The finished successor goes to
+    /// [`Self::append_successor`].
+    pub fn create_successor(
+        &mut self,
+        timelines: &mut dyn Timelines,
+        unapplied_rows: &[(Key, RowFootprint)],
+        footprint: &Footprint,
+        committed_at: Timestamp,
+    ) -> Self {
+        let mut successor = Self::without_turns(self.timeline, committed_at);
+        for (key, row) in footprint.rows.iter().filter(|(key, _)| key.is_in(KeySpace::Object)) {
+            let index = unapplied_rows.binary_search_by(|(other, _)| other.cmp(key));
+            let (Ok(index), Some(&object)) = (index, key[1..].first_chunk()) else { continue };
+            for (column, addition) in row.iter_additions() {
+                if let Some(Write::Add(unapplied)) = unapplied_rows[index].1.get_cell(column).map(|cell| &cell.write) {
+                    let counter = (ObjectId(object), column.clone());
+                    successor.counter_offsets.insert(counter.clone(), unapplied.delta);
+                    let offset = self.counter_offsets.entry(counter).or_default();
+                    *offset = offset.wrapping_sub(addition.delta);
+                }
+            }
+        }
+        successor.is_successor = true;
+        successor.start_turns(timelines, footprint);
+        successor
+    }
+
+    pub fn append_successor(&mut self, successor: Self) {
+        self.deferred_turns.extend(successor.deferred_turns);
+    }
+
+    fn without_turns(timeline: TimelineId, committed_at: Timestamp) -> Self {
+        Self {
             timeline,
             committed_at,
             turn: None,
@@ -96,16 +142,21 @@ impl TurnRecorder {
             object: None,
             owner: None,
             member_rows: BTreeMap::new(),
-        };
+            counter_offsets: BTreeMap::new(),
+            is_successor: false,
+            deferred_turns: Vec::new(),
+        }
+    }
+
+    fn start_turns(&mut self, timelines: &mut dyn Timelines, footprint: &Footprint) {
         for turn in &footprint.turns {
             let member_rows = TurnOrigin::split_details(&turn.details).1;
-            recorder.turn = Some(TurnRecord { method: turn.method.clone(), details: SmallBytes::new(), ..*turn });
-            recorder.details.extend_from_slice(&turn.details[..turn.details.len() - member_rows.len()]);
+            self.turn = Some(TurnRecord { method: turn.method.clone(), details: SmallBytes::new(), ..*turn });
+            self.details.extend_from_slice(&turn.details[..turn.details.len() - member_rows.len()]);
             if footprint.turns.len() > 1 {
-                recorder.replay_member(timelines, member_rows);
+                self.replay_member(timelines, member_rows);
             }
         }
-        recorder
     }
 
     /// Adds the effects of a changed row. Rows must come in key order.
@@ -147,13 +198,26 @@ impl TurnRecorder {
         }
     }
 
-    pub fn finish_turn(&mut self, timelines: &mut dyn Timelines) {
+    /// Follows the last row of the footprint.
+    pub fn finish_footprint(&mut self, timelines: &mut dyn Timelines) {
+        self.finish_turn(timelines);
+        if !self.is_successor {
+            self.deferred_turns.drain(..).for_each(|turn| timelines.record_turn(self.timeline, turn));
+        }
+    }
+
+    fn finish_turn(&mut self, timelines: &mut dyn Timelines) {
         let Some(TurnRecord { root, object, method, error, .. }) = self.turn.take() else { return };
         if std::mem::take(&mut self.is_truncated) {
             append_encoded(&mut self.details, &TurnEffect::Truncated);
         }
         let (timestamp, details) = (self.committed_at, self.details[..].into());
-        timelines.record_turn(self.timeline, TurnRecord { timestamp, root, object, method, error, details });
+        let turn = TurnRecord { timestamp, root, object, method, error, details };
+        if self.is_successor {
+            self.deferred_turns.push(turn);
+        } else {
+            timelines.record_turn(self.timeline, turn);
+        }
         self.details.clear();
         self.object = None;
     }
@@ -198,7 +262,8 @@ impl TurnRecorder {
                     }
                 }
                 Write::Add(addition) if addition.delta != 0 => {
-                    let previous = decode_counter(before.get_column(column));
+                    let offset = self.counter_offsets.get(&(object, column.clone())).copied().unwrap_or(0);
+                    let previous = decode_counter(before.get_column(column)).wrapping_add(offset);
                     self.add_change(&TurnEffect::Addition { column, previous, delta: addition.delta }, 0);
                 }
                 _ => {}

@@ -156,6 +156,10 @@ impl Machine {
         }
     }
 
+    pub fn get_node(&self) -> Option<&Node> {
+        self.process.as_ref().map(|process| &process.node)
+    }
+
     pub fn is_running(&self) -> bool {
         self.process.is_some()
     }

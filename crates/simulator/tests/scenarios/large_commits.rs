@@ -1,9 +1,13 @@
 //! Transactions that are sent, validated and applied in parts.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::TimelineId;
-use vatline_simulator::{Simulation, cluster::Crash, workload::Step};
+use vatline_model::{TimelineId, Timestamp, TurnEffect, TurnView};
+use vatline_simulator::{
+    Simulation,
+    cluster::Crash,
+    workload::{Set, Step},
+};
 
 use crate::support::*;
 
@@ -51,6 +55,49 @@ fn a_footprint_in_parts_commits_atomically() -> TestResult {
         for index in 1..8 {
             assert_eq!(get_length(&mut simulation, timeline, index)?, 1, "frame_count={frame_count}");
         }
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+/// Returns the number of additions in the record of `timeline`. Each must start at its counter's last recorded total.
+fn check_recorded_additions(simulation: &mut Simulation, timeline: TimelineId) -> usize {
+    let leader = simulation.find_leader(timeline).unwrap();
+    let replicator = simulation.cluster.get_machine(leader).get_node().unwrap().replicator();
+    let history = replicator.copy_recent_history(timeline, 0, Timestamp(0), usize::MAX).unwrap();
+    let batches = history.sealed_runs.iter().chain([&history.open_run]).flat_map(|run| run.turn_batches());
+    let (mut totals, mut owner, mut addition_count) = (BTreeMap::new(), None, 0);
+    for effect in batches.flat_map(|batch| TurnView::decode_all(batch.turns)).flat_map(|turn| turn.decode_details().1) {
+        match effect {
+            TurnEffect::Object { object, .. } => owner = Some(object),
+            TurnEffect::Addition { previous, delta, .. } => {
+                assert_eq!(totals.insert(owner, previous + delta).unwrap_or(0), previous, "object={owner:?}");
+                addition_count += 1;
+            }
+            _ => {}
+        }
+    }
+    addition_count
+}
+
+/// Additions do not conflict, so small calls add to counters of both the applied and the unapplied parts.
+#[test]
+fn recorded_counter_totals_are_consecutive_around_a_footprint_in_parts() -> TestResult {
+    for step_count in 1..12 {
+        let mut simulation = start_cluster_with(|settings| settings.transaction.max_step_cost = 32)?;
+        let leader = simulation.find_leader(A)?;
+        let set_bit = |object_index, element| Step::Insert { set: Set::Bits(get_field(A, object_index)), element };
+        let steps = [Step::ExceedBudget].into_iter().chain((0..48).map(|index| set_bit(index, 0)));
+        let mut tasks = vec![simulation.submit_call(A, steps.collect()).1];
+        assert!(simulation.run_until(TIMEOUT, |simulation| {
+            sum_reports(simulation, None, |report| report.footprint_parts_total) >= step_count
+        })?);
+        simulation.cluster.set_paused(leader, true);
+        tasks.extend([1, 2].map(|bit| simulation.submit_call(A, vec![set_bit(0, bit), set_bit(47, bit)]).1));
+        simulation.run_for(Duration::from_millis(5))?;
+        simulation.cluster.set_paused(leader, false);
+        tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
+        assert_eq!(check_recorded_additions(&mut simulation, A), 48 + 4);
         simulation.verify()?;
     }
     Ok(())

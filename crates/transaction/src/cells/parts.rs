@@ -7,7 +7,7 @@ use super::{Footprint, cost::StepCost};
 pub(crate) struct PartCursor {
     pub part_count: u32,
     pub is_finished: bool,
-    row_index: usize,
+    pub row_index: usize,
     scan_index: usize,
     pub send_index: usize,
 }

@@ -110,9 +110,9 @@ impl Leader {
         services.clock.observe(host.now, committed_at);
         let origin = ApplyOrigin::new(grant, committed_at);
         let send_position = send_position.unwrap_or(Position { timestamp: origin.logged_at, index: 0 });
-        let mut recorder = TurnRecorder::new(host.timelines, self.timeline, footprint, committed_at);
+        let mut recorder = self.create_recorder(host, footprint, committed_at);
         self.apply_writes(services, host, footprint, origin, send_position, &mut recorder);
-        recorder.finish_turn(host.timelines);
+        self.finish_recorder(host, recorder);
     }
 
     /// Applies a footprint, or one of its parts.

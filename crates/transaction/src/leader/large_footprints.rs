@@ -274,6 +274,28 @@ impl Leader {
         self.request_part_step(services);
     }
 
+    /// Returns the recorder of a footprint that is applied in one step. Its turns follow that of the current application.
+    pub(super) fn create_recorder(
+        &mut self,
+        host: &mut Host,
+        footprint: &Footprint,
+        committed_at: Timestamp,
+    ) -> TurnRecorder {
+        let Some(application) = self.large_footprints.as_mut().and_then(|large| large.applications.front_mut()) else {
+            return TurnRecorder::new(host.timelines, self.timeline, footprint, committed_at);
+        };
+        let grant = self.locks.get_prepared(application.attempt).expect("a validated attempt holds locks");
+        let unapplied_rows = &grant.footprint.rows[application.cursor.row_index..];
+        application.recorder.create_successor(host.timelines, unapplied_rows, footprint, committed_at)
+    }
+
+    pub(super) fn finish_recorder(&mut self, host: &mut Host, mut recorder: TurnRecorder) {
+        recorder.finish_footprint(host.timelines);
+        if let Some(application) = self.large_footprints.as_mut().and_then(|large| large.applications.front_mut()) {
+            application.recorder.append_successor(recorder);
+        }
+    }
+
     fn apply_next_part(&mut self, services: &mut Services, host: &mut Host, mut application: Application) {
         let Application { attempt, origin, is_direct, ref mut cursor, ref mut recorder } = application;
         let footprint = self.locks.get_footprint(Owner::Prepared(attempt)).expect("a validated attempt holds locks");
@@ -285,7 +307,7 @@ impl Leader {
         if !cursor.is_finished {
             return applications.push_front(application);
         }
-        recorder.finish_turn(host.timelines);
+        recorder.finish_footprint(host.timelines);
         host.timelines.set_entry_held(self.timeline, !applications.is_empty());
         let grant = self.locks.remove(Owner::Prepared(attempt)).expect("a validated attempt holds locks");
         self.finish_release(services, host, attempt, grant, Some(origin.committed_at));
