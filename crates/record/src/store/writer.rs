@@ -77,6 +77,8 @@ impl RecordWriter {
             let file = File::options().append(true).open(path)?;
             // The log still has the turns of a torn write.
             file.set_len(byte_count)?;
+            // The process that created the segment may have ended before it synced the entry.
+            sync_directory(directory)?;
             (self.file, segments.growing) = (Some((file, byte_count)), Some((name, index)));
         }
         for name in names {
