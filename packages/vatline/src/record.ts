@@ -117,8 +117,11 @@ export class RecordFollower {
     this.#timelines = timelines;
   }
 
+  /** Throws if a node does not answer, because a timeline that no other node reports would keep its position. */
   async findEnd(): Promise<RecordCursor> {
-    for (const { timeline, turnCount } of await this.#findBacklogs()) this.#cursor.positions[timeline] = turnCount;
+    const { backlogs, error } = await this.#findBacklogs();
+    if (error) throw error;
+    for (const { timeline, turnCount } of backlogs) this.#cursor.positions[timeline] = turnCount;
     return this.#cursor;
   }
 
@@ -129,7 +132,7 @@ export class RecordFollower {
     while (!signal?.aborted && !this.#router.isClosed) {
       let turns: RecordedTurn[] = [];
       try {
-        if (backlogs.length === 0) backlogs = await this.#findBacklogs();
+        if (backlogs.length === 0) ({ backlogs } = await this.#findBacklogs());
         turns = await this.#readPages(backlogs);
         deadline = undefined;
       } catch (error) {
@@ -192,7 +195,8 @@ export class RecordFollower {
     throw new RefusedError({ code: "record_expired", message });
   }
 
-  async #findBacklogs(): Promise<Backlog[]> {
+  /** `error` is that of a node that is not dead and has not answered, if others have. */
+  async #findBacklogs(): Promise<{ backlogs: Backlog[]; error: unknown }> {
     const node = this.#router.chooseConnection().node;
     type Membership = { member: { id: number }; state: string };
     const members = await this.#askNode<Membership[]>(node, { directory: "list_members" }, COUNT_TIMEOUT_MS);
@@ -215,13 +219,16 @@ export class RecordFollower {
         if (preference > 0) backlogs.set(timeline, { timeline, node, turnCount });
       }
     };
-    const failures = (await Promise.allSettled(this.#members.map(countTurns))).filter(
-      (result) => result.status === "rejected",
+    const failures = (await Promise.allSettled(this.#members.map(countTurns))).flatMap((result, index) =>
+      result.status === "rejected" ? [{ reason: result.reason, state: this.#members[index]!.state }] : [],
     );
     if (failures.length === this.#members.length) {
       throw (failures.find(({ reason }) => !isRetryable(reason)) ?? failures[0]!).reason;
     }
-    return [...backlogs.values()].toSorted((first, second) => first.timeline - second.timeline);
+    return {
+      backlogs: [...backlogs.values()].toSorted((first, second) => first.timeline - second.timeline),
+      error: failures.find(({ state }) => state !== "dead")?.reason,
+    };
   }
 
   async #askNode<Reply>(node: number, request: object, timeoutMs: number): Promise<Reply> {

@@ -107,3 +107,8 @@ test("a follower is refused without the credential, with a foreign cursor, and w
     if (turns.some((turn) => turn.arguments?.[0] === "Recent")) break;
   }
 });
+
+test("the end of the record is unknown while a node does not answer", async () => {
+  runVatline("cluster", "stop", "--node", "3");
+  await assert.rejects(client.findRecordEnd(), { code: "timeline_unavailable" });
+});

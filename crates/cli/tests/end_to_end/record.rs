@@ -214,6 +214,7 @@ fn turns_on_a_stopped_node_are_unavailable_and_not_expired() {
 
     let request = json!({"timelines": [timeline.parse::<u32>().unwrap()], "cursor": {"positions": {&timeline: 1}}});
     assert_eq!(read_record(&cluster, request.clone()).1["error"]["code"], "timeline_unavailable");
+    assert_eq!(read_record(&cluster, json!({"skip_to_end": true})).1["error"]["code"], "timeline_unavailable");
     let output = cluster.try_run(&["record", &account]);
     let [printed, message] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
     assert!(printed.contains("balance = 1") && message.contains("no reachable node"), "{printed}{message}");

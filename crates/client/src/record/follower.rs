@@ -64,9 +64,13 @@ impl RecordFollower {
         &self.cursor
     }
 
-    /// Moves the cursor past the turns that exist now.
+    /// Moves the cursor past the turns that exist now. It fails if a node does not answer, because a timeline that no other
+    /// node reports would keep its position.
     pub async fn skip_to_end(&mut self) -> Result<(), Error> {
-        self.find_backlogs().await?;
+        if let Some((node, error)) = self.find_backlogs().await? {
+            let message = format!("cannot count the turns of node={node}: {error}");
+            return Err(Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, message)));
+        }
         self.cursor.positions.extend(self.backlogs.drain(..).map(|backlog| (backlog.timeline, backlog.turn_count)));
         Ok(())
     }
@@ -149,16 +153,20 @@ impl RecordFollower {
         Ok(members.filter(|(_, state)| *state != MemberState::Dead).map(|(node, _)| node).collect())
     }
 
-    async fn find_backlogs(&mut self) -> Result<(), Error> {
+    /// Returns a node that has not answered, if others have.
+    async fn find_backlogs(&mut self) -> Result<Option<(NodeId, Error)>, Error> {
         let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: self.timelines.clone() });
         let requests: Vec<_> = self.list_nodes().await?.into_iter().map(|node| (node, request.clone())).collect();
         let mut replies = self.client.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await;
         if replies.iter().all(|(_, reply)| reply.is_err()) {
-            return replies.pop().map_or(Ok(()), |(_, reply)| reply.map(drop));
+            return replies.pop().map_or(Ok(None), |(_, reply)| reply.map(|_| None));
         }
-        let mut backlogs = Vec::new();
+        let (mut backlogs, mut failure) = (Vec::new(), None);
         for (node, reply) in replies {
-            let Ok(TurnCounts { cluster_id, counts }) = reply else { continue };
+            let Ok(TurnCounts { cluster_id, counts }) = reply else {
+                failure = reply.err().map(|error| (node, error));
+                continue;
+            };
             let expected = self.cursor.cluster_id.get_or_insert_with(|| cluster_id.clone());
             if *expected != cluster_id {
                 let message =
@@ -176,6 +184,6 @@ impl RecordFollower {
         // Each HTTP request has a new follower, so an order by id would starve the last timelines.
         backlogs.sort_by_key(|backlog| Reverse(backlog.turn_count - self.get_position(backlog.timeline)));
         self.backlogs = backlogs.into();
-        Ok(())
+        Ok(failure)
     }
 }
