@@ -10,8 +10,6 @@
 //! On those cores a log sync would wait several times for the time slice of a checkpoint to end. A thread with a
 //! shorter slice preempts it, since Linux 6.12.
 
-#![allow(unsafe_code)]
-
 use std::{
     fs, io,
     os::{
@@ -122,6 +120,7 @@ fn schedule_threads<'a>(log_time_slice: Duration, get_cores: impl Fn(&str) -> &'
 }
 
 /// Zero selects the default. An older kernel ignores `time_slice`.
+#[allow(unsafe_code, reason = "no library wraps `sched_setattr`")]
 fn set_time_slice(thread_id: Pid, time_slice: Duration) -> io::Result<()> {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,

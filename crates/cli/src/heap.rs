@@ -11,7 +11,7 @@
 //!
 //! See `journal/efficiency.md`.
 
-#![allow(unsafe_code)]
+#![allow(unsafe_code, reason = "mimalloc's options and `madvise` have no safe interface")]
 
 use std::{
     ffi::{c_int, c_long},
@@ -55,9 +55,6 @@ pub fn start_heap_manager(limit_bytes: usize) -> io::Result<MemoryBudget> {
         libmimalloc_sys::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, (HUGE_PAGE_BYTES >> 10) as c_long);
     }
     thread::Builder::new().name("heap".into()).spawn(move || manage_heap(limit_bytes as u64))?;
-    let (worker, tasks) = std::sync::mpsc::channel();
-    vatline_model::set_background_worker(worker);
-    thread::Builder::new().name("worker".into()).spawn(move || tasks.into_iter().for_each(|task| task()))?;
     Ok(MemoryBudget::new(limit_bytes, get_allocated_bytes))
 }
 

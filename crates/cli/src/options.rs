@@ -9,7 +9,7 @@ use vatline_model::{
     ClassId, ErrorCode, NodeId, Reference, TimelineId, Token,
     admin::{AdminRequest, directory::DirectoryRequest},
 };
-use vatline_server::config::read_text_file;
+use vatline_server::read_text_file;
 
 use crate::{output::escape_control_characters, syntax::parse_reference};
 

@@ -22,6 +22,7 @@ mod small_bytes;
 mod time;
 mod timelines;
 mod turn;
+mod worker;
 
 pub use encoding::*;
 pub use execution::*;
@@ -37,3 +38,4 @@ pub use small_bytes::*;
 pub use time::*;
 pub use timelines::*;
 pub use turn::*;
+pub use worker::*;

@@ -32,7 +32,7 @@ pub fn prefetch_queue_ends<T>(queue: &VecDeque<T>) {
 }
 
 #[cfg(target_arch = "x86_64")]
-#[allow(unsafe_code)]
+#[allow(unsafe_code, reason = "stable Rust has no safe prefetch")]
 #[inline]
 fn prefetch_line(address: *const u8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

@@ -41,13 +41,13 @@ impl FoldedRow<'_> {
 }
 
 /// Reduces the writes of one timeline after another to one row per key.
-struct WriteFolder<'a> {
+struct WriteAccumulator<'a> {
     /// For each key, whether it is absent from the store, and its latest row.
     rows: HashMap<&'a [u8], (bool, FoldedRow<'a>), FixedState>,
     sorted: Vec<(&'a [u8], (bool, FoldedRow<'a>))>,
 }
 
-impl<'a> WriteFolder<'a> {
+impl<'a> WriteAccumulator<'a> {
     fn fold_writes(
         &mut self,
         timeline: TimelineId,
@@ -92,16 +92,16 @@ impl CheckpointJob {
     pub fn execute(self, store: &dyn StateStore, log: &LogHandle) -> Result<(), StorageError> {
         let Self { mut checkpoint, runs, snapshot_writes, replicas, released_pins, hash_seed } = self;
         drop(released_pins);
-        let mut folder =
-            WriteFolder { rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() };
+        let mut accumulator =
+            WriteAccumulator { rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() };
         for (timeline, run) in &runs {
             let writes = run.payloads().flat_map(|payload| decode_writes(payload.data));
-            folder.fold_writes(*timeline, writes, &mut checkpoint);
+            accumulator.fold_writes(*timeline, writes, &mut checkpoint);
         }
         for (timeline, chunks) in &snapshot_writes {
-            folder.fold_writes(*timeline, chunks.iter().flat_map(|chunk| split_writes(chunk)), &mut checkpoint);
+            accumulator.fold_writes(*timeline, chunks.iter().flat_map(|chunk| split_writes(chunk)), &mut checkpoint);
         }
-        drop(folder);
+        drop(accumulator);
         drop(snapshot_writes);
         for (timeline, stored) in replicas {
             checkpoint.set_replica_metadata(timeline, Some(encode_metadata(&stored)));

@@ -15,9 +15,8 @@
 
 use std::{
     collections::HashSet,
-    fs::{self, DirBuilder, File, OpenOptions},
-    io::Write,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    fs::{self, DirBuilder, File},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
@@ -30,16 +29,15 @@ use vatline_value::KeyRing;
 use crate::{
     Rotation,
     certificates::CertificateAuthority,
-    config::{Address, ArchiveConfig, Config, MemberConfig, read_text_file},
+    config::{Address, ArchiveConfig, Config, MemberConfig},
     credential::{generate_operator_credential, generate_random_bytes, read_key_ring},
+    files::{PUBLIC_MODE, SECRET_MODE, read_text_file, replace_file, replace_json_file, sync_directories, write_file},
     founding_permit::{FOUNDING_PERMIT_FILE, delete_permit, format_permit},
     known_members::{KNOWN_MEMBERS_FILE, write_known_members},
 };
 
 const MANIFEST_FILE: &str = "cluster.json";
 const FOUNDING_FILE: &str = "founding.toml";
-pub(crate) const PUBLIC_MODE: u32 = 0o644;
-pub(crate) const SECRET_MODE: u32 = 0o600;
 
 /// A node whose files are to be written.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -338,36 +336,4 @@ fn check_distinct(nodes: &[NodePlan]) -> anyhow::Result<()> {
         }
     }
     Ok(())
-}
-
-/// Writes durably: the keys must survive a power loss as the data does.
-pub(crate) fn write_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
-    let write_contents = || {
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
-        file.write_all(contents.as_bytes())?;
-        file.sync_all()
-    };
-    write_contents().with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// Fails unless this process can create and delete files beside `path`.
-pub(crate) fn check_replaceable(path: &Path) -> std::io::Result<()> {
-    let probe_path = path.with_added_extension("new");
-    fs::write(&probe_path, "").and_then(|()| fs::remove_file(&probe_path))
-}
-
-pub(crate) fn replace_json_file(path: &Path, document: &impl Serialize) -> anyhow::Result<()> {
-    replace_file(path, &(serde_json::to_string_pretty(document)? + "\n"), PUBLIC_MODE)
-}
-
-pub(crate) fn replace_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
-    let temporary_path = path.with_added_extension("new");
-    write_file(&temporary_path, contents, mode)?;
-    fs::rename(&temporary_path, path).with_context(|| format!("cannot replace {}", path.display()))?;
-    // The parent of a bare file name is the empty path, which cannot be opened.
-    sync_directories(std::path::absolute(path)?.parent())
-}
-
-fn sync_directories<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::Result<()> {
-    Ok(paths.into_iter().try_for_each(vatline_storage::sync_directory)?)
 }

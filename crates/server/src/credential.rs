@@ -5,7 +5,7 @@ use std::path::Path;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use vatline_value::KeyRing;
 
-use crate::config::read_text_file;
+use crate::files::read_text_file;
 
 /// Reads the keys that authenticate tokens.
 pub fn read_key_ring(path: &Path) -> anyhow::Result<KeyRing> {

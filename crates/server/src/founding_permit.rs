@@ -13,8 +13,8 @@ use vatline_model::{NodeId, admin::directory::LOST_TIMELINES_MESSAGE};
 use vatline_storage::{DataDirectory, DiskCondition, sync_directory};
 
 use crate::{
-    cluster_directory::check_replaceable,
-    config::{Config, read_text_file},
+    config::Config,
+    files::{check_replaceable, read_text_file},
     known_members::KnownMembers,
 };
 

@@ -13,8 +13,8 @@ use anyhow::Context;
 use vatline_model::{NodeId, admin::directory::Member};
 
 use crate::{
-    cluster_directory::{check_replaceable, replace_json_file},
-    config::{Config, read_text_file},
+    config::Config,
+    files::{check_replaceable, read_text_file, replace_json_file},
 };
 
 /// The default name of the file, beside `node.toml`.

@@ -7,6 +7,7 @@
 //! | `checkpoint` | Applies checkpoints to the state store. |
 //! | `archive` | Uploads spooled turns, if an archive is configured. |
 //! | `backup` | Reads rows for backups. Started on demand. |
+//! | `record`, `record-archive` | Read past turns from the node's files and from the archive. Started on demand. |
 //! | `secrets` | Stores the keys and the certificate after a rotation. Started on demand. |
 //! | `background` | Run the turns that exceed the inline budget. Started on demand. |
 //! | `http` | Serve the HTTP API as a client of the cluster, and health checks and metrics. |
@@ -23,6 +24,7 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod address;
 mod archive;
 mod background;
 mod certificates;
@@ -32,6 +34,7 @@ pub mod config;
 mod console_log;
 mod credential;
 mod disk_threads;
+mod files;
 mod founding_permit;
 mod http;
 mod inbox;
@@ -53,6 +56,7 @@ mod transport;
 pub use cluster_directory::{ClusterDirectory, Manifest, ManifestNode, NodePlan};
 pub use console_log::ConsoleLog;
 pub use credential::{CredentialDigest, read_key_ring};
+pub use files::read_text_file;
 pub use http::{ApiError, convert_result, describe_commit};
 pub use known_members::{KNOWN_MEMBERS_FILE, write_known_members};
 pub use process::{get_process_cpu_seconds, get_resident_memory_bytes, raise_file_descriptor_limit};

@@ -7,10 +7,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use vatline_model::NodeId;
-use vatline_server::{
-    ClusterDirectory, NodePlan,
-    config::{Address, read_text_file},
-};
+use vatline_server::{ClusterDirectory, NodePlan, config::Address, read_text_file};
 
 use crate::{
     local_cluster::{self, LocalCluster},

@@ -1,6 +1,6 @@
 //! `vatline node`: one node in the foreground.
 
-use std::{io, path::PathBuf, thread};
+use std::{io, path::PathBuf, sync::mpsc, thread};
 
 use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
@@ -51,6 +51,7 @@ pub fn run(
     }
     install_log_subscriber(config.logging);
     let memory = crate::heap::start_heap_manager(config.get_memory_limit_bytes())?;
+    start_worker_thread()?;
     tracing::info!(memory_limit_bytes = memory.get_limit_bytes(), "starting");
     if is_reserving_core {
         #[cfg(target_os = "linux")]
@@ -74,6 +75,13 @@ pub fn run(
     server.wait()?;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Starts the thread of [`vatline_model::run_in_background`].
+fn start_worker_thread() -> io::Result<()> {
+    let (worker, tasks) = mpsc::channel();
+    vatline_model::set_background_worker(worker);
+    thread::Builder::new().name("worker".into()).spawn(move || tasks.into_iter().for_each(|task| task())).map(drop)
 }
 
 /// Sends the structured log of the nodes in this process to standard error.

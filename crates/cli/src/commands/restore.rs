@@ -10,11 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use vatline_backup::{Backup, CLUSTER_KEY_FILE, Location, RestoredNode};
 use vatline_script::layout::{HEADER_COLUMN, Header};
-use vatline_server::{
-    ClusterDirectory,
-    config::{Config, read_text_file},
-    read_key_ring,
-};
+use vatline_server::{ClusterDirectory, config::Config, read_key_ring, read_text_file};
 use vatline_value::KeyRing;
 
 use super::{

@@ -95,13 +95,13 @@ fn a_move_survives_a_crash_of_any_party_at_any_step() {
         let vats = cluster.create_vats(NodeId(1), 1, None);
         let (timeline, replicas) = (vats[0], choose_other_nodes(&mut cluster, vats[0]));
         let parties = [cluster.find_leader(timeline), Some(replicas[0]), cluster.find_leader(TimelineId::DIRECTORY)];
-        let victim = parties[seed as usize % 3].unwrap();
+        let faulty_node = parties[seed as usize % 3].unwrap();
         let request = DirectoryRequest::MoveTimeline { timeline, replicas: replicas.clone() };
         cluster.send_request(NodeId(1), request.clone());
         cluster.run_for(SECOND / 1000 * (seed as u32 / 3) * 3);
-        cluster.crash_node(victim);
+        cluster.crash_node(faulty_node);
         cluster.run_for(2 * SECOND);
-        cluster.start_node(victim);
+        cluster.start_node(faulty_node);
         wait_for_completion(&mut cluster, request);
         assert_eq!(cluster.locate(timeline).replicas, replicas, "seed={seed}");
         cluster.check_vats(&vats);
@@ -167,14 +167,14 @@ fn random_moves_under_faults_lose_no_vat() {
             cluster.send_request(cluster.get_gateway(), DirectoryRequest::MoveTimeline { timeline, replicas });
             let delay = SECOND / 1000 * cluster.rng.random_range(0..60);
             cluster.run_for(delay);
-            let victim = *nodes.choose(&mut cluster.rng).unwrap();
+            let faulty_node = *nodes.choose(&mut cluster.rng).unwrap();
             let outage = SECOND / 100 * cluster.rng.random_range(0..800);
             if cluster.rng.random() {
-                cluster.crash_node(victim);
+                cluster.crash_node(faulty_node);
                 cluster.run_for(outage);
-                cluster.start_node(victim);
+                cluster.start_node(faulty_node);
             } else {
-                cluster.partition(&[victim]);
+                cluster.partition(&[faulty_node]);
                 cluster.run_for(outage);
                 cluster.partition(&[]);
             }

@@ -19,10 +19,10 @@ fn wait_for_preferred_leaders(cluster: &mut Cluster) {
 fn a_dead_node_is_rebuilt_within_two_minutes_and_refilled_when_it_returns() {
     let mut cluster = Cluster::start(9, 1);
     let vats = cluster.create_vats(NodeId(1), 600, None);
-    let victim = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
-    let get_victim = |cluster: &mut Cluster| cluster.get_status().nodes.swap_remove(victim.0 as usize - 1);
-    let replica_count = get_victim(&mut cluster).replica_count;
-    cluster.crash_node(victim);
+    let faulty_node = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
+    let get_node_status = |cluster: &mut Cluster| cluster.get_status().nodes.swap_remove(faulty_node.0 as usize - 1);
+    let replica_count = get_node_status(&mut cluster).replica_count;
+    cluster.crash_node(faulty_node);
     // A second failover of the directory must not restart the delay.
     cluster.run_for(Settings::default().repair_delay - 10 * SECOND);
     let next_leader = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
@@ -30,14 +30,14 @@ fn a_dead_node_is_rebuilt_within_two_minutes_and_refilled_when_it_returns() {
     cluster.run_for(3 * SECOND);
     cluster.start_node(next_leader);
     cluster.wait_until_healthy(30 * SECOND);
-    let status = get_victim(&mut cluster);
+    let status = get_node_status(&mut cluster);
     assert_eq!((status.state, status.replica_count), (MemberState::Dead, 0));
     cluster.check_vats(&vats);
 
-    cluster.start_node(victim);
-    cluster.wait_until(10 * SECOND, |cluster| get_victim(cluster).state == MemberState::Active);
+    cluster.start_node(faulty_node);
+    cluster.wait_until(10 * SECOND, |cluster| get_node_status(cluster).state == MemberState::Active);
     cluster.wait_until_healthy(30 * SECOND);
-    assert!(get_victim(&mut cluster).replica_count > replica_count * 4 / 5);
+    assert!(get_node_status(&mut cluster).replica_count > replica_count * 4 / 5);
     cluster.check_vats(&vats);
     wait_for_preferred_leaders(&mut cluster);
 }

@@ -5,7 +5,7 @@
 //! There are 1,200 vats with 167 rights each, a tenth of the full data set. Rights are drawn uniformly, so that their
 //! rows miss the CPU cache. The times include an in-memory row store, and exclude replication, framing and tokens.
 
-#[path = "../../../cli/src/allocator.rs"]
+#[path = "../../../cli/src/allocator/mod.rs"]
 #[expect(dead_code, reason = "the measurement has no memory budget")]
 mod allocator;
 mod cluster;

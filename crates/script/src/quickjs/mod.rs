@@ -8,7 +8,7 @@
 //! - Values of different contexts are never mixed. An engine has one context at a time, and no value leaves it.
 //! - An [`Atom`] is a borrowed key: its lifetime is that of its owner.
 //! - `Err(Thrown)` means that an exception is pending in the context, or that the execution has been interrupted.
-#![allow(unsafe_code)]
+#![allow(unsafe_code, reason = "it calls the C interface of QuickJS")]
 
 mod allocator;
 mod budget;

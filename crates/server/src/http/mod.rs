@@ -1,6 +1,6 @@
 //! The HTTP API, health checks and metrics, on a Tokio runtime beside the protocol thread.
 //!
-//! The API is an ordinary user of the Rust client, which finds leaders and rides through failovers. No request or
+//! The API is an ordinary user of the Rust client, which finds leaders and retries during failovers. No request or
 //! response body is ever logged, because bodies hold tokens.
 
 mod api;

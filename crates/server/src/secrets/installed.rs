@@ -15,8 +15,9 @@ use vatline_model::{NodeId, admin::server::SecretsReport};
 use super::{Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, parse_secret_json, read_secret_file};
 use crate::{
     certificates::{Identity, NodeTls, build_https_config},
-    config::{Config, HttpConfig, read_text_file},
+    config::{Config, HttpConfig},
     credential::{CredentialDigest, read_key_ring},
+    files::read_text_file,
     sealed_id::IdKey,
 };
 

@@ -28,9 +28,8 @@ pub(crate) use self::{
 };
 use crate::{
     certificates::{CertificateAuthority, Identity, verify_signature},
-    cluster_directory::{SECRET_MODE, replace_file},
-    config::read_text_file,
     credential::CredentialDigest,
+    files::{SECRET_MODE, read_text_file, replace_file},
 };
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,9 +10,8 @@ use super::{Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, rea
 use crate::{
     ClusterDirectory,
     certificates::{CertificateAuthority, Identity},
-    cluster_directory::{PUBLIC_MODE, SECRET_MODE, replace_file, replace_json_file},
-    config::read_text_file,
     credential::{CredentialDigest, generate_operator_credential, generate_random_bytes},
+    files::{PUBLIC_MODE, SECRET_MODE, read_text_file, replace_file, replace_json_file, write_file},
 };
 
 const ROTATION_FILE: &str = "rotation.json";
@@ -120,7 +119,7 @@ impl Rotation {
             ("node.key", &identity.private_key, SECRET_MODE),
             ("cluster.key", &self.secrets.key_ring.format_text(), SECRET_MODE),
         ] {
-            crate::cluster_directory::write_file(&node_directory.join(name), contents, mode)?;
+            write_file(&node_directory.join(name), contents, mode)?;
         }
         if self.secrets.version == 0 {
             return Ok(());

@@ -109,7 +109,7 @@ pub struct FramedStream {
 }
 
 impl FramedStream {
-    /// Lets the acknowledgement of the next input ride on its reply. A failure costs only a packet.
+    /// Lets the acknowledgement of the next input share the packet of its reply. A failure costs only a packet.
     pub fn delay_acknowledgements(&self) {
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&self.socket).set_tcp_quickack(false);

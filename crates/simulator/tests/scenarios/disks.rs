@@ -48,12 +48,12 @@ fn move_finishes_after_a_power_loss_of_either_end_at_any_time() -> TestResult {
         let (_, task) = submit_transfer(&mut simulation);
         expect_commit(&mut simulation, task)?;
         let replicas = list_other_nodes(&simulation);
-        let victim = if is_source { simulation.find_leader(B)? } else { replicas[0] };
+        let faulty_node = if is_source { simulation.find_leader(B)? } else { replicas[0] };
         let request = DirectoryRequest::MoveTimeline { timeline: B, replicas: replicas.clone() };
         simulation.submit_admin(Route::AnyNode, &AdminRequest::Directory(request));
         simulation.run_for(Duration::from_millis(delay_ms))?;
-        simulation.cluster.crash_node(victim, Crash::PowerLoss);
-        simulation.cluster.start_node(victim);
+        simulation.cluster.crash_node(faulty_node, Crash::PowerLoss);
+        simulation.cluster.start_node(faulty_node);
         simulation.move_timeline(B, &replicas)?;
         assert_eq!(simulation.locate_timeline(B)?.replicas, replicas);
         simulation.verify()?;
@@ -94,15 +94,15 @@ fn replica_with_an_empty_or_copied_disk_does_not_count_toward_a_majority() -> Te
 #[test]
 fn peer_detects_a_disk_that_was_rolled_back_below_the_file_system() -> TestResult {
     let mut simulation = start_cluster()?;
-    let [_, victim, _] = list_replicas_with_leader_first(&mut simulation)?;
-    let old_copy = simulation.cluster.get_machine(victim).data_directory.duplicate(true);
+    let [_, faulty_node, _] = list_replicas_with_leader_first(&mut simulation)?;
+    let old_copy = simulation.cluster.get_machine(faulty_node).data_directory.duplicate(true);
     let (_, task) = simulation.submit_call(B, vec![append(B, 0)]);
     expect_commit(&mut simulation, task)?;
     simulation.run_for(Duration::from_secs(1))?;
-    simulation.cluster.crash_node(victim, Crash::PowerLoss);
-    simulation.cluster.get_machine(victim).data_directory = old_copy;
+    simulation.cluster.crash_node(faulty_node, Crash::PowerLoss);
+    simulation.cluster.get_machine(faulty_node).data_directory = old_copy;
     simulation.verify()?;
-    assert_eq!(simulation.cluster.get_report(victim).unwrap().replication.old_disk_detections_total, 1);
+    assert_eq!(simulation.cluster.get_report(faulty_node).unwrap().replication.old_disk_detections_total, 1);
     Ok(())
 }
 

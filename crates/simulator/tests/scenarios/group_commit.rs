@@ -95,9 +95,11 @@ fn call_on_the_hot_object_executes_three_times_unless_its_keys_depend_on_the_hot
 
 #[test]
 fn members_of_an_interrupted_batch_execute_again() -> TestResult {
-    for (victim, delay_ms) in [A, C].into_iter().flat_map(|victim| (40..50).map(move |delay_ms| (victim, delay_ms))) {
+    for (timeline, delay_ms) in
+        [A, C].into_iter().flat_map(|timeline| (40..50).map(move |delay_ms| (timeline, delay_ms)))
+    {
         let mut simulation = start_cluster()?;
-        let leader = simulation.find_leader(victim)?;
+        let leader = simulation.find_leader(timeline)?;
         let tasks = submit_burst(&mut simulation, |index| vec![append(C, 0), append(B, index)]);
         simulation.run_for(Duration::from_millis(delay_ms))?;
         simulation.cluster.crash_node(leader, Crash::Process);

@@ -37,14 +37,14 @@ const MAX_OUTAGE: Duration = Duration::from_secs(2);
 
 /// A timeline's part in the first purchase of a burst.
 #[derive(Clone, Copy, Debug)]
-enum Victim {
+enum StreamRole {
     Root,
     Payee,
     Sequencer,
     Witness,
 }
 
-const VICTIMS: [Victim; 4] = [Victim::Root, Victim::Payee, Victim::Sequencer, Victim::Witness];
+const STREAM_ROLES: [StreamRole; 4] = [StreamRole::Root, StreamRole::Payee, StreamRole::Sequencer, StreamRole::Witness];
 
 /// What a run without faults shows. Every other run of the seed is the same until its fault.
 pub struct ReferenceRun {
@@ -121,7 +121,7 @@ pub fn run_reference_burst(seed: u64) -> Result<ReferenceRun, Violation> {
     Ok(ReferenceRun { duration_ms })
 }
 
-impl Victim {
+impl StreamRole {
     fn get_timeline(self) -> TimelineId {
         match self {
             Self::Root => get_parties(0)[0],
@@ -132,16 +132,16 @@ impl Victim {
     }
 }
 
-/// Interrupts a burst at every `step_ms`, once for the leader of each victim.
+/// Interrupts a burst at every `step_ms`, once for the leader of each role.
 fn sweep_leader_faults(step_ms: usize, inject_fault: impl Fn(&mut Simulation, NodeId)) -> TestResult {
     let reference = run_reference_burst(1)?;
-    for victim in VICTIMS {
+    for role in STREAM_ROLES {
         for delay_ms in (0..=reference.duration_ms).step_by(step_ms) {
-            println!("victim={victim:?} delay_ms={delay_ms}");
+            println!("role={role:?} delay_ms={delay_ms}");
             let mut simulation = start_streaming_cluster(1)?;
             let tasks = submit_burst(&mut simulation, |_| Vec::new());
             simulation.run_for(MILLISECOND * delay_ms)?;
-            let leader = get_first_leader(&simulation, victim.get_timeline());
+            let leader = get_first_leader(&simulation, role.get_timeline());
             inject_fault(&mut simulation, leader);
             assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; BURST_SIZE as usize]);
             simulation.verify()?;
@@ -251,9 +251,9 @@ fn check_majority_loss(seed: u64, timeline: TimelineId, fault_offset: Duration) 
 #[test]
 fn others_resume_within_2_s_when_any_timeline_loses_its_majority() -> TestResult {
     for seed in 1..=3 {
-        for victim in VICTIMS {
-            println!("seed={seed} victim={victim:?}");
-            check_majority_loss(seed, victim.get_timeline(), MILLISECOND * (100 + 3 * seed as u32))?;
+        for role in STREAM_ROLES {
+            println!("seed={seed} role={role:?}");
+            check_majority_loss(seed, role.get_timeline(), MILLISECOND * (100 + 3 * seed as u32))?;
         }
     }
     Ok(())

@@ -6,10 +6,9 @@
 //!
 //! It also counts the bytes that mimalloc has handed out, for the memory budget.
 
-#![allow(unsafe_code)]
+#![allow(unsafe_code, reason = "`GlobalAlloc` is an unsafe trait")]
 
 #[cfg(target_os = "linux")]
-#[path = "allocator/mappings.rs"]
 mod mappings;
 
 use std::{

@@ -1,0 +1,52 @@
+//! Reads and durably writes the small text files of a cluster: configurations, keys and certificates.
+
+use std::{
+    fs::{self, OpenOptions},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use anyhow::Context;
+use serde::Serialize;
+
+pub(crate) const PUBLIC_MODE: u32 = 0o644;
+pub(crate) const SECRET_MODE: u32 = 0o600;
+
+/// Reads a UTF-8 file without its byte order mark.
+pub fn read_text_file(path: &Path) -> anyhow::Result<String> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Writes durably: the keys must survive a power loss as the data does.
+pub(crate) fn write_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
+    let write_contents = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
+        file.write_all(contents.as_bytes())?;
+        file.sync_all()
+    };
+    write_contents().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Fails unless this process can create and delete files beside `path`.
+pub(crate) fn check_replaceable(path: &Path) -> std::io::Result<()> {
+    let probe_path = path.with_added_extension("new");
+    fs::write(&probe_path, "").and_then(|()| fs::remove_file(&probe_path))
+}
+
+pub(crate) fn replace_json_file(path: &Path, document: &impl Serialize) -> anyhow::Result<()> {
+    replace_file(path, &(serde_json::to_string_pretty(document)? + "\n"), PUBLIC_MODE)
+}
+
+pub(crate) fn replace_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
+    let temporary_path = path.with_added_extension("new");
+    write_file(&temporary_path, contents, mode)?;
+    fs::rename(&temporary_path, path).with_context(|| format!("cannot replace {}", path.display()))?;
+    // The parent of a bare file name is the empty path, which cannot be opened.
+    sync_directories(std::path::absolute(path)?.parent())
+}
+
+pub(crate) fn sync_directories<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::Result<()> {
+    Ok(paths.into_iter().try_for_each(vatline_storage::sync_directory)?)
+}
