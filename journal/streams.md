@@ -69,7 +69,8 @@ it. Backups now include its closure rows.
 
 **There are no ballots.** The quorum of sequencer and mirrors needs none, because the next leader can simply send the committed
 batches again. Both other quorums contain the witness, so a write-once row there is enough. The cost is one more blocking
-sequence: the directory is lost after it has fenced the mirrors and before it has stored the closure.
+sequence: the directory is lost after it has fenced the mirrors and before it has stored the closure. It commits an entry
+before it fences, so that window is about two round trips.
 
 A stream lives for one leadership. Continuing it across a failover would save the attempts in flight one retry, and would
 need the overlay and every refusal in the log.

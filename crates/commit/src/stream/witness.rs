@@ -111,10 +111,11 @@ impl Witness {
         self.closures.contains_key(&stream.id) || self.released.get(&stream.sequencer) >= Some(&stream.id)
     }
 
+    /// Only a closure can decide a fenced stream, so the fences wait until this leader has shown that it can still commit.
     fn start_fencing(&mut self, stream: &Arc<Stream>, effects: &mut Vec<WitnessEffect>) -> &mut Fencing {
         self.fencings.entry(stream.id).or_insert_with(|| {
             let fence = |node| Envelope::Mirror(node, MirrorMessage::Fence(stream.clone()));
-            effects.extend(stream.mirrors.iter().map(|mirror| WitnessEffect::Send(fence(mirror.node), Gate::Open)));
+            effects.extend(stream.mirrors.iter().map(|mirror| WitnessEffect::Send(fence(mirror.node), Gate::Commit)));
             let end = Envelope::Sequencer(stream.sequencer, SequencerMessage::End(stream.clone()));
             effects.push(WitnessEffect::Send(end, Gate::Open));
             Fencing::default()

@@ -256,6 +256,25 @@ fn hot_object_commits_after_any_idle_time_while_the_directory_is_lost() -> TestR
     verify_purchases(&mut simulation)
 }
 
+/// The directory's leader outlives its majority for a moment, and is asked about the silent sequencer. If it fenced the
+/// mirrors then, it could store no closure, and the sequencer's next leader could not use them.
+#[test]
+fn hot_object_fails_over_while_the_directory_loses_its_followers() -> TestResult {
+    for delay_ms in [0, 100, 300, 500] {
+        println!("delay_ms={delay_ms}");
+        let mut simulation = start_separated_cluster()?;
+        let tasks = submit_purchases(&mut simulation, 100, CALL_INTERVAL);
+        simulation.run_for(50 * MILLISECOND)?;
+        simulation.cluster.set_paused(get_first_leader(&simulation, HOT), true);
+        simulation.run_for(MILLISECOND * delay_ms)?;
+        let followers = &get_replicas(&simulation, DIRECTORY)[1..=3];
+        followers.iter().for_each(|&node| simulation.cluster.set_paused(node, true));
+        expect_commits_within(&mut simulation, &tasks, 2 * SECOND)?;
+        verify_purchases(&mut simulation)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn second_hot_object_resumes_within_2_s_whichever_hot_timeline_is_lost() -> TestResult {
     for (lost, surviving) in [(HOT, B), (B, HOT)] {
