@@ -51,13 +51,18 @@ struct Endpoint {
 impl Endpoint {
     fn new(authority: &CertificateAuthority, node: u32, config: NetworkConfig) -> Self {
         let node = NodeId(node);
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap().to_string();
         let identity = authority.issue_certificate(node, &[]).unwrap();
-        let tls = NodeTls::new(node, &authority.0.certificate, &identity).unwrap();
         let digest = CredentialDigest::from_credential(OPERATOR_CREDENTIAL);
-        let transport = Transport::new(node, listener, tls, vec![digest], config).unwrap();
-        Self { transport, recorder: Recorder::default(), address }
+        // The system assigns a free TCP port, whose number another process can hold for UDP.
+        loop {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let tls = NodeTls::new(node, &authority.0.certificate, &identity).unwrap();
+            let transport = Transport::new(node, listener, tls, vec![digest], config.clone()).unwrap();
+            if transport.datagrams.socket.is_some() {
+                return Self { transport, recorder: Recorder::default(), address };
+            }
+        }
     }
 
     fn run_iteration(&mut self) {
