@@ -71,6 +71,7 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
     };
     let (mut last_index, mut is_failing) = (is_following.then_some(u64::MAX), false);
     while last_index.is_none_or(|last_index| next_index <= last_index) {
+        let may_read_follower = reader.node.is_some();
         let page = match reader.read_page(next_index, true).await {
             Ok(page) => page,
             Err(error) if !is_following || !error.is_retryable() => return Err(explain_error(error)),
@@ -98,6 +99,8 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
                 end.turn_count + 1
             ),
             None if is_following => tokio::time::sleep(POLL_INTERVAL).await,
+            // The next read goes to the leader.
+            None if may_read_follower => {}
             None => break,
         }
     }

@@ -38,15 +38,24 @@ pub struct FoundPage {
 
 impl Client {
     /// A page that does not advance is either at the end of the timeline, or has `resumes_after` because no source has
-    /// the turn.
+    /// the turn. Its `replica` is that of `preferred_node` if that has one, since another node may be a follower that lags.
     pub async fn read_record_page(&self, preferred_node: NodeId, request: &PageRequest) -> Result<FoundPage, Error> {
-        let has_advanced = |page: &RecordPage| page.next_index > request.from_index;
-        let read_node = |node| self.ask_for_page(node, RecordRequest::Read(request.clone()), NODE_TIMEOUT);
-        if let (node, Ok(page)) = read_node(preferred_node).await
-            && (has_advanced(&page) || (page.replica.is_some() && page.resumes_after.is_none()))
+        let (node, reply) = self.ask_for_page(preferred_node, RecordRequest::Read(request.clone()), NODE_TIMEOUT).await;
+        let replica = reply.as_ref().ok().and_then(|page| page.replica);
+        if let Ok(page) = reply
+            && (page.next_index > request.from_index || (replica.is_some() && page.resumes_after.is_none()))
         {
             return Ok(FoundPage { node, page, outage: None });
         }
+        let mut found = self.find_record_page(request).await?;
+        found.page.replica = replica.or(found.page.replica);
+        Ok(found)
+    }
+
+    /// Asks every node, and then the archive.
+    async fn find_record_page(&self, request: &PageRequest) -> Result<FoundPage, Error> {
+        let has_advanced = |page: &RecordPage| page.next_index > request.from_index;
+        let read_node = |node| self.ask_for_page(node, RecordRequest::Read(request.clone()), NODE_TIMEOUT);
         let members = self.list_record_nodes().await?;
         let nodes: Vec<_> = members.iter().map(|(node, _)| *node).collect();
         let mut replies = stream::iter(nodes).map(read_node).buffer_unordered(MAX_CONCURRENT_NODES);

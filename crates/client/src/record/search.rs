@@ -26,6 +26,8 @@ pub struct TimelineScan {
     request: PageRequest,
     /// The node of the last page, and the index of the last turn. `None` before the first page.
     progress: Option<(NodeId, u64)>,
+    /// The leader at the first page, until the scan has returned to it.
+    leader: Option<NodeId>,
     /// The turns so far that no reachable source has, and that the filter might have selected.
     pub gaps: Vec<RangeInclusive<u64>>,
 }
@@ -46,11 +48,14 @@ impl TimelineScan {
         while self.progress.is_none_or(|(_, last_index)| self.request.from_index <= last_index) {
             let (node, last_index) = match self.progress {
                 Some(progress) => progress,
-                None => (self.client.list_replica_nodes(self.request.timeline).await?[0], u64::MAX),
+                None => {
+                    (*self.leader.insert(self.client.list_replica_nodes(self.request.timeline).await?[0]), u64::MAX)
+                }
             };
             let FoundPage { node, page, .. } = self.client.read_record_page(node, &self.request).await?;
             let first_end = page.replica.filter(|_| last_index == u64::MAX);
-            self.progress = Some((node, first_end.map_or(last_index, |end| end.turn_count + end.pending_turn_count)));
+            let last_index = first_end.map_or(last_index, |end| end.turn_count + end.pending_turn_count);
+            self.progress = Some((node, last_index));
             if page.next_index > self.request.from_index {
                 self.request.from_index = page.next_index;
                 if !page.turns.is_empty() {
@@ -59,6 +64,9 @@ impl TimelineScan {
             } else if let Some(end) = page.resumes_after {
                 self.gaps.push(page.next_index..=end.turn_count);
                 self.request.from_index = end.turn_count + 1;
+            } else if let Some(leader) = self.leader.take_if(|leader| *leader != node) {
+                // A follower that had the earlier turns can lack the last ones.
+                self.progress = Some((leader, last_index));
             } else if page.replica.is_some_and(|end| end.pending_turn_count > 0)
                 && Instant::now() < *deadline.get_or_insert(Instant::now() + COMMIT_DELAY)
             {
@@ -75,7 +83,7 @@ impl Client {
     /// Turns count from 1.
     pub fn scan_timeline(&self, timeline: TimelineId, from_index: u64, filter: TurnFilter) -> TimelineScan {
         let request = PageRequest { timeline, from_index: from_index.max(1), limit: 0, filter, includes_archive: true };
-        TimelineScan { client: self.clone(), request, progress: None, gaps: Vec::new() }
+        TimelineScan { client: self.clone(), request, progress: None, leader: None, gaps: Vec::new() }
     }
 
     /// Finds the calls with `id` that meet `filter`, in `timeline` or else anywhere. Nodes have an index of ids. If none
