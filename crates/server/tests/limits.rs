@@ -103,7 +103,8 @@ async fn expired_calls_get_no_thread_and_their_vat_leaves_one_for_others() {
     assert!(calls.join_all().await.iter().all(|result| result.as_ref().is_err_and(Error::is_retryable)));
     client.query(item, "count", &[3_000_000.into()]).await.unwrap();
     let (_, running_count) = count_jobs().await;
-    assert!(running_count > 3, "the query waited for the endless calls: running_count={running_count}");
+    // Three endless calls hold their threads. The others have expired, and leave the queue without one.
+    assert!(running_count >= 3, "the query waited for the endless calls: running_count={running_count}");
     while count_jobs().await.1 > 0 {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
