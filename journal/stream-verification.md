@@ -17,7 +17,8 @@ checked by someone who had not written them, in four ways. Each way found someth
 | A mirror whose peers had restarted could never close its stream | A leak, and a fence every 10 s | The model's progress check | The witness also asks the sequencer for its log |
 | Mirrors were expected to have batches that had not committed | A stall of the sequencer's disks replaced the stream, and 6 of 60 calls ran twice | A scenario, once the window was bounded | Only committed batches count as lag |
 | Roots learned the commits of a closure only by repeating their submissions | The loss of two mirrors cost 680 to 1,010 ms, now 360 ms | A scenario, once the window was bounded | The sequencer sends each root its decisions |
-| Three paused nodes held the directory's majority and the sequencer's leader. The directory's leader had not noticed yet, and fenced the mirrors at the first inquiry. | The sequencer's next leader could not use them, so the hot object stayed locked until the directory returned. The scenarios had missed it, because they killed those nodes and spared the hot leader | `lose-directory` on real processes: 506 violations; a scenario gives the same error | A fence waits for a commit of the directory |
+| Three paused nodes held the directory's majority and the sequencer's leader. The directory's leader had not noticed yet, and fenced the mirrors at the first inquiry. | The sequencer's next leader could not use them, so the hot object stayed locked until the directory returned. The scenarios had missed it, because they killed those nodes and spared the hot leader | `lose-directory` on real processes: 506 violations. That run had no trace, so the next defect may have been its cause | A fence waits for a commit of the directory |
+| A mirror that had no other business with the sequencer kept answering its paused leader | The same. With a directory, its closure had hidden this | The scenario for the previous defect | A mirror answers the sender of the batch |
 
 ## Decisions
 

@@ -24,9 +24,14 @@ impl StreamMirror {
     }
 
     pub fn handle_message(&mut self, services: &mut Services, host: &mut Host, origin: NodeId, message: MirrorMessage) {
-        if matches!(message, MirrorMessage::Fence(_)) && origin != services.node {
-            // Nothing here waits for the witness, so nothing else would correct the route of the answer.
-            services.router.suggest_leader(TimelineId::DIRECTORY, origin);
+        let answered_timeline = match &message {
+            MirrorMessage::Append { stream, .. } => Some(stream.sequencer),
+            MirrorMessage::Fence(_) => Some(TimelineId::DIRECTORY),
+            MirrorMessage::Open(_) | MirrorMessage::Closed(_) => None,
+        };
+        if let Some(timeline) = answered_timeline.filter(|_| origin != services.node) {
+            // Nothing here waits for that timeline, so nothing else would correct the route of the answer.
+            services.router.suggest_leader(timeline, origin);
         }
         if matches!(message, MirrorMessage::Append { .. }) {
             services.counters.mirrored_batches_total += 1;
