@@ -342,11 +342,11 @@ def measure_move_crashes(cluster):
     shelf = Shelf(cluster, 128)
     shelf.load_documents()
 
-    def interrupt_move(nodes, victims, is_restarted):
+    def interrupt_move(nodes, faulty_nodes, is_restarted):
         command = ["timeline", "move", shelf.timeline, "--to", ",".join(map(str, nodes))]
         with subprocess.Popen(cluster.build_command(command), stdout=subprocess.PIPE, stderr=subprocess.PIPE):
             time.sleep(random.uniform(0.1, 4.5) if is_restarted else 2)
-            cluster.kill_nodes(victims)
+            cluster.kill_nodes(faulty_nodes)
             time.sleep(2)
             if is_restarted:
                 cluster.start_nodes()
@@ -356,8 +356,8 @@ def measure_move_crashes(cluster):
         nodes, is_restarted = choose_destination(shelf), role != "dead_destination"
         previous = shelf.locate()
         directory_majority = cluster.run("locate", 0)["replicas"][:3]
-        victims = {"source": [previous["leader"]], "directory": directory_majority}.get(role, nodes[:1])
-        figures = shelf.run_under_load(lambda: interrupt_move(nodes, victims, is_restarted))
+        faulty_nodes = {"source": [previous["leader"]], "directory": directory_majority}.get(role, nodes[:1])
+        figures = shelf.run_under_load(lambda: interrupt_move(nodes, faulty_nodes, is_restarted))
         expected = nodes if is_restarted else previous["replicas"]
         assert shelf.locate()["replicas"] == expected, f"expected={expected}: {shelf.locate()}"
         wait_until(lambda: shelf.locate()["leader"] == expected[0])

@@ -34,43 +34,45 @@ impl Nemesis<'_> {
             _ if kind == FaultKind::LoseHotBranch => self.choose_hot_timeline(false).await?,
             _ => self.choose_timeline().await?,
         };
-        let &[mut victim, follower, ..] = &location.replicas[..] else { bail!("{location:?} has too few replicas") };
+        let &[mut faulty_node, follower, ..] = &location.replicas[..] else {
+            bail!("{location:?} has too few replicas")
+        };
         let mut role_nodes = Vec::new();
         if let Some(role @ (Role::Mirror | Role::Relay)) = self.fault.role {
             role_nodes = list_nodes_with_role(&self.load.http, role).await?;
             role_nodes.shuffle(&mut self.rng);
-            (victim, self.fault.detail) = (role_nodes[0], format!("the first of nodes={role_nodes:?}"));
+            (faulty_node, self.fault.detail) = (role_nodes[0], format!("the first of nodes={role_nodes:?}"));
         }
-        let others: Vec<_> = cluster.nodes.iter().copied().filter(|&node| node != victim).collect();
+        let others: Vec<_> = cluster.nodes.iter().copied().filter(|&node| node != faulty_node).collect();
         self.fault.start = get_time();
         match kind {
             FaultKind::KillLeader | FaultKind::KillMirror | FaultKind::KillRelay => {
-                cluster.stop_nodes(&[victim], Signal::KILL).await?
+                cluster.stop_nodes(&[faulty_node], Signal::KILL).await?
             }
             FaultKind::PauseLeader | FaultKind::PauseMirror | FaultKind::PauseRelay => {
-                cluster.signal_node(victim, Signal::STOP)?
+                cluster.signal_node(faulty_node, Signal::STOP)?
             }
-            FaultKind::IsolateLeader => cluster.network.cut_links(list_links_between(&[victim], &others)),
-            FaultKind::CutLeaderOutput => cluster.network.cut_links(others.iter().map(|&other| (victim, other))),
-            FaultKind::CutLeaderInput => cluster.network.cut_links(others.iter().map(|&other| (other, victim))),
-            FaultKind::CutOneLink => cluster.network.cut_links(list_links_between(&[victim], &[follower])),
+            FaultKind::IsolateLeader => cluster.network.cut_links(list_links_between(&[faulty_node], &others)),
+            FaultKind::CutLeaderOutput => cluster.network.cut_links(others.iter().map(|&other| (faulty_node, other))),
+            FaultKind::CutLeaderInput => cluster.network.cut_links(others.iter().map(|&other| (other, faulty_node))),
+            FaultKind::CutOneLink => cluster.network.cut_links(list_links_between(&[faulty_node], &[follower])),
             FaultKind::SplitCluster => self.split_cluster(cluster),
             FaultKind::IsolateHotGroup => self.isolate_group(cluster, &location),
             FaultKind::KillAll => return cluster.stop_nodes(&cluster.nodes.clone(), Signal::KILL).await,
             FaultKind::LoseMajority => return self.stop_vat_majority(cluster, location.timeline).await,
             FaultKind::LoseSequencer | FaultKind::LoseHotBranch => {
-                return self.stop_majority(cluster, Some(location.timeline), &[victim, follower]).await;
+                return self.stop_majority(cluster, Some(location.timeline), &[faulty_node, follower]).await;
             }
             FaultKind::LoseMirrors => {
                 return self.stop_majority(cluster, None, &role_nodes[..role_nodes.len().min(2)]).await;
             }
             FaultKind::KillSequencerAndWitness => {
                 let witness = self.load.operator.locate_timeline(DIRECTORY_TIMELINE).await?.leader;
-                self.fault.nodes.extend(witness.filter(|&node| node != victim));
-                cluster.stop_nodes(&[&[victim], &self.fault.nodes[..]].concat(), Signal::KILL).await?;
+                self.fault.nodes.extend(witness.filter(|&node| node != faulty_node));
+                cluster.stop_nodes(&[&[faulty_node], &self.fault.nodes[..]].concat(), Signal::KILL).await?;
             }
             FaultKind::LoseDirectory => return self.stop_directory_majority(cluster).await,
-            FaultKind::LoseNode => return self.kill_until_repaired(cluster, victim).await,
+            FaultKind::LoseNode => return self.kill_until_repaired(cluster, faulty_node).await,
             FaultKind::AddAndDrain => return self.add_and_drain_node(cluster).await,
             FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::RolledBackDisk | FaultKind::DamagedDisk => {
                 return self.replace_disk(kind, cluster, &location).await;
@@ -87,7 +89,7 @@ impl Nemesis<'_> {
             FaultKind::SplitCluster | FaultKind::IsolateHotGroup | FaultKind::KillSequencerAndWitness => None,
             _ => Some(1500),
         };
-        self.fault.nodes.extend((kind != FaultKind::SplitCluster).then_some(victim));
+        self.fault.nodes.extend((kind != FaultKind::SplitCluster).then_some(faulty_node));
         sleep(FAULT_DURATION).await;
         Ok(())
     }
@@ -204,15 +206,17 @@ impl Nemesis<'_> {
         cluster: &mut LocalCluster,
         location: &Location,
     ) -> anyhow::Result<()> {
-        let &[mut intact, mut victim, stale] = &location.replicas[..] else { bail!("{location:?} has not 3 replicas") };
+        let &[mut intact, mut faulty_node, stale] = &location.replicas[..] else {
+            bail!("{location:?} has not 3 replicas")
+        };
         if self.rng.random() {
-            std::mem::swap(&mut intact, &mut victim);
+            std::mem::swap(&mut intact, &mut faulty_node);
         }
-        self.fault.detail += &format!(", victim={victim}, stale={stale}");
-        let data_directory = cluster.get_data_directory(victim);
+        self.fault.detail += &format!(", faulty_node={faulty_node}, stale={stale}");
+        let data_directory = cluster.get_data_directory(faulty_node);
         let backup = data_directory.with_file_name("old-data");
         if matches!(kind, FaultKind::OldDisk | FaultKind::RolledBackDisk) {
-            cluster.stop_nodes(&[victim], Signal::KILL).await?;
+            cluster.stop_nodes(&[faulty_node], Signal::KILL).await?;
             disk::replace_directory(&data_directory, &backup)?;
             cluster.wait_until_healthy().await?;
             sleep(Duration::from_secs(1)).await;
@@ -221,19 +225,19 @@ impl Nemesis<'_> {
         sleep(Duration::from_secs(1)).await;
         // A leader of any other timeline would notice the rollback too. Without one, the stale node alone must.
         let stopped_nodes =
-            if kind == FaultKind::RolledBackDisk { cluster.nodes.clone() } else { vec![intact, victim] };
+            if kind == FaultKind::RolledBackDisk { cluster.nodes.clone() } else { vec![intact, faulty_node] };
         cluster.stop_nodes(&stopped_nodes, Signal::KILL).await?;
         match kind {
             FaultKind::OldDisk => disk::replace_directory(&backup, &data_directory)?,
             FaultKind::RolledBackDisk => disk::roll_back_directory(&backup, &data_directory)?,
             FaultKind::DamagedDisk => {
                 self.fault.detail += &format!(", {}", disk::damage_file(&data_directory, &mut self.rng)?);
-                cluster.damaged_nodes.insert(victim);
+                cluster.damaged_nodes.insert(faulty_node);
             }
             _ => fs::remove_dir_all(&data_directory)?,
         }
         cluster.start_node(stale)?;
-        cluster.start_node(victim)?;
+        cluster.start_node(faulty_node)?;
         sleep(FAULT_DURATION).await;
         Ok(())
     }
