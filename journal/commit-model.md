@@ -103,7 +103,7 @@ classes of messages, such as all that one acceptor gets for one attempt, finds i
 
 ## What the scenarios found
 
-`crates/simulator/tests/scenarios/linking.rs` runs linked members with their locks, amendments and routing. It found no
+In release 0.1.0, `crates/simulator/tests/scenarios/linking.rs` ran linked members with their locks, amendments and routing. It found no
 violation of safety, and one of promise 5. On 18 nodes with 500 purchases per second, one timeline loses its majority. The
 figure is the latency of the slowest call that does not use it.
 

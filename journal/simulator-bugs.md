@@ -96,7 +96,7 @@ each has a scripted test, which was seen to fail with its fix reverted.
 | 2822, 847, 48934, 13325, 82258, 299358 | `crates/replication/tests/cluster/stalled_changes.rs` |
 | 12285, 251598 | Unit tests in `crates/directory/src`: `exchanges.rs`, `leader/spares.rs` |
 
-The rules of linked members and aggregators are in `crates/simulator/tests/scenarios/link_recovery.rs`. Each was turned off by
+The rules of linked members and aggregators were in `crates/simulator/tests/scenarios/link_recovery.rs` of release 0.1.0. Each was turned off by
 a temporary switch, and its test then failed:
 
 | Rule | Measure | With it | Without it |
