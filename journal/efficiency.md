@@ -242,7 +242,7 @@ Three alternating rounds on new clusters, at an offered 240,000/s for 3 s, at sc
 | That with prefetching, and without the allocator's stacks | 209, 164, 182 | 107, 799, 270 |
 
 The spread exceeds every difference. The stacks gain 14% by the medians, and stay. **Prefetching shows no gain.** It stays until
-the same is measured at full scale, where misses are more frequent.
+the same is measured at full scale, where misses are more frequent; the next section does that.
 
 | Change | Evidence | Result |
 |---|---|---|
@@ -270,3 +270,60 @@ their own. That is 57 to 88% of 200,000/s, in intervals of 0.5 s.
 - A hot execution in Furlong costs about 80 µs, by its share of a profile with 2 members per batch. Forming one batch per log
   entry should lower that, and would put the executions on the path of the commit.
 - On starved cores the heap's reserve falls behind, and a growing entry run faults in huge pages for up to 100 ms.
+
+## From f18b992 to 5f9a49e
+
+**The highest rate fell to 161,000/s in all three rounds, against 209,000, 238,000 and 208,000/s for c142fa1 in the same sitting.** The record,
+race detection, bounded steps and new admission rules arrived together with the rounds below. The loss was not bisected, and **no
+change below was measured by a search of its own,** so one of them may be part of it. The log grew from 1,220 to 1,490 bytes per
+transaction, and the record is 41% of the checkpoint thread.
+
+Figures are from separate machines of family 25 at full scale, unless stated. The experimental generator skipped verification; the final
+runs did not. Equal runs differed by 10%, so small effects were measured by switching a variant on all nodes at once, every 0.1 to 0.8 s,
+and dividing the event loops' busy time by their requests. Two equal variants then agreed within 1% in most trials, and within 3% in all.
+Builds were compared as two clusters side by side.
+
+| Round | Evidence | Change | Its own gain |
+|---|---|---|---|
+| 14 | A flat profile: apart from `memmove` (9%), no function above 4%. Purchases are about 45% of it | One codegen unit | 44.8 to 42.4 µs, in one pair of runs. A release build takes about 170 s instead of 90. Profile-guided builds of 16 units gained 14 to 17% in most trials |
+| 15 | At 160,000/s every loop was 80 to 90% busy, with 0.65 socket writes per transaction | Above 75% utilization the pause interval grows to 2 ms instead of 0.5 | With a threshold of 50%: 47.4 to 39.9 µs at 170,000/s, and 39.2 to 34.0 at 215,000/s. **It costs latency:** a single's p50 near 160,000/s is 12 to 15 ms instead of 7. That it raises the highest rate is not shown |
+| 16 | Singles had a p99 of 400 to 1,300 ms while hot purchases had 60 to 220. In fair order the most popular vat runs last, and alone pays for a shortage | Half of the service goes by age until a backlog's first refusal | At 170,000/s, the 90th percentile of the p99 per 100 ms: singles 106 to 45 ms, hot purchases 98 to 66. One trial. No gain once a node is saturated for seconds |
+| 17 | The leader of the most popular right had a backlog all the time, and some peers a tenth of it | A turn weighs 4 writes instead of 2. Saturated nodes shed at a ratio of 1.05 after 3 s, and again after 4 s | With rotating cores, the eight nodes without the sequencer now have nearly equal backlogs. The large move comes one trial earlier. The second trial had a p99 of 53 to 72 ms at 150,000/s in 5 of 6 runs; before, that at 160,000/s had 76 to 1,286 |
+| 18 | Prefetching was never measured at full scale | The calls for commits, timers, the trimming of history and the log buffer are deleted | See below |
+
+| Switched off | More time per request |
+|---|---|
+| All prefetching | 2% (-1 to 5% in four trials); 9% on the busy shared machine |
+| That of replicas; of turns; of messages, on the shared machine | 3%; 1.5%; 0.6%. They stay |
+| That of commits, timers, history and the log buffer, on the shared machine | -1%. Deleted |
+| That of the allocator, on the shared machine | 0%. It stays, because without any prefetching `__rust_alloc` had 3.6% of a profile |
+| The allocator's stacks | 5% (2 to 9%). They stay |
+
+### What failed, and wrong guesses
+
+- **Huge pages for the code,** by copying it to an anonymous mapping: 40.2 against 40.7 µs, and 34.0 against 34.0.
+- **History that keeps only the changed column,** so that the old row is freed while it is in the CPU cache: 42.7 against 43.0 µs, and 40.2 against 39.2.
+- **192 turns per run** instead of 64: no gain, and 8% worse at saturation.
+- **Rotating the protocol threads over the cores** every 15 to 50 ms. A node's backlog comes and goes within seconds, and rotation made it
+  steady, so the cause is the speed of the virtual cores. That exposed the imbalance of round 17. But the highest passing rates were 170,000,
+  150,000 and 150,000/s, against 185,000, 170,000 and none in a run with long stalls.
+- **A weight of 12 instead of 18 for a sequenced execution** left the sequencer saturated for seconds. It is 21 in the new units.
+- I deleted all prefetching after the first measurement, and restored it after the second. I expected round 16 to gain 15% of the rate.
+
+### Other benchmarks in the final sitting
+
+| | c142fa1 | 5f9a49e |
+|---|---|---|
+| `hot-object` at 20,000/s as the callee, p99 in ms | 59, 24, 15 | 400, 35, 31 |
+| As the target | 4,391; 99; 28 | 9,306; 4,379; 94 |
+| Write of 100 KiB; of 4,000 KiB, p50 in ms | 1.9; 30 | 4.1, 4.0; 95, 84 |
+| Query of 10,000 objects; of 1 | 101; 0.8 | 140, 157; 0.4, 0.3 |
+| Transaction over 256 vats | 5.9 | 8.6, 8.5 |
+
+### What to try next
+
+- Search with the pause of round 15 off, and with the record off. At 161,000/s the busiest thread still sleeps for a seventh of the time.
+- Overloaded protocol threads take 33 to 50 µs per transaction, and the other threads 10 to 16 more, against a roofline of 35 for all. Twice
+  PostgreSQL needs about 30 µs on the protocol threads, which only cheaper purchases and a profile-guided build together seem able to give.
+- One refusal turns a shortage of a few percent into a p99 of seconds, because the repeats add load.
+- The leader of a hot target spends 21% of its time on a first execution that only finds the cells.
