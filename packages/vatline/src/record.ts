@@ -179,7 +179,7 @@ export class RecordFollower {
     const turns = await readNode(backlog.node)
       .catch(() => Promise.any(this.#members.map(({ id }) => readNode(id))))
       .catch((failures: AggregateError) => {
-        errors = failures.errors.filter((_, index) => this.#members[index]!.state !== "dead");
+        errors = failures.errors;
         const archivers = emptyPages.filter((page) => page.has_archive).map((page) => page.node);
         return archivers.length > 0 ? readNode(Math.min(...archivers), "read_archive", ARCHIVE_TIMEOUT_MS) : undefined;
       })

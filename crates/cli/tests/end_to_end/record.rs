@@ -222,6 +222,31 @@ fn turns_on_a_stopped_node_are_unavailable_and_not_expired() {
     assert_eq!(read_record(&cluster, request).1["turns"][0]["method"], "fillNotes");
 }
 
+#[test]
+fn turns_on_a_dead_node_are_unavailable_and_not_expired() {
+    let settings =
+        "[placement]\nrepair_delay = '3s'\n[record]\nmax_bytes = 1048576\n[replication]\nhistory_bytes = 1048576";
+    let cluster = start_cluster(4, settings);
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    let timeline = get_timeline(&account);
+    cluster.run(&["timeline", "move", &timeline, "--to", "2,3,4"]);
+    cluster.run(&["call", &account, "fillNotes", "1", "50000", "--id", "first"]);
+    let get_node_status = || cluster.run_json(&["status"])["nodes"][3].clone();
+    wait_until(|| get_node_status()["record"]["stored_bytes"].as_u64() > Some(40_000));
+    cluster.run(&["cluster", "stop", "--node", "4"]);
+    wait_until(|| get_node_status()["state"] == "dead");
+
+    let cursor = json!({"positions": {&timeline: 1}});
+    let request = json!({"timelines": [timeline.parse::<u32>().unwrap()], "cursor": cursor, "limit": 1});
+    let mut reply = Json::Null;
+    wait_until(|| {
+        (0..5).for_each(|_| assert_eq!(cluster.call(1, &account, "fillNotes", json!([1, 50_000])).0, 200));
+        reply = read_record(&cluster, request.clone()).1;
+        reply["turns"].is_null()
+    });
+    assert_eq!(reply["error"]["code"], "timeline_unavailable");
+}
+
 /// Calls until `is_stopped`. Returns `[method, arguments, result, error]` by timeline and id, as the client was told.
 async fn run_caller(
     client: &Client,

@@ -64,7 +64,6 @@ impl Client {
             match reply {
                 Ok(page) if has_advanced(&page) => return Ok(FoundPage { node, page, outage: None }),
                 Ok(page) => pages.push((node, page)),
-                Err(_) if members.contains(&(node, MemberState::Dead)) => {}
                 Err(error) => failure = Some(format!("node={node} may have it: {error}")),
             }
         }
