@@ -114,3 +114,54 @@ The first version ended the batch at every `commit_directly`. Timers delete thei
 the two entries would have lost them; 2,000 seeds did not notice. A batch now ends only if its last write has had its
 `request_commit`. Scaled down to eleven transactions of 200 kB, the largest frame fell from 2.2 MB to under 1.6 MB, of which
 1 MiB is the frame's own batching.
+
+## Fragments, parts, the record and rotation
+
+A third review read the code that followed release 0.1.0, newest first: batches in fragments, footprints in parts, the record
+and its followers, rotation, the race detector's patches, the link, and the changes to the state store. It opened the source of
+`lsm-tree` 3.1.14 (merging and ranges) and of `quinn-proto` 0.11.19 (datagram queues). For `raft`, rustls, QuickJS and Linux it read
+only our side, and the context in the patches. It found nothing that loses a commit. No disk format changed.
+
+| Assumption | Fact | Fix | Seen |
+|---|---|---|---|
+| A footprint's locks keep others out between its parts | Additions do not conflict. A call that added to the same counter was recorded first, with a total that included the large transaction. The last recorded total was then not the counter's value. | Such turns follow the large one, with the totals of that order | Yes |
+| Some replica reports every timeline | If all of them were silent for 1 s, finding the end of the record succeeded and left that position at 0. The follower then got the whole history. | It fails with `timeline_unavailable` | Yes |
+| A dead node's turns are gone | It can return. `record_expired` told the follower to skip turns that still existed. | They are unavailable until the node returns or is drained | Yes |
+| An address names one key of a `Map` | QuickJS frees a deleted key at once, and a later key can get its address. The race detector then saw a race that depended on the allocator. | It retains the keys | |
+| A reopened segment of the record has a durable entry | Its creator may have been killed before it synced the directory. | Synced. Not testable without a power loss. | |
+
+For the counters, the other order needs no deferral, but a withdrawal can depend on an applied part, so its total would
+be out of bounds. Making additions conflict during the application does not stop those that are already prepared.
+
+What held:
+
+- **`raft`.** Every term starts with an empty entry, so an unfinished batch swallows nothing else. Checkpoints and
+  backups use our applied index, which is never inside a batch.
+- **`lsm-tree`.** `Merger` and `MvccStream` return the newest version in both directions, and table iterators add an ingestion's
+  sequence number in both. `with_l0_threshold(1)` also quarters the base size of the levels, which can cost compactions and changes no result.
+- **`quinn-proto`.** It drops received datagrams when its queue is full, and queued ones when the MTU falls. The channel retains
+  their bytes until they are acknowledged.
+
+### Left as it is
+
+These were found by reading, and were not reproduced.
+
+- Finding the end of the record ignores dead nodes, so a timeline whose replicas are all on dead nodes keeps position 0.
+- A search of the record waits only for turns in the open batch or in complete entries. It can omit an answered transaction that
+  is still being applied in parts or sent in fragments.
+- The race detector names the keys `1`, `1n` and `"1"` of one `Map` by the same atom, which can give a false abort.
+- A local node shares `secrets-ID.json` with the operator. If only its peers reach it during `rotate certificates --force`, it
+  overwrites its new certificate with the old one.
+
+### Caveats that still stand in for a default
+
+| Caveat | A safe default would be |
+|---|---|
+| `restore` uses the backup's key, so tokens that were replaced since work again, and a test copy shares its tokens with production | Require `--cluster-key` or `--new-cluster-key` |
+| A backup keeps its fifth snapshot even if that has a transaction which the cluster aborted | Fail |
+| A backup in a directory is unencrypted and includes the live cluster key | Omit the key, as for S3 |
+| A backup has no record, and removing a turn's last node loses it without an archive | Hand the record over at a drain |
+| A client trusts a retired authority until it restarts with a new `client.json` | Learn the successor from the nodes |
+| An HTTP call without an `id` cannot be resolved if its response is lost | Require the `id` |
+| A deploy can remove a method that pending messages or timers name, which makes them dead letters | Refuse it, as for a class with objects |
+| Races on local variables are refused only in one syntactic form | None is known short of tracking every variable |
