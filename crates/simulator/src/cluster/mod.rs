@@ -37,7 +37,7 @@ use crate::{draw_duration, queue::EventQueue, workload::ProgramEngine};
 /// The simulated cost of one iteration of a node's loop. Inputs that arrive within it share a flush.
 const MIN_LOOP_TIME: Duration = Duration::from_micros(20);
 /// A node that asks for this many flushes without waiting is in a busy loop. Flushes that follow new input do not
-/// count, because a saturated node never waits.
+/// count, because a saturated node never waits. Nor do those that answer a client: a legal backlog takes more flushes.
 const MAX_BUSY_RUN_COUNT: u32 = 100;
 /// The assumed size of a request or a response.
 const CLIENT_FRAME_BYTES: usize = 200;
@@ -395,8 +395,9 @@ impl Cluster {
             return self.crash_node(node, crash);
         }
         let deadline = process.started_at.saturating_add(process.node.get_deadline());
+        let is_idle_run = is_run_without_input && response_count == 0;
         process.busy_run_count =
-            if deadline <= self.time { process.busy_run_count + u32::from(is_run_without_input) } else { 0 };
+            if deadline <= self.time { process.busy_run_count + u32::from(is_idle_run) } else { 0 };
         assert!(process.busy_run_count < MAX_BUSY_RUN_COUNT, "node={node} spins at time={:?}", self.time);
         self.request_run(node, deadline.max(self.time + MIN_LOOP_TIME));
         for event in events {
