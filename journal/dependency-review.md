@@ -55,7 +55,7 @@ then makes the deploy search again, and adds none for up to 2 s, so that the sec
 - `lsm-tree` syncs each table and its directory, then the manifest and its directory, and then replaces `current`
   atomically. An ingestion is one version, and its sequence number survives a restart. A compaction that sees the stop
   signal commits a partial result, but only dropping the tree sends that signal, and our thread owns the tree.
-- `serde_json` has `float_roundtrip`. The two mimalloc options have the indexes that `allocator.rs` assumes.
+- `serde_json` has `float_roundtrip`. The two mimalloc options have the indexes that `heap.rs` assumes.
 
 ## Wrong guess
 
