@@ -87,7 +87,8 @@ A client learned each new leader from the slow node, so it paid the delay once f
 
 ## Not done
 
-- The limit of 3 s is missed by up to 0.5 s on 200 nodes. We did not trace those purchases. A relay does not use detours, so a
+- The limit of 3 s is missed on 200 nodes. Shortly before 87e7177, the slowest purchases of seeds 0 to 3 took 2.3 to 5.4 s. At an
+  earlier commit, before the shared detector, three took 3.0 to 4.0 s and one run collapsed. We did not trace those purchases. A relay does not use detours, so a
   cut link between a relay and a root still costs a timeout.
 - A hot timeline chooses only among its own replicas.
 - Packet loss counts only once it raises most round trips.

@@ -40,7 +40,8 @@ causes more hedges and probes than separate machines do.
 steal time. It also had about 50% in those with 47 and 58 ms, so we cannot exclude a loss; see [degraded-nodes.md](degraded-nodes.md#steal-time).
 
 Of the 7.1 packets, 2.0 are requests and responses, 4.6 are frames and 0.5 belong to the transport. Removing every
-acknowledgement would just reach the aim. Further gains need fewer fetches and votes.
+acknowledgement would just reach the aim. Further gains need fewer fetches and votes. The simulator, with the
+options of [transport.md](transport.md#result), has 6.7 packets without loss and 7.4 at 1%, and a hot p99 of 45 and 53 ms.
 
 - **Why not 900 ms.** The first loss on a clean network would outlast the timeouts of the transaction layer. With 40 ms it costs about
   45 ms instead of 15. It then shortens the delay to 6 ms on all links of both processes, until 20,000 packets have arrived without a loss.
