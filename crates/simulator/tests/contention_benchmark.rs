@@ -1,6 +1,6 @@
 //! The contention benchmark at a small scale. Only its verification is asserted, not its figures.
 
-use vatline_bench::contention::{Options, Report, run_benchmark};
+use vatline_bench::contention::{Options, Report, ShapeName, run_benchmark};
 use vatline_simulator::{application::ApplicationCluster, cluster::ClusterOptions};
 
 /// Returns the report and the hash of the trace.
@@ -22,4 +22,25 @@ fn drawn_shapes_have_no_violations() {
 #[test]
 fn a_seed_gives_one_trace_on_the_script_engine() {
     assert_eq!(run_seed(5).1, run_seed(5).1);
+}
+
+/// The serial number advances during each fetch of the entry that it selects. That must not cause another fetch.
+#[test]
+fn calls_of_a_hot_target_with_serial_numbers_as_keys_stay_in_the_stream() {
+    let assignments =
+        ["rate=800", "accounts_per_vat=100", "timeline_count=2", "is_target_hot=true", "serial_use=map_key"];
+    let assignments = assignments.map(String::from).into();
+    let options = Options { shape: Some(ShapeName::Plain), assignments, duration: 3, no_burst: true };
+    let mut runner = ApplicationCluster::new(1, ClusterOptions::new(9)).with_processors();
+    let report = run_benchmark(&mut runner, 1, &options).unwrap();
+    assert_eq!(report.violation_count, 0, "{report}");
+    let (mut streamed_count, mut background_count) = (0, 0);
+    for node_report in runner.cluster.list_nodes().filter_map(|node| runner.cluster.get_report(node)) {
+        streamed_count += node_report.transactions.batch_members_total;
+        background_count += node_report.transactions.background_executions_total;
+    }
+    assert!(
+        streamed_count >= 2200 && background_count == 0,
+        "streamed_count={streamed_count} of about 2,400 calls, background_count={background_count}"
+    );
 }

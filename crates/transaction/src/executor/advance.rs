@@ -64,15 +64,15 @@ impl Executor {
         if transaction.lane == Lane::Background {
             return self.start_job(context, transaction);
         }
-        let Transaction { invocation, cache, sequenced_rows, guessing, .. } = &mut *transaction;
-        let freshness = if sequenced_rows.is_empty() { Freshness::Current } else { Freshness::Unknown };
+        let Transaction { invocation, cache, pinned_rows, guessing, .. } = &mut *transaction;
+        let freshness = if pinned_rows.is_empty() { Freshness::Current } else { Freshness::Unknown };
         let mut sequencer = None;
         let (mut execution, mut workspace) = if claim.is_some() {
             context.services.counters.executions_total += 1;
             let mut source = LocalSource {
                 leaders: &*context.leaders,
                 timelines: context.host.timelines,
-                sequenced_rows,
+                pinned_rows,
                 fetched: cache,
                 read_bytes: 0,
                 hot_hints: &self.hot_hints,
@@ -101,6 +101,9 @@ impl Executor {
             }
         } else if !workspace.remote_objects.is_empty() && execution != Execution::Incomplete {
             self.guesses.record_fetches(&transaction.invocation.method, &workspace, &transaction.cache);
+        }
+        if execution == Execution::Incomplete && claim.is_some() && transaction.can_join_stream() {
+            self.pin_hot_rows(context, &mut transaction, &workspace);
         }
         // A call that its stream would refuse must not cost a round of fetches first.
         if let Some(sequencer) =

@@ -144,8 +144,13 @@ struct Transaction {
     incomplete_count: u32,
     /// At [`streaming::MAX_REFUSAL_SCORE`] it no longer joins streams.
     refusal_score: u32,
-    /// The rows on which a sequencer has found its locks insufficient. Its next execution prefers them.
-    sequenced_rows: BTreeMap<RowAddress, Row>,
+    /// Its executions prefer these to newer rows: the hot rows that an incomplete execution has read, and the rows on which a
+    /// sequencer has found its locks insufficient.
+    pinned_rows: BTreeMap<RowAddress, Row>,
+    /// The sequencer has found the locks of `last_submission` insufficient.
+    is_uncovered: bool,
+    /// The [`crate::stream::Widening::range_row_count`] of its latest streamed attempt.
+    range_row_count: Option<u32>,
     /// Its latest attempt, if that was streamed and has ended.
     last_submission: Option<std::sync::Arc<crate::stream::Submission>>,
     window: Option<windows::WindowShare>,
@@ -192,7 +197,8 @@ impl Transaction {
         if let Origin::Query { query, .. } = &mut self.origin {
             query.clear_reads();
         }
-        self.sequenced_rows.clear();
+        self.pinned_rows.clear();
+        self.is_uncovered = false;
         self.guessing = Guessing::Ended;
         self.incomplete_count = 0;
         if let Some(job) = &mut self.job {

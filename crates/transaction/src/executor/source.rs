@@ -16,7 +16,7 @@ pub(super) struct LocalSource<'a> {
     pub leaders: &'a Leaders,
     pub timelines: &'a mut dyn Timelines,
     /// They take precedence.
-    pub sequenced_rows: &'a BTreeMap<RowAddress, Row>,
+    pub pinned_rows: &'a BTreeMap<RowAddress, Row>,
     pub fetched: &'a mut Fetched,
     pub read_bytes: usize,
     pub hot_hints: &'a HotHints,
@@ -29,7 +29,7 @@ pub(super) struct LocalSource<'a> {
 
 impl RowSource for LocalSource<'_> {
     fn get_row(&mut self, address: &RowAddress) -> Option<Row> {
-        if let Some(row) = self.sequenced_rows.get(address) {
+        if let Some(row) = self.pinned_rows.get(address) {
             return Some(row.clone());
         }
         if self.leaders.contains_key(&address.timeline) {

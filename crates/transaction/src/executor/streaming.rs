@@ -12,7 +12,7 @@ use vatline_model::{Key, Lane, Row, RowAddress, TimelineId};
 use super::{Executor, Phase, Transaction, answers::Durability, windows::WindowShare};
 use crate::{
     Host,
-    cells::{Footprint, Footprints, RowFootprint},
+    cells::{Footprint, Footprints, RowFootprint, Workspace},
     context::Context,
     outcomes::Verdict,
     router::{Health, Route},
@@ -110,6 +110,29 @@ impl Executor {
         stream.map(|stream| hints.get_latest_stream(stream))
     }
 
+    /// Makes the next execution read the same hot rows as the incomplete one in `workspace`. They change during every
+    /// fetch, so a transaction that derives a key from them would otherwise need another fetch after each one.
+    pub(super) fn pin_hot_rows(&self, context: &mut Context, transaction: &mut Transaction, workspace: &Workspace) {
+        for (address, footprint) in workspace.iter_row_footprints() {
+            if self.find_row_stream(context, address, footprint).is_none()
+                || transaction.pinned_rows.contains_key(address)
+            {
+                continue;
+            }
+            let row = if context.leaders.contains_key(&address.timeline) {
+                Some(context.host.timelines.read_row(address.timeline, &address.key))
+            } else {
+                transaction
+                    .cache
+                    .rows
+                    .get(address)
+                    .cloned()
+                    .or_else(|| self.hot_hints.get_copy(context.host.now, address))
+            };
+            transaction.pinned_rows.extend(row.map(|row| (address.clone(), row)));
+        }
+    }
+
     /// `inputs` are the rows from which the execution has predicted `footprints`.
     pub(super) fn join_stream(
         &mut self,
@@ -128,7 +151,7 @@ impl Executor {
         self.hot_hints.record_method(context.host.now, &transaction.invocation.method);
         let share = WindowShare { sequencer, width: footprints.len() as u32 };
         let Some(mut transaction) = self.enter_window(context, transaction, share) else { return };
-        let range_row_count = self.widen_locks(context, &mut transaction, &mut footprints);
+        self.widen_locks(context, &mut transaction, &mut footprints);
         inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
         if inputs.is_empty() {
             // Without a version, the vote brings the row.
@@ -164,7 +187,7 @@ impl Executor {
                 stream,
                 priority,
                 footprint,
-                range_row_count,
+                range_row_count: transaction.range_row_count,
                 is_joint,
             });
             routes.push((timeline, context.services.router.send_request(context.host, timeline, request, false)));
@@ -198,17 +221,12 @@ impl Executor {
         self.suspend(context, transaction, Phase::Streaming(streamed));
     }
 
-    /// Adds the locks that earlier attempts have lacked. Returns [`crate::stream::Widening::range_row_count`].
-    fn widen_locks(
-        &mut self,
-        context: &mut Context,
-        transaction: &mut Transaction,
-        footprints: &mut Footprints,
-    ) -> Option<u32> {
+    /// Adds the locks that earlier attempts have lacked.
+    fn widen_locks(&mut self, context: &mut Context, transaction: &mut Transaction, footprints: &mut Footprints) {
         let (hints, method) = (&mut self.hot_hints, &transaction.invocation.method);
         let mut widening = hints.get_widening(context.host.now, method);
-        if let Some(last) = transaction.last_submission.as_ref().filter(|_| !transaction.sequenced_rows.is_empty()) {
-            widening.merge_locks(footprints, &last.branches);
+        if let Some(last) = transaction.last_submission.as_ref().filter(|_| transaction.is_uncovered) {
+            widening.merge_locks(footprints, &last.branches, transaction.range_row_count);
             hints.set_widening(context.host.now, method, widening.clone());
         }
         if !(widening.counter_columns.is_empty() && transaction.exact_rows.is_empty()) {
@@ -219,7 +237,7 @@ impl Executor {
                 }
             }
         }
-        widening.range_row_count
+        transaction.range_row_count = widening.range_row_count;
     }
 
     pub(crate) fn handle_branch_vote(
@@ -282,7 +300,7 @@ impl Executor {
         sequencer: TimelineId,
         rows: Vec<(RowAddress, Row)>,
     ) {
-        let mut sequenced_rows = BTreeMap::new();
+        let mut pinned_rows = BTreeMap::new();
         for (address, row) in rows {
             let locked = footprints.get(&address.timeline).and_then(|footprint| footprint.get_row(&address.key));
             let row = match locked.filter(|locked| address.timeline != sequencer && !locked.is_read_whole) {
@@ -301,10 +319,10 @@ impl Executor {
                 }
             };
             self.hot_hints.update_copy(&address, &row);
-            sequenced_rows.insert(address, row);
+            pinned_rows.insert(address, row);
         }
         transaction.invalidate_cache();
-        transaction.sequenced_rows = sequenced_rows;
+        (transaction.pinned_rows, transaction.is_uncovered) = (pinned_rows, true);
         self.resume(context, transaction);
     }
 

@@ -112,7 +112,14 @@ pub(crate) struct Widening {
 
 impl Widening {
     /// Adds the locks of `previous`, which were not enough, to `footprints`, and learns from the difference.
-    pub fn merge_locks(&mut self, footprints: &mut Footprints, previous: &[PreparedBranch]) {
+    ///
+    /// The ranges grow from `previous_row_count`, with which `previous` was prepared, so concurrent refusals count once.
+    pub fn merge_locks(
+        &mut self,
+        footprints: &mut Footprints,
+        previous: &[PreparedBranch],
+        previous_row_count: Option<u32>,
+    ) {
         let mut has_new_entry = false;
         for branch @ PreparedBranch { timeline, footprint: previous, .. } in previous {
             let footprint = Arc::make_mut(footprints.entry(*timeline).or_default());
@@ -137,8 +144,8 @@ impl Widening {
             }
         }
         if has_new_entry {
-            self.range_row_count =
-                Some(self.range_row_count.map_or(0, |count| (count * 2 + 8).min(MAX_RANGE_ROW_COUNT)));
+            let row_count = previous_row_count.map_or(0, |count| (count * 2 + 8).min(MAX_RANGE_ROW_COUNT));
+            self.range_row_count = self.range_row_count.max(Some(row_count));
         }
     }
 
