@@ -151,3 +151,49 @@ One run per seed. No run had a violation or a lasting collapse. With linked batc
 
 These seeds guided the work, so they are not fresh. [large-cluster.md](large-cluster.md#a-saturated-successor) has a collapse that
 none of them showed.
+
+## A key that changed during every fetch
+
+Seed 109 committed 74 of 1,200 calls/s on 60 machines, and 46 in the simulator. Its hot object is the target, and the serial number
+is a map key in the buyer's vat. We guessed that the key left the widened range until the call reached the highest refusal score. The
+counts showed otherwise: `Uncovered` refusals ended within the first second, and the calls that committed alone had a low score.
+
+1. **The root never completed its prediction.** It read the serial number from its own timeline, fetched that key's entry, and
+   executed again. The stream had advanced meanwhile, so it needed another entry. After 8 rounds the call committed alone, which stopped
+   the stream. A call now pins the hot rows of an incomplete execution. That is safe, because the sequencer executes it again,
+   and every other commit validates its reads.
+2. **Concurrent refusals each doubled the range.** The first 11 raised it to the maximum of 512 rows, where 8 were enough. It now
+   grows from the width of the refused attempt.
+
+| Commits per second, 60 simulated nodes | Seed 109, of 1,200 | Seed 202, of 1,200 | Seed 208, of 1,200 | Seed 238, of 685 |
+|---|---|---|---|---|
+| Before, at 87e7177 | 46 | 1,012 | 188 | 121 |
+| Only pinned rows | 297 | 1,002 | 1,165 | 666 |
+| Only the growth of ranges | 20 | 1,218 | 206 | 106 |
+| Both, at 80e54ba | 935 | 1,218 | 1,164 | 666 |
+
+Seed 109 is still overloaded: its root is also the sequencer, and saturates its core at 1,005/s. Seed 102 is unchanged, with a p99 of 823 ms.
+Its target is a hot counter, whose root is saturated by ordinary commits.
+
+### Seeds 201 to 250
+
+`contention --seed 201 --count 50` at 80e54ba, on 60 simulated nodes, one run each. No run had a violation. We saw the steady load of these
+seeds before the fix, when 9 had an infinite p99: 202, 208, 210, 213, 222, 227, 235, 238 and 239. None has now, but only 4 meet every target.
+
+| Figure | Median | Worst | Worst seed | Seeds that miss the target |
+|---|---|---|---|---|
+| p50 of calls, ms | 49 | 295 | 210 | |
+| p99 of calls, ms | 118 | 700 | 247 | 16 |
+| p99 in the first second, ms | 224 | Infinite | 210, 244 | 19 |
+| p99 of queries, ms | 89 | 423 | 204 | 11 |
+| p99 of other turns in a hot timeline, ms | 27 | 116 | 204 | |
+| The same, relative to a quiet timeline | 1.9 | 9.1 | 210 | 35 |
+| Longest time without a commit, s | 0.1 | 0.3 | 206 | 0 |
+| Frames per call | 41 | 300 | 219 | |
+| Log entries per call | 6.1 | 42 | 219 | |
+| Capacity, commits per second | 1,687 | 345 | 237 | |
+| Commits in the burst, % of capacity | 95 | 60 | 249 | 6 |
+| Return to the former p99, s | 1.4 | Not within the run | 224 | 7 |
+
+Seed 224, a counter with resets and sell-outs, commits 99% of its capacity in the burst. We have not traced why its p99 does not return.
+The next slowest recovery takes 3.7 s.
