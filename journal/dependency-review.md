@@ -147,8 +147,9 @@ What held:
 These were found by reading, and were not reproduced.
 
 - Finding the end of the record ignores dead nodes, so a timeline whose replicas are all on dead nodes keeps position 0.
-- A search of the record waits only for turns in the open batch or in complete entries. It can omit an answered transaction that
-  is still being applied in parts or sent in fragments.
+- A search of the record waits for every turn that the leader has recorded, also in queued or fragmented entries. It can still omit
+  an answered transaction that is being applied in parts, whose turn is not recorded yet.
+- `icu_collator`, which implements `localeCompare`, was added after this review.
 - The race detector names the keys `1`, `1n` and `"1"` of one `Map` by the same atom, which can give a false abort.
 - A local node shares `secrets-ID.json` with the operator. If only its peers reach it during `rotate certificates --force`, it
   overwrites its new certificate with the old one.

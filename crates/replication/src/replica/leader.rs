@@ -45,6 +45,8 @@ pub(crate) struct Leader {
     pub write_count: u64,
     /// Whether the first entry of the term is applied, and `LeadershipGained` was raised.
     pub is_serving: bool,
+    /// The index of the last recorded turn, which need not be in the log yet. Zero until `is_serving`.
+    pub last_turn_index: u64,
     pub(super) change: Change,
     pub(super) confirmation: Confirmation,
     term: u64,
@@ -145,6 +147,7 @@ impl Replica {
                     .events
                     .push_back(TimelineEvent::Committed { timeline, entry: LogEntryNumber(log.applied.index) });
             } else {
+                leader.last_turn_index = log.applied.turn_count;
                 let (epoch, clock) = (Epoch(leader.first_index), log.applied.clock.max(self.fence));
                 context.events.push_back(TimelineEvent::LeadershipGained { timeline, epoch, clock });
                 self.request_change_step(context);
@@ -171,6 +174,7 @@ impl Replica {
             awaited_index: 0,
             write_count: 0,
             is_serving: false,
+            last_turn_index: 0,
             change: Change::default(),
             confirmation: Confirmation::default(),
             term: self.raft.term,

@@ -23,8 +23,10 @@ impl Replicator {
     ) -> Option<RecentHistory> {
         let replica = self.replicas.get(&timeline)?;
         let log = replica.log();
-        let batch = replica.leader.as_ref().and_then(|leader| leader.batch.as_ref());
-        let pending_turn_count = log.count_unapplied_turns() + batch.map_or(0, |batch| batch.get_turn_count() as u64);
+        let pending_turn_count = match replica.leader.as_ref().filter(|leader| leader.is_serving) {
+            Some(leader) => leader.last_turn_index - log.applied.turn_count,
+            None => log.count_unapplied_turns(),
+        };
         let sealed = log.sealed_runs().rev().scan(log.open_run().base.turn_count, |last_turn_index, run| {
             (std::mem::replace(last_turn_index, run.base.turn_count) >= from_turn_index).then_some(run)
         });

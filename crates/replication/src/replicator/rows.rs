@@ -85,7 +85,10 @@ impl Timelines for Replicator {
     }
 
     fn record_turn(&mut self, timeline: TimelineId, record: TurnRecord) {
-        self.with_leader(timeline, |leader, context| leader.open_batch(&mut context.spare_batches).push_turn(&record));
+        self.with_leader(timeline, |leader, context| {
+            leader.last_turn_index += 1;
+            leader.open_batch(&mut context.spare_batches).push_turn(&record);
+        });
     }
 
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> LogEntryNumber {

@@ -45,6 +45,22 @@ fn no_flush_sends_more_than_a_window_of_a_large_batch() {
 }
 
 #[test]
+fn a_turn_is_pending_until_its_last_fragment_is_applied() {
+    let mut cluster = start_large_batch();
+    let leader = cluster.get_replicator(NODE_1);
+    let (timestamp, object, method) = (Timestamp(0), ObjectId([7; 12]), b"fill"[..].into());
+    let turn = TurnRecord { timestamp, root: TIMELINE, object, method, error: None, details: Default::default() };
+    let turn_index = leader.copy_recent_history(TIMELINE, 1, timestamp, 0).unwrap().progress.turn_count + 1;
+    leader.record_turn(TIMELINE, turn);
+    leader.request_commit(TIMELINE, timestamp, Urgency::Immediate);
+    cluster.run_until(ms(200), |cluster| {
+        let progress = cluster.get_replicator(NODE_1).copy_recent_history(TIMELINE, 1, timestamp, 0).unwrap().progress;
+        assert_eq!(progress.turn_count + progress.pending_turn_count, turn_index);
+        progress.turn_count == turn_index
+    });
+}
+
+#[test]
 fn the_large_batches_of_many_timelines_take_turns() {
     let mut cluster = start_cluster(3, 20, |_| {});
     cluster.step_probability = 0.0;
