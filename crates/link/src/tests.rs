@@ -264,9 +264,10 @@ fn loss_that_a_later_packet_reveals_costs_one_round_trip() {
 
 #[test]
 fn uses_tcp_while_udp_is_blocked_and_returns_to_it_later() {
-    for mut pair in [Pair::new(0), Pair::connect()] {
+    let connected_pair = Pair::connect();
+    connected_pair.losses.iter().for_each(LossMonitor::record_loss);
+    for mut pair in [Pair::new(0), connected_pair] {
         pair.max_packet_bytes = 0;
-        pair.losses.iter().for_each(LossMonitor::record_loss);
         assert!(pair.run_exchanges(1) < Duration::from_millis(100));
         assert_eq!(pair.run_exchanges(100), 2 * (LATENCY + STEP));
         assert!(pair.packet_count < 60 && !pair.is_using_datagrams(), "packet_count={}", pair.packet_count);

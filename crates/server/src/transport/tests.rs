@@ -54,7 +54,7 @@ impl Endpoint {
         let identity = authority.issue_certificate(node, &[]).unwrap();
         let digest = CredentialDigest::from_credential(OPERATOR_CREDENTIAL);
         // The system assigns a free TCP port, whose number another process can hold for UDP.
-        loop {
+        for _ in 0..100 {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let tls = NodeTls::new(node, &authority.0.certificate, &identity).unwrap();
@@ -63,6 +63,7 @@ impl Endpoint {
                 return Self { transport, recorder: Recorder::default(), address };
             }
         }
+        panic!("node={node} could not bind a UDP socket");
     }
 
     fn run_iteration(&mut self) {
