@@ -68,6 +68,9 @@ impl Spares {
             let timeline = TimelineId(u32::from_be_bytes(key[1..].try_into().expect("a spare's key ends in its id")));
             if row.get_value() == Some(FREE) {
                 spares.mark_free(map, timeline);
+            } else if map.get_assignment(timeline).is_some_and(|assignment| assignment.is_abandoned) {
+                // It can be a vat whose hosts were only unreachable, and its moves wait for the check.
+                spares.granted.insert(timeline, Grant::new(context.now, true));
             } else {
                 spares.record_grant(context, timeline);
             }
