@@ -61,7 +61,11 @@ pub(crate) fn handle_admin_request(
                     "the id of a dead letter is 32 hexadecimal digits",
                 )),
             };
-            context.services.respond(requester, body);
+            // A letter that is not committed can be lost in a failover, after which its handler runs again.
+            match timeline.and_then(|timeline| context.leaders.get_mut(&timeline)) {
+                Some(leader) => leader.respond_after_commit(context.services, context.host, requester, body),
+                None => context.services.respond(requester, body),
+            }
         }
         TransactionRequest::CountDeadLetters => {
             let counts = context.leaders.values_mut().map(|leader| leader.count_dead_letters(context.host));
