@@ -336,3 +336,31 @@ credential, and `cluster-key --finish` during a fault; fairness and the memory b
 | A simulated client resends a request that was sent into a partition | Yes: the model had dropped it without breaking the connection | |
 | The commit model omitted the acknowledged timestamp, and that only a prepared participant applies. Ballot 0 had 2 leader changes instead of 3 | No | All three are restored |
 | A recovery together with a leader change left the exhaustive search of CI | No: it is ignored, and has no holders | Unchanged. The walks sample it, and check progress under more faults than before |
+
+## A dead letter that was listed and then handled
+
+We repeated the plan of 59b2fb5 on 30 machines, after the later fixes. Of the 24 checks on 75,003 operations, `dead letters` failed
+once: a letter that the operator had listed and then tried to discard had taken effect, once.
+
+Its message was sent as the cluster was split in halves. The list read the leader's rows without waiting for their commit. That explains
+the history: a leader without a majority listed the letter, its successor ran the handler again, and by then the handler could succeed.
+We found this by reading, and have not reproduced it. The list of one timeline now waits for the commit, as `retry` and `discard` did.
+
+**Open:** the list of all timelines and the count still read uncommitted rows.
+
+## A live vat that was marked as abandoned
+
+Three of the seeds 2,000,000 to 2,049,999 failed `Progress`: 2012978, 2013955 and 2047125. We traced the second. The directory marked a
+spare as abandoned while two of its hosts were unreachable, which suspends its moves. The next directory leader checked it only after
+60 s, and asked only the preferred leader. A new leader now asks all hosts of an abandoned spare at once, and the three seeds pass.
+
+**Open:** until that check is answered, status and a deploy's check of stored classes leave the vat out.
+
+## Changed tests and their second reader
+
+A second reader checked ten changes to existing tests. Two are weaker, both because the acknowledgement delay is 40 ms until a node has
+seen a loss. The first loss on a link may take 50 ms instead of 16, and an established link that loses UDP 160 ms instead of 100.
+A link without UDP from its start has its bound of 100 ms again.
+
+`failed_relay_is_replaced` took 893 ms instead of at most 100 at 8b60785, when its client drew a stale route to the paused node. It
+passes now, but that cause remains.

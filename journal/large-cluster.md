@@ -262,3 +262,21 @@ expired in the queue, and its retry kept the slot, so the queue never became sho
 Those changes treated the backlog and missed its cause, which was that the successor got no relays: see
 [relays.md](relays.md#a-saturated-node-could-not-become-a-hub). With that fixed, pausing the hot leader on 150 machines at 1,200 hot
 purchases/s left no request unanswered. The slowest purchase took 2.3 s, and the p50 was normal 2 s after the pause.
+
+## 545 machines at 8b60785
+
+55 of 600 machines had silent links, so we left them out. [performance.md](../docs/performance.md) has the two runs that finished.
+The purchase p99 was 81 ms, against 100 and 140 ms at 7d4a93f on other machines. Hot purchases set it: their p50 is 36 ms.
+
+Four measurements failed:
+
+- **Two loads of the data set** ended with `timeline_unavailable`. Further links had gone silent, and the generator could not reach a
+  leader. **A client has no detour:** while the peers keep such a leader, its timelines are unavailable to that client.
+- **A run of 10 minutes** met a paused and a killed hot leader, its frozen disk, a partition of 10 nodes and 1% loss. Our script's
+  timeout ended the first generator during verification, so there is neither a report nor a verdict. The cluster passed the next run.
+  The benchmark should write its latencies before it verifies.
+- **The roofline** overlapped the run at 100,000/s, which spoils the comparison for both. Its purchases took 15 / 64 ms, without
+  17,645 unanswered requests. So the 81 ms have no roofline from the same machines. They are 2.1 times the reference of 39 ms.
+
+On 30 machines at 2,500/s, three alternating pairs gave a purchase p99 of 61, 72 and 63 ms, against 85, 93 and 125 ms for c142fa1.
+CPU per transaction rose from 1,210-1,350 to 1,330-1,390 µs, and frames fell from 7.9 to 4.4. A move paused its timeline for 70 to 120 ms.

@@ -197,3 +197,15 @@ seeds before the fix, when 9 had an infinite p99: 202, 208, 210, 213, 222, 227, 
 
 Seed 224, a counter with resets and sell-outs, commits 99% of its capacity in the burst. We have not traced why its p99 does not return.
 The next slowest recovery takes 3.7 s.
+
+### Fresh seeds on 60 machines
+
+One run each at 8b60785, before that fix. None had a violation.
+
+| Seed | 101 | 102 | 103 | 104 | 105 | 106 | 107 | 108 | 109 | 110 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| p99, ms | 113 | 674 | 144 | 100 | 104 | 131 | 283 | 198 | Collapse | 98 |
+| In the first second | 200 | 153 | 203 | 135 | 114 | 167 | 217 | 147 | | 55 |
+| Other turns, relative | 1.6 | 3.5 | 1.5 | 4.1 | 1.1 | 2.2 | 1.4 | 0.9 | | 1.9 |
+| Burst, % of capacity | 141 | 71 | 73 | 129 | 91 | 76 | 153 | 101 | | 137 |
+| Recovery, s | 0.8 | None | 1.2 | 1.0 | 1.1 | 1.4 | 0.7 | 1.5 | | 1.3 |
