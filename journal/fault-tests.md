@@ -364,3 +364,16 @@ A link without UDP from its start has its bound of 100 ms again.
 
 `failed_relay_is_replaced` took 893 ms instead of at most 100 at 8b60785, when its client drew a stale route to the paused node. It
 passes now, but that cause remains.
+
+## The repeat at 07a9d7e: one blocked account
+
+After the fixes above, the same plan on 30 machines passed 23 of the 24 checks on 75,003 operations, `dead letters` included.
+**`availability` failed once, and we have not traced it:**
+
+```text
+account=419 was blocked for access=Balance from operation=16691; lost=[5]
+```
+
+No answer was wrong. `promises_hold_under_process_faults` had blocked cells at 8b60785, for which 5e0f1be and 9fd4497 removed two causes.
+
+The simulator passed the 100,000 fresh seeds from 3,000,000 at 7eaadf7.
