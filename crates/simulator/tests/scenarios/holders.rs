@@ -1,9 +1,14 @@
-//! The faults that destroy the votes in the memory of holders.
+//! The faults that destroy the votes in the memory of holders, or take the acceptors of a recovery.
 
 use std::time::Duration;
 
 use vatline_model::{ErrorCode, NodeId, TimelineId};
-use vatline_simulator::{Simulation, checker::Violation, cluster::Crash};
+use vatline_simulator::{
+    Simulation,
+    checker::Violation,
+    cluster::{ClusterOptions, Crash},
+    workload::{Set, Step},
+};
 
 use crate::support::*;
 
@@ -80,6 +85,39 @@ fn loss_of_a_participant_and_of_all_holders_fails_calls_until_the_participant_re
         })?;
         errors.dedup();
         assert_eq!(errors, [ErrorCode::TimelineUnavailable], "lost_timeline={lost_timeline}");
+    }
+    Ok(())
+}
+
+/// An addition fetches nothing, like a call on a guessed row. On 5 nodes, any two hold the majority of several timelines.
+#[test]
+fn calls_that_start_after_a_loss_are_refused_and_lock_nothing() -> TestResult {
+    let pairs = (1..=5).flat_map(|second| (1..second).map(move |first| [first, second].map(NodeId)));
+    for (lost_nodes, crash) in pairs.zip([Crash::Process, Crash::PowerLoss].into_iter().cycle()) {
+        let mut simulation = Simulation::new(1, ClusterOptions::new(5));
+        simulation.deploy(u32::MAX)?;
+        simulation.run_for(Duration::from_secs(1))?;
+        let placement = simulation.clients.placement.clone();
+        let is_lost =
+            |timeline: &TimelineId| lost_nodes.iter().all(|node| placement[timeline.0 as usize].contains(node));
+        let (lost, healthy): (Vec<_>, Vec<_>) = simulation.generator.timelines.iter().copied().partition(is_lost);
+        assert!(!lost.is_empty() && !healthy.is_empty(), "lost={lost:?} healthy={healthy:?}");
+        lost_nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, crash));
+        simulation.run_for(Duration::from_secs(5))?;
+        healthy.iter().try_for_each(|&root| simulation.find_leader(root).map(drop))?;
+        let mut tasks = Vec::new();
+        for (index, &root) in (0..60).zip(healthy.iter().cycle()) {
+            let payees = lost.iter().skip(usize::from(index) % lost.len());
+            let additions = payees.map(|&payee| Step::Insert { set: Set::Bits(get_field(payee, index)), element: 0 });
+            let mut program = simulation.generator.create_program(additions.chain([append(root, index)]).collect());
+            program.is_prefetching = false;
+            tasks.push(simulation.clients.submit_call(&simulation.cluster, simulation.time(), root, &program));
+        }
+        simulation.run_for(Duration::from_secs(2))?;
+        assert_eq!(sum_reports(&simulation, None, |report| report.prepared_count), 0, "lost_nodes={lost_nodes:?}");
+        assert_eq!(simulation.clients.pending_task_count(), 0);
+        assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [Some(ErrorCode::TimelineUnavailable); 60]);
+        simulation.verify()?;
     }
     Ok(())
 }

@@ -8,10 +8,12 @@ use rand::Rng;
 use smallvec::SmallVec;
 use vatline_model::TimelineId;
 
-use crate::{Host, router::Health, services::Services};
+use crate::{Host, services::Services};
 
 /// How many participants, and then how many other timelines, are considered for each acceptor.
 const MAX_CANDIDATES: usize = 8;
+/// Added for a timeline that may be lost. It exceeds any number of shared nodes.
+const UNHEALTHY_RISK: usize = 1 << 16;
 
 /// Returns `None` if fewer than three timelines are known.
 pub(super) fn choose_acceptors(
@@ -58,11 +60,11 @@ fn choose_independent(
         let count_shared_nodes = |&other: &TimelineId| {
             host.placement.get_replicas(other).iter().filter(|node| replicas.contains(node)).count()
         };
-        let is_usable = !replicas.is_empty() && services.router.get_health(candidate) == Health::Healthy;
-        let risk = if is_usable {
-            chosen.iter().map(count_shared_nodes).max().unwrap_or(0).saturating_sub(1)
-        } else {
-            usize::MAX
+        let shared_risk = chosen.iter().map(count_shared_nodes).max().unwrap_or(0).saturating_sub(1);
+        let risk = match services.router.is_presumed_healthy(host, candidate) {
+            _ if replicas.is_empty() => usize::MAX,
+            true => shared_risk,
+            false => shared_risk + UNHEALTHY_RISK,
         };
         if risk == 0 {
             return Some((risk, candidate));

@@ -125,16 +125,17 @@ impl Executor {
     /// No failure may follow from a guess, not even that of a timeline to which it has led.
     fn check_guesses(
         &self,
-        context: &Context,
+        context: &mut Context,
         execution: &Execution,
         workspace: &Workspace,
     ) -> Option<Vec<RowAddress>> {
-        let is_healthy = |&timeline: &_| context.services.router.get_health(timeline) == Health::Healthy;
+        let is_healthy =
+            |&timeline: &_| context.services.router.check_health(context.host, timeline) == Health::Healthy;
+        let is_complete = matches!(execution, Execution::Returned(_));
+        (is_complete && workspace.list_timelines().iter().all(is_healthy)).then_some(())?;
         let is_streamed = || {
             workspace.iter_row_footprints().any(|(address, row)| self.find_row_stream(context, address, row).is_some())
         };
-        let is_complete = matches!(execution, Execution::Returned(_));
-        (is_complete && workspace.list_timelines().iter().all(is_healthy)).then_some(())?;
         let uncertain = self.guesses.list_uncertain_objects(workspace)?;
         Some(if uncertain.is_empty() || is_streamed() { Vec::new() } else { uncertain })
     }
@@ -261,9 +262,14 @@ impl Executor {
         footprints: Footprints,
         inputs: Vec<(RowAddress, Row)>,
     ) {
-        let mut participant_health =
-            footprints.keys().map(|&timeline| (timeline, context.services.router.get_health(timeline)));
-        if let Some((timeline, _)) = participant_health.find(|(_, health)| *health != Health::Healthy) {
+        // Every participant is checked, so that their probes run in parallel.
+        let mut unhealthy_timeline = None;
+        for &timeline in footprints.keys() {
+            if context.services.router.check_health(context.host, timeline) != Health::Healthy {
+                unhealthy_timeline = unhealthy_timeline.or(Some(timeline));
+            }
+        }
+        if let Some(timeline) = unhealthy_timeline {
             return self.wait_for_timeline(context, transaction, timeline);
         }
         match self.find_stream(context, &transaction, &footprints) {

@@ -143,7 +143,7 @@ impl Executor {
         mut inputs: Vec<(RowAddress, Row)>,
     ) {
         let sequencer = stream.sequencer;
-        if context.services.router.get_health(sequencer) != Health::Healthy {
+        if context.services.router.check_health(context.host, sequencer) != Health::Healthy {
             // The transaction does not use that timeline, and its hot rows will soon name another.
             hot_rows.iter().for_each(|address| self.hot_hints.remove_hint(address));
             return self.retry(context, transaction, &footprints, vec![(sequencer, Refusal::Unready)]);

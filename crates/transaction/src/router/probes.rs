@@ -52,9 +52,38 @@ impl Probe {
     }
 }
 
+/// Returns false if the failure detector leaves `timeline` no majority. It knows nothing of an unknown timeline.
+fn has_reachable_majority(host: &Host, timeline: TimelineId) -> bool {
+    let (replicas, detector) = (host.placement.get_replicas(timeline), host.timelines.get_failure_detector());
+    replicas.is_empty() || 2 * replicas.iter().filter(|&&node| detector.is_reachable(node)).count() > replicas.len()
+}
+
 impl Router {
     pub fn get_health(&self, timeline: TimelineId) -> Health {
         self.probes.get(&timeline).map_or(Health::Healthy, |probe| probe.health)
+    }
+
+    /// Like [`Self::get_health`], for work that takes locks elsewhere before it hears from `timeline`.
+    ///
+    /// A timeline whose majority seems to have failed is probed, and is suspected unless its leader has answered recently.
+    /// That answer overrides the failure detector, because the links of this node or its placement may be at fault.
+    pub fn check_health(&mut self, host: &mut Host, timeline: TimelineId) -> Health {
+        if has_reachable_majority(host, timeline) {
+            return self.get_health(timeline);
+        }
+        let is_confirmed = self.is_confirmed_within(host, timeline, self.timeouts.recovery);
+        self.probe_timeline(host, timeline).max(if is_confirmed { Health::Healthy } else { Health::Suspected })
+    }
+
+    /// Returns true if neither a probe nor the failure detector has any evidence against `timeline`.
+    pub fn is_presumed_healthy(&self, host: &Host, timeline: TimelineId) -> bool {
+        self.get_health(timeline) == Health::Healthy && has_reachable_majority(host, timeline)
+    }
+
+    /// Returns true if a node has said within the last `validity` that it serves `timeline`.
+    fn is_confirmed_within(&self, host: &Host, timeline: TimelineId, validity: Duration) -> bool {
+        let confirmed_at = self.hints.get(&timeline).and_then(|hint| hint.confirmed_at);
+        confirmed_at.is_some_and(|time| host.now.monotonic < time + validity)
     }
 
     pub fn park_request(&mut self, host: &mut Host, routed: Routed) {
@@ -66,9 +95,7 @@ impl Router {
 
     /// Checks `timeline` unless its leader answered recently, and returns what is known so far.
     pub fn probe_timeline(&mut self, host: &mut Host, timeline: TimelineId) -> Health {
-        let confirmed_at = self.hints.get(&timeline).and_then(|hint| hint.confirmed_at);
-        let validity = self.timeouts.repeat_interval;
-        if confirmed_at.is_some_and(|time| host.now.monotonic < time + validity) {
+        if self.is_confirmed_within(host, timeline, self.timeouts.repeat_interval) {
             return self.get_health(timeline);
         }
         self.start_probe(host, timeline).health
