@@ -14,12 +14,22 @@ const MIN_RELAY_COUNT: usize = 3;
 const MAX_DESTINATIONS_PER_PACKET: usize = 16;
 /// A longer round trip is a stall, or a distant node.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(8);
+/// A relay has failed after this many renewals without any answer. A stall of the hub counts as only one.
+const MAX_UNANSWERED_RENEWAL_COUNT: u32 = 5;
 
 #[derive(Clone, Copy, Debug)]
 struct LeaseState {
     is_confirmed: bool,
     /// When the latest answered request was sent, or else the first.
     requested_at: Duration,
+    /// The renewals since the latest answer.
+    unanswered_count: u32,
+}
+
+impl LeaseState {
+    fn new(is_confirmed: bool, requested_at: Duration) -> Self {
+        Self { is_confirmed, requested_at, unanswered_count: 0 }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -50,9 +60,9 @@ impl Hub {
         self.held_messages.push(message);
     }
 
-    /// A relay has failed if another has answered two renewals more. A timeout would drop them all when this node is slow.
+    /// A relay has failed if another has answered two renewals more. So short a timeout would drop all when this node is slow.
     pub fn confirm_relay(&mut self, now: Duration, node: NodeId, sent_at: Duration) {
-        self.relays.entry(node).and_modify(|state| *state = LeaseState { is_confirmed: true, requested_at: sent_at });
+        self.relays.entry(node).and_modify(|state| *state = LeaseState::new(true, sent_at));
         self.relays.retain(|_, state| {
             sent_at < state.requested_at + 2 * RENEWAL_INTERVAL || state.requested_at >= self.previous_renewal
         });
@@ -75,12 +85,12 @@ impl Hub {
     /// Starts with some of `nodes` as its relays, without waiting for their answers. Those would wait behind the
     /// packets that the relays are to merge, so `nodes` are those that were last heard directly.
     pub fn new(now: Duration, nodes: impl Iterator<Item = NodeId>, random: &mut impl Rng) -> Self {
-        let state = LeaseState { is_confirmed: true, requested_at: now };
+        let state = LeaseState::new(true, now);
         let relays = nodes.choose_multiple(random, MIN_RELAY_COUNT).into_iter().map(|node| (node, state)).collect();
         Self { relays, ..Self::default() }
     }
 
-    /// Drops the relays that have not answered the last renewal, and asks further `peers` as `message_rate` requires.
+    /// Drops the relays that have stopped answering, and asks further `peers` as `message_rate` requires.
     pub fn renew_leases(
         &mut self,
         now: Duration,
@@ -91,6 +101,7 @@ impl Hub {
         packets: &mut Packets,
     ) {
         self.previous_renewal = std::mem::replace(&mut self.latest_renewal, now);
+        self.relays.retain(|_, state| state.unanswered_count < MAX_UNANSWERED_RENEWAL_COUNT);
         let relay_count = (message_rate.div_ceil(MESSAGE_RATE_PER_RELAY) as usize).min(peers.len() / 4);
         let relay_count = relay_count.max(MIN_RELAY_COUNT);
         while self.relays.len() > relay_count * 3 / 2 {
@@ -99,8 +110,8 @@ impl Hub {
         let missing_count = relay_count.saturating_sub(self.relays.len());
         let candidates =
             peers.iter().filter(|&&node| is_fast(node) && !self.is_relay(node)).choose_multiple(random, missing_count);
-        self.relays
-            .extend(candidates.into_iter().map(|&node| (node, LeaseState { is_confirmed: false, requested_at: now })));
+        self.relays.extend(candidates.into_iter().map(|&node| (node, LeaseState::new(false, now))));
+        self.relays.values_mut().for_each(|state| state.unanswered_count += 1);
         // With more relays, the wait and this node's packets both grow by the square root.
         let forwarding_interval = self.get_packet_interval() * (MIN_RELAY_COUNT * self.relays.len()).isqrt() as u32;
         let request = Packet::Lease { message_rate, forwarding_interval, sent_at: now };

@@ -16,6 +16,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
+use vatline_commit::{
+    CommitMessage,
+    stream::{SequencerMessage, WitnessMessage},
+};
 use vatline_model::{NodeId, TimelineId};
 
 pub(crate) use self::detours::Detours;
@@ -25,7 +29,11 @@ use self::{
     leases::Leases,
     traffic::Traffic,
 };
-use crate::{Host, router::Processes, wire::Body};
+use crate::{
+    Host,
+    router::Processes,
+    wire::{Body, Request, SequencerRequest},
+};
 
 /// After this time a node sends directly again, which lets the hub spread its peers over its current relays.
 const PATH_LIFETIME: Duration = Duration::from_secs(10);
@@ -162,6 +170,7 @@ impl Relays {
         let mut relayed_count = 0;
         match packet {
             Packet::Direct(body) => {
+                self.end_outdated_path(sender, &body);
                 self.record_arrival(sender, sender, &body);
                 deliver(sender, body);
             }
@@ -175,6 +184,9 @@ impl Relays {
                     if message.is_return_path {
                         let path = Path { relay: sender, expires_at: now + PATH_LIFETIME, check_deadline: None };
                         self.paths.insert(message.source, path);
+                    } else if matches!(message.body, Some(Body::Probe { .. })) {
+                        // The messages of one hub for another never renew its path, whose relay may be losing the answers.
+                        self.paths.remove(&message.source);
                     }
                     if let Some(body) = message.body {
                         self.record_arrival(message.source, sender, &body);
@@ -189,6 +201,7 @@ impl Relays {
             Packet::Detoured(message) => {
                 let source = message.source;
                 if let Some(body) = detours.handle_message(now, sender, message, &mut self.packets) {
+                    self.end_outdated_path(source, &body);
                     self.record_arrival(source, sender, &body);
                     deliver(source, body);
                 }
@@ -266,7 +279,7 @@ impl Relays {
         });
         if hub.is_renewal_due(now) {
             let mut peers = host.placement.list_nodes();
-            peers.iter().filter(|&&node| detector.is_degraded(node)).for_each(|&node| hub.remove_relay(node));
+            peers.iter().filter(|&&node| !detours.is_usable(host, node)).for_each(|&node| hub.remove_relay(node));
             peers.retain(is_candidate);
             let (message_rate, is_fast) = (self.traffic.get_message_rate(now), detector.create_speed_filter(&peers));
             hub.renew_leases(now, message_rate, &peers, is_fast, &mut self.random, &mut self.packets);
@@ -310,6 +323,13 @@ impl Relays {
         }
     }
 
+    /// Ends the path to `source` if it would have relayed `body` as a hub. Nothing watches the relays of a former hub.
+    fn end_outdated_path(&mut self, source: NodeId, body: &Body) {
+        if self.is_hub(source) && body.is_relayable() && !is_deferrable(body) {
+            self.paths.remove(&source);
+        }
+    }
+
     fn record_arrival(&mut self, source: NodeId, sender: NodeId, body: &Body) {
         if !body.is_relayable() {
             return;
@@ -324,4 +344,15 @@ impl Relays {
             });
         }
     }
+}
+
+/// Returns true if `body` is of a kind that may wait for another frame, and that a hub therefore sends directly too.
+fn is_deferrable(body: &Body) -> bool {
+    let Body::Request(routed) = body else { return false };
+    matches!(
+        routed.request,
+        Request::Commit(CommitMessage::Finished { .. })
+            | Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Applied { .. }))
+            | Request::Witness(WitnessMessage::Released(_))
+    )
 }
