@@ -39,16 +39,25 @@ define_integer_id!(
     ClassId(u32)
 );
 define_integer_id!(
-    /// The number of times that an object's own reference has been replaced.
-    Revision(u32)
+    /// Identifies one of an object's successive own references, and increases with each replacement.
+    ///
+    /// It is the number of replacements followed by random bits, so that a restored cluster does not repeat the
+    /// references that the original issued after the backup. Release 0.2.0 stored only the number.
+    Revision(u64)
 );
 
 impl Revision {
     /// Matches every revision. Only the target of a message has it, never a value or a token.
     pub const ANY: Self = Self((1 << 20) - 1);
+    pub const MAX_REPLACEMENT_COUNT: u64 = Self::ANY.0 - 1;
+    pub const MAX: Self = Self((Self::ANY.0 << Self::RANDOM_BIT_COUNT) - 1);
+    const RANDOM_BIT_COUNT: u32 = 24;
 
-    pub fn get_next(self) -> Option<Self> {
-        Some(Self(self.0 + 1)).filter(|&next| next < Self::ANY)
+    /// Returns `None` after [`Self::MAX_REPLACEMENT_COUNT`] replacements.
+    pub fn get_next(self, random_bits: u64) -> Option<Self> {
+        let replacement_count = if self < Self::ANY { self.0 } else { self.0 >> Self::RANDOM_BIT_COUNT };
+        let random_part = random_bits >> (u64::BITS - Self::RANDOM_BIT_COUNT);
+        Some(Self((replacement_count + 1) << Self::RANDOM_BIT_COUNT | random_part)).filter(|&next| next <= Self::MAX)
     }
 }
 
@@ -78,7 +87,7 @@ impl fmt::Display for ObjectId {
     }
 }
 
-/// A facet of one object. The values up to [`Revision::ANY`] are revisions instead.
+/// A facet of one object. The values up to [`Revision::MAX`] are revisions instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FacetId(pub NonZeroU64);
 
@@ -97,7 +106,7 @@ impl Reference {
     /// Returns `None` for a facet.
     pub fn get_revision(&self) -> Option<Revision> {
         let bits = self.facet.map_or(0, |facet| facet.0.get());
-        (bits <= Revision::ANY.0.into()).then_some(Revision(bits as u32))
+        Some(Revision(bits)).filter(|&revision| revision <= Revision::MAX)
     }
 
     /// Returns `None` for the object's own reference.
@@ -107,7 +116,7 @@ impl Reference {
 
     /// Returns the object's own reference with `revision`.
     pub fn with_revision(self, revision: Revision) -> Self {
-        Self { facet: NonZeroU64::new(revision.0.into()).map(FacetId), ..self }
+        Self { facet: NonZeroU64::new(revision.0).map(FacetId), ..self }
     }
 }
 

@@ -62,6 +62,12 @@ pub struct Revisions {
 }
 
 impl Revisions {
+    /// Like [`Reference::get_facet`], and also right for the one in 2^20 facets of earlier releases whose id is at most
+    /// [`Revision::MAX`]. A later revision, as from before a restore, counts as a facet that has no row.
+    pub fn get_facet(&self, reference: &Reference) -> Option<FacetId> {
+        reference.facet.filter(|facet| facet.0.get() > self.current.max(Revision::ANY).0)
+    }
+
     /// Returns whether a reference works that has `revision` or is derived from one that has.
     pub fn allows(&self, revision: Revision, is_derived_by_object: bool) -> bool {
         let first = if is_derived_by_object { self.first_with_facets } else { self.current };
@@ -171,7 +177,7 @@ fn decode_tagged<'a, T: Deserialize<'a>>(tag: u8, cell: &'a [u8]) -> Option<T> {
 
 /// The lowest bit of a facet id is set if the target created the facet, so that it can revoke it without a fetch.
 pub fn create_facet_id(random_bytes: [u8; 8], is_created_by_target: bool) -> FacetId {
-    let random_bits = u64::from_le_bytes(random_bytes).max(u64::from(Revision::ANY.0) + 1);
+    let random_bits = u64::from_le_bytes(random_bytes).max(Revision::MAX.0 + 1);
     FacetId(NonZeroU64::new(random_bits & !1 | u64::from(is_created_by_target)).expect("it exceeds every revision"))
 }
 

@@ -3,7 +3,7 @@
 //! A facet is a row in its target's timeline. Revocation deletes the row, and each use reads the row of the facet and
 //! of each ancestor, so a use conflicts with a concurrent revocation.
 
-use vatline_model::{ErrorCode, Reference};
+use vatline_model::{ErrorCode, Reference, Revision};
 
 use super::{Runner, Step, objects::Instance, races::Access, scheduler::Operation};
 use crate::{
@@ -50,7 +50,7 @@ impl Runner<'_> {
         mut visit: impl FnMut(&FacetRecord),
     ) -> Step<Option<usize>> {
         let (mut ancestor, mut is_derived_by_object, mut depth) = (*target, false, 0);
-        while let Some(facet) = ancestor.get_facet() {
+        while let Some(facet) = revisions.get_facet(&ancestor) {
             self.record_status_access(Access::Read, target, Some(facet));
             let cell = self.turn().read_cell(&layout::get_facet_row(target, facet), VALUE_COLUMN)?;
             let Some(cell) = cell else { return Ok(None) };
@@ -140,7 +140,13 @@ impl Runner<'_> {
                 format!("{revoker} cannot revoke a reference to {target} that {cause}"),
             )
         };
-        let facet = target.get_facet().ok_or_else(|| deny("is not a facet"))?;
+        let facet = match target.get_revision() {
+            Some(revision) if revision > Revision::ANY => {
+                self.read_revisions(target)?.and_then(|revisions| revisions.get_facet(target))
+            }
+            _ => target.get_facet(),
+        };
+        let facet = facet.ok_or_else(|| deny("is not a facet"))?;
         let row = layout::get_facet_row(target, facet);
         self.record_status_access(Access::Write, target, Some(facet));
         let is_creator = if layout::is_created_by_target(facet) {

@@ -30,7 +30,7 @@ impl Runner<'_> {
         writer.write_object_header(5 + usize::from(is_replaced));
         if is_replaced {
             writer.write_string("revision");
-            writer.write_integer(header.revisions.current.0.into());
+            writer.write_integer(header.revisions.current.0.cast_signed());
         }
         writer.write_string("class");
         writer.write_string(class.map_or("(unknown)", |class| &class.name));

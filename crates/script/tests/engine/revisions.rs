@@ -1,4 +1,5 @@
-use vatline_model::{ErrorCode, InvocationKind, KeySpace, Reference};
+use vatline_model::{ErrorCode, InvocationKind, KeySpace, Reference, Revision};
+use vatline_script::layout::{HEADER_COLUMN, Header, get_facet_row, get_object_row};
 use vatline_value::Value;
 
 use crate::harness::*;
@@ -96,4 +97,36 @@ fn a_replacement_outlasts_upgrades_and_is_reported_to_a_deploy() {
         assert_eq!(decode_execution(harness.execute(InvocationKind::CreateRoot, old_root, "", &[])), Ok(root.into()));
         assert_validity(&mut harness, holder, &[root], &[old_root]);
     }
+}
+
+/// Stores `revision` in the root's header, as release 0.2.0 did after that many replacements.
+fn store_revision(harness: &mut Harness, revision: Revision) {
+    let row = harness.store.rows.get_mut(&get_object_row(&harness.root)).unwrap();
+    let mut header = Header::decode(row.get_column(HEADER_COLUMN).unwrap()).unwrap();
+    header.revisions.current = revision;
+    *row = row.with_changes([(HEADER_COLUMN, Some(&header.encode()[..]))]);
+    harness.root = harness.root.with_revision(revision);
+}
+
+#[test]
+fn revisions_and_low_facet_ids_of_earlier_releases_keep_their_meaning() {
+    let mut harness = Harness::new(APPLICATION);
+    let holder = harness.call_for_reference("createHolder", &[]);
+    store_revision(&mut harness, Revision(5));
+    let (old_root, shared) = (harness.root, harness.call_for_reference("share", &[]));
+    let low_facet = old_root.with_revision(Revision(1 << 40 | 1));
+    let row = harness.store.rows[&get_facet_row(&shared, shared.facet.unwrap())].clone();
+    harness.store.rows.insert(get_facet_row(&low_facet, low_facet.facet.unwrap()), row);
+    assert_validity(&mut harness, holder, &[old_root, low_facet], &[old_root.with_revision(Revision(4))]);
+
+    replace_root(&mut harness, &[]);
+    let root = harness.root;
+    assert_validity(&mut harness, holder, &[root, shared, low_facet], &[old_root, root.with_revision(Revision(6))]);
+    expect_failure(harness.call_on(low_facet, "getOwn", &[]), ErrorCode::MethodNotAllowed, "getOwn");
+    harness.call("cancel", &[low_facet.into()]).unwrap();
+    assert_validity(&mut harness, holder, &[shared], &[low_facet]);
+
+    store_revision(&mut harness, Revision(Revision::MAX_REPLACEMENT_COUNT - 1));
+    replace_root(&mut harness, &[]);
+    harness.expect_failure("replace", ErrorCode::LimitExceeded, "max_replacement_count=1048574");
 }
