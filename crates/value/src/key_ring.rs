@@ -72,8 +72,22 @@ impl KeyRing {
 
     /// Returns the current token in place of one that any key has issued, unless that has been replaced.
     pub fn convert_token(&self, token: &Token) -> Result<Token, ValueError> {
-        let reference = self.iter_all_keys().find_map(|key| key.verify_token(token).ok());
-        Ok(self.current.issue_token(reference.ok_or(ValueError::ForgedToken)?))
+        let keys: Vec<_> = self.iter_all_keys().collect();
+        let index = keys.iter().position(|key| key.verify_token(token).is_ok()).ok_or(ValueError::ForgedToken)?;
+        // A retired key lacks the later replacements. One has finished if every key of a newer secret has its salt.
+        let salt = keys[index].get_salt(&token.reference);
+        let has_other_salt =
+            |key: &&ClusterKey| key.get_salt(&token.reference).is_some_and(|other| Some(other) != salt);
+        let mut newer_secrets = keys[..index].chunk_by(|first, second| first.secret == second.secret);
+        if index >= keys.len() - self.retired.len() && newer_secrets.any(|keys| keys.iter().all(has_other_salt)) {
+            return Err(ValueError::ForgedToken);
+        }
+        Ok(self.current.issue_token(token.reference))
+    }
+
+    /// Removes what only [`Self::convert_token`] needs.
+    pub fn remove_retired_salts(&mut self) {
+        self.retired.iter_mut().for_each(|key| key.salts = Vec::new());
     }
 
     pub fn stage_secret(&mut self, secret: [u8; 32]) {
@@ -104,14 +118,14 @@ impl KeyRing {
         self.retired.splice(..0, keys);
     }
 
-    /// Leaves only the newest tokens of `references`, under every secret.
+    /// Leaves only the newest tokens of `references`, under every accepted secret.
     pub fn retire_tokens(&mut self, references: &[Reference]) {
-        self.edit_active_keys(|keys, ring| {
+        self.edit_active_keys(|keys, _| {
             for reference in references {
                 let Some(salt) = keys.iter().find_map(|key| key.get_salt(reference)) else { continue };
                 // A secret that is newer than the replacement has never issued the replaced token.
                 let outdated = keys.iter_mut().skip_while(|key| key.get_salt(reference).is_none());
-                outdated.chain(&mut ring.retired).for_each(|key| key.set_salt(*reference, salt));
+                outdated.for_each(|key| key.set_salt(*reference, salt));
             }
             keys.dedup();
         });
@@ -201,7 +215,16 @@ mod tests {
         ring.activate_staged_keys();
         ring.retire_earlier_secrets();
         replace_token(&mut ring, 1);
+        assert_eq!(old_tokens.map(|token| ring.convert_token(&token).is_ok()), [true, true]);
         ring.retire_tokens(&[create_reference(1)]);
-        assert_eq!(old_tokens.map(|token| ring.convert_token(&token).is_ok()), [false, true]);
+        let new_token = issue_tokens(&ring)[0];
+        for byte in 3..6 {
+            assert_eq!(old_tokens.map(|token| ring.convert_token(&token).is_ok()), [false, true]);
+            assert_eq!(ring.convert_token(&new_token), Ok(issue_tokens(&ring)[0]));
+            assert_eq!(ring.iter_all_keys().map(ClusterKey::count_salts).sum::<usize>(), 1);
+            ring.stage_secret([byte; 32]);
+            ring.activate_staged_keys();
+            ring.retire_earlier_secrets();
+        }
     }
 }

@@ -49,7 +49,7 @@ pub use literals::check_number_literals;
 pub use num_bigint::{BigInt, Sign};
 pub use reader::{Item, Reader, validate_value, visit_references};
 pub use text::Text;
-pub use token::{ClusterKey, TOKEN_PREFIX, TokenVerifier, format_token, parse_token, redact_tokens};
+pub use token::{ClusterKey, TOKEN_PREFIX, TokenVerifier, find_token, format_token, parse_token, redact_tokens};
 pub use transaction_id::{MAX_KEY_BYTES, format_transaction_id, parse_transaction_id, validate_transaction_id};
 pub use value::Value;
 pub use writer::Writer;

@@ -1,6 +1,6 @@
 //! Tokens: references that are authenticated with the cluster's key.
 
-use std::{cell::Cell, fmt};
+use std::{cell::Cell, fmt, ops::Range};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use bytes::Bytes;
@@ -12,6 +12,8 @@ use crate::{Item, MAX_VALUE_BYTES, Reader, ValueError, Writer};
 pub const TOKEN_PREFIX: &str = "vt1_";
 /// No token has fewer characters after its prefix.
 const MIN_TOKEN_LENGTH: usize = 40;
+/// No token has more characters after its prefix.
+const MAX_TOKEN_LENGTH: usize = 64;
 
 /// Returns the text of a token: `vt1_` and the unpadded base64url of its encoding as a value. It is a credential.
 pub fn format_token(token: &Token) -> String {
@@ -33,12 +35,33 @@ pub fn parse_token(text: &str) -> Result<Token, ValueError> {
     }
 }
 
+/// Finds the first token in `text`, whatever precedes and follows it. For a word that has the prefix and the length of a
+/// token and is none, it returns the range of the prefix and an error.
+pub fn find_token(text: &[u8]) -> Option<(Range<usize>, Result<Token, ValueError>)> {
+    (0..text.len()).find_map(|start| {
+        let rest = text[start..].strip_prefix(TOKEN_PREFIX.as_bytes())?;
+        let (prefix_end, word_length) =
+            (start + TOKEN_PREFIX.len(), count_token_characters(&rest[..rest.len().min(MAX_TOKEN_LENGTH)]));
+        // The encoding determines the length, so at most one length parses.
+        let found = (MIN_TOKEN_LENGTH..=word_length).find_map(|length| {
+            let range = start..prefix_end + length;
+            Some((range.clone(), Ok(parse_token(str::from_utf8(&text[range]).ok()?).ok()?)))
+        });
+        found.or((word_length >= MIN_TOKEN_LENGTH).then_some((start..prefix_end, Err(ValueError::MalformedToken))))
+    })
+}
+
+/// Returns the length of the base64url text at the start of `text`.
+fn count_token_characters(text: &[u8]) -> usize {
+    text.iter().take_while(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(byte)).count()
+}
+
 /// Hides the tokens in `text`, which may be JSON: that never escapes the characters of a token.
 pub fn redact_tokens(text: &str) -> String {
     let mut redacted = String::with_capacity(text.len());
     let mut rest = text;
     while let Some((before, after)) = rest.split_once(TOKEN_PREFIX) {
-        let length = after.bytes().take_while(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(byte)).count();
+        let length = count_token_characters(after.as_bytes());
         redacted.extend([before, TOKEN_PREFIX, if length < MIN_TOKEN_LENGTH { &after[..length] } else { "(hidden)" }]);
         rest = &after[length..];
     }

@@ -224,6 +224,8 @@ fn read_identity(certificate_file: &Path, private_key_file: &Path) -> anyhow::Re
 
 #[cfg(test)]
 mod tests {
+    use vatline_model::{ClassId, ObjectId, Reference, TimelineId};
+
     use super::*;
     use crate::{ClusterDirectory, NodePlan, Rotation};
 
@@ -237,6 +239,42 @@ mod tests {
         rotation.add_operator_credential();
         rotation.store_version(directory).unwrap();
         rotation.write_node_files(directory).unwrap().remove(&NODE).unwrap()
+    }
+
+    #[test]
+    fn secrets_from_a_peer_keep_the_new_certificate_in_the_file_of_a_local_node() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = create_cluster(&temporary_directory.path().join("cluster"));
+        let config = Config::load(&directory.get_config_path(NODE)).unwrap();
+        let mut installed = InstalledSecrets::load(&config).unwrap();
+        let mut rotation = Rotation::load(&directory).unwrap();
+        rotation.add_authority().unwrap();
+        let update: SecretsUpdate = parse_secret_json(&build_update(&directory, &mut rotation)).unwrap();
+        installed.install_secrets(update.secrets, None).unwrap();
+        drop(installed);
+        let report = InstalledSecrets::load(&config).unwrap().build_report();
+        assert_eq!((report.version, report.has_current_certificate), (1, true));
+    }
+
+    #[test]
+    fn an_update_does_not_grow_with_the_replaced_tokens_of_retired_keys() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = create_cluster(&temporary_directory.path().join("cluster"));
+        let mut installed = InstalledSecrets::load(&Config::load(&directory.get_config_path(NODE)).unwrap()).unwrap();
+        let mut rotation = Rotation::load(&directory).unwrap();
+        let create_reference =
+            |id| Reference { timeline: TimelineId(id), object: ObjectId([1; 12]), class: ClassId(1), facet: None };
+        let references: Vec<_> = (0..1000).map(create_reference).collect();
+        let initial_length = build_update(&directory, &mut rotation).len();
+        rotation.stage_tokens(&references);
+        rotation.secrets.key_ring.activate_staged_keys();
+        rotation.stage_cluster_key();
+        rotation.secrets.key_ring.activate_staged_keys();
+        rotation.secrets.key_ring.retire_earlier_secrets();
+        let update = build_update(&directory, &mut rotation);
+        assert!(update.len() < initial_length + references.len(), "length={}", update.len());
+        installed.install_update(&update).unwrap();
+        assert_eq!(installed.build_report().fingerprint, rotation.secrets.compute_fingerprint());
     }
 
     #[test]

@@ -64,8 +64,11 @@ impl Secrets {
         blake3::hash(self.encode().as_bytes()).to_string()
     }
 
+    /// Returns the document that the nodes get. Its size is bounded, apart from the secret of each retired key.
     fn encode(&self) -> String {
-        serde_json::to_string(self).expect("the secrets have no map")
+        let mut secrets = self.clone();
+        secrets.key_ring.remove_retired_salts();
+        serde_json::to_string(&secrets).expect("the secrets have no map")
     }
 }
 
@@ -94,7 +97,9 @@ impl SignedSecrets {
     }
 
     fn decode_secrets(&self) -> anyhow::Result<Secrets> {
-        let secrets: Secrets = parse_secret_json(&self.document)?;
+        let mut secrets: Secrets = parse_secret_json(&self.document)?;
+        // A document that release 0.2.0 stored has them.
+        secrets.key_ring.remove_retired_salts();
         ensure!(!secrets.authority_certificates.is_empty(), "the secrets name no authority");
         Ok(secrets)
     }
@@ -113,7 +118,14 @@ impl SecretsUpdate {
         // In a local cluster, the operator's copy is the node's own file.
         let directory = File::open(std::path::absolute(path)?.parent().context("a file has a directory")?)?;
         directory.lock()?;
-        replace_file(path, &serde_json::to_string(self)?, SECRET_MODE)
+        // The file can have a certificate that the node has not received, because the operator did not reach it.
+        let authority = self.secrets.decode_secrets()?.authority_certificates.swap_remove(0);
+        let stored_identity = read_secret_file::<Self>(path).ok().flatten().and_then(|stored| stored.identity);
+        let mut identities = self.identity.iter().chain(&stored_identity);
+        let identity =
+            identities.find(|identity| identity.verify_issuer(&authority).is_ok()).or(self.identity.as_ref());
+        let update = Self { secrets: self.secrets.clone(), identity: identity.cloned() };
+        replace_file(path, &serde_json::to_string(&update)?, SECRET_MODE)
     }
 }
 

@@ -28,6 +28,9 @@ pub struct Rotation {
     cross_certificates: Vec<String>,
     /// The newest.
     operator_credential: String,
+    /// Identifies the command that stored the version, until that command has succeeded.
+    #[serde(default)]
+    pub running_command: Option<String>,
 }
 
 impl Rotation {
@@ -43,6 +46,7 @@ impl Rotation {
             authority_keys: vec![read_file("ca.key")?],
             cross_certificates: Vec::new(),
             operator_credential,
+            running_command: None,
         })
     }
 
@@ -76,6 +80,16 @@ impl Rotation {
     /// Makes the changes a new version. No node may get it before this has succeeded.
     pub fn store_version(&mut self, directory: &ClusterDirectory) -> anyhow::Result<()> {
         self.secrets.version += 1;
+        self.write_file(directory)
+    }
+
+    /// Records that [`Self::running_command`] has succeeded.
+    pub fn finish_command(&mut self, directory: &ClusterDirectory) -> anyhow::Result<()> {
+        self.running_command = None;
+        if self.secrets.version > 0 { self.write_file(directory) } else { Ok(()) }
+    }
+
+    fn write_file(&self, directory: &ClusterDirectory) -> anyhow::Result<()> {
         replace_file(&directory.path().join(ROTATION_FILE), &serde_json::to_string(self)?, SECRET_MODE)
     }
 

@@ -1,5 +1,7 @@
 //! `vatline rotate`.
 
+mod conversion;
+mod coverage;
 mod publisher;
 mod status;
 mod tokens;
@@ -24,24 +26,21 @@ pub enum Command {
         #[arg(long = "finish")]
         is_finish: bool,
         #[command(flatten)]
-        cluster: ClusterOptions,
+        options: RotationOptions,
     },
     /// Copy standard input to standard output, with each token of an earlier cluster key made current.
-    ConvertTokens(tokens::ConversionArguments),
+    ConvertTokens(conversion::ConversionArguments),
     /// Replace the certificate authority, and the certificate and private key of every node.
     Certificates {
-        /// Finish although some nodes do not answer. The others then refuse them until they have their new files.
-        #[arg(long = "force")]
-        is_forced: bool,
         #[command(flatten)]
-        cluster: ClusterOptions,
+        options: RotationOptions,
     },
     /// Replace operator.credential.
     OperatorCredential {
         #[command(flatten)]
         steps: Steps,
         #[command(flatten)]
-        cluster: ClusterOptions,
+        options: RotationOptions,
     },
     /// Show the unfinished rotations, and the state of each node.
     Status {
@@ -50,8 +49,19 @@ pub enum Command {
     },
 }
 
+/// The options of every command that changes a secret.
+#[derive(clap::Args)]
+pub struct RotationOptions {
+    /// Proceed without the nodes that do not answer, even if they can serve a timeline with the old secrets. After
+    /// `rotate certificates`, the others refuse them until they have their new files.
+    #[arg(long = "force")]
+    is_forced: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
 /// Splits a rotation into two commands.
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Steps {
     /// Accept the old one too, until --finish.
     #[arg(long = "keep-old")]
@@ -64,20 +74,24 @@ pub struct Steps {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Token(arguments) => tokens::replace_tokens(arguments).await,
-        Command::ClusterKey { is_finish, cluster } => rotate_cluster_key(is_finish, &cluster).await,
-        Command::ConvertTokens(arguments) => tokens::convert_tokens(&arguments),
-        Command::Certificates { is_forced, cluster } => rotate_certificates(is_forced, &cluster).await,
-        Command::OperatorCredential { steps, cluster } => rotate_operator_credential(steps, &cluster).await,
+        Command::ClusterKey { is_finish, options } => rotate_cluster_key(is_finish, &options).await,
+        Command::ConvertTokens(arguments) => conversion::convert_tokens(&arguments),
+        Command::Certificates { options } => rotate_certificates(&options).await,
+        Command::OperatorCredential { steps, options } => rotate_operator_credential(steps, &options).await,
         Command::Status { cluster } => status::print_status(&cluster).await,
     }
 }
 
-async fn rotate_cluster_key(is_finish: bool, cluster: &ClusterOptions) -> anyhow::Result<()> {
-    let mut publisher = Publisher::open(cluster).await?;
+async fn rotate_cluster_key(is_finish: bool, options: &RotationOptions) -> anyhow::Result<()> {
+    let cluster = &options.cluster;
+    let mut publisher = Publisher::open(options, format!("cluster-key is_finish={is_finish}")).await?;
     if is_finish {
+        if !publisher.is_resumed && !publisher.secrets().key_ring.accepts_several_secrets() {
+            eprintln!("No rotation was unfinished, so the key is unchanged. `vatline rotate cluster-key` starts one.");
+        }
         publisher.change_secrets(|rotation| rotation.secrets.key_ring.retire_earlier_secrets()).await?;
-        eprintln!("Only the tokens of the current cluster key are accepted.");
-        return print_result(cluster, &publisher, json!({}));
+        print_effect(&publisher, "Only the tokens of the current cluster key are accepted");
+        return finish_command(cluster, publisher, json!({}));
     }
     if publisher.secrets().key_ring.accepts_several_secrets() {
         eprintln!("Continuing the unfinished rotation of the cluster key.");
@@ -93,17 +107,20 @@ async fn rotate_cluster_key(is_finish: bool, cluster: &ClusterOptions) -> anyhow
         "The cluster accepts both keys, and cluster.key and root.token are updated.\n\
          Pass the stored tokens through `vatline rotate convert-tokens`, and then run `vatline rotate cluster-key --finish`."
     );
-    print_result(cluster, &publisher, json!({}))
+    finish_command(cluster, publisher, json!({}))
 }
 
-async fn rotate_certificates(is_forced: bool, cluster: &ClusterOptions) -> anyhow::Result<()> {
-    let mut publisher = Publisher::open(cluster).await?;
-    if publisher.secrets().authority_certificates.len() == 1 {
+async fn rotate_certificates(options: &RotationOptions) -> anyhow::Result<()> {
+    let RotationOptions { is_forced, cluster } = options;
+    let mut publisher = Publisher::open(options, "certificates".into()).await?;
+    if publisher.is_resumed || publisher.secrets().authority_certificates.len() > 1 {
+        eprintln!("Continuing the unfinished rotation of the certificates. It creates no further authority.");
+    } else {
         publisher.try_change_secrets(Rotation::add_authority).await?;
     }
     let excluded_nodes = std::mem::take(&mut publisher.unreachable_nodes);
     ensure!(
-        is_forced || excluded_nodes.is_empty(),
+        *is_forced || excluded_nodes.is_empty(),
         "the old certificates are still accepted, because these nodes do not answer: {}. Repeat the command when they \
          are back or drained, or with --force",
         format_list(&excluded_nodes, 20)
@@ -117,11 +134,17 @@ async fn rotate_certificates(is_forced: bool, cluster: &ClusterOptions) -> anyho
         "The nodes refuse the old certificates. Give clients the new client.json or ca.pem: they keep working \
          meanwhile, and trust the old authority."
     );
-    print_result(cluster, &publisher, json!({"excluded_nodes": excluded_nodes}))
+    finish_command(cluster, publisher, json!({"excluded_nodes": excluded_nodes}))
 }
 
-async fn rotate_operator_credential(steps: Steps, cluster: &ClusterOptions) -> anyhow::Result<()> {
-    let mut publisher = Publisher::open(cluster).await?;
+async fn rotate_operator_credential(steps: Steps, options: &RotationOptions) -> anyhow::Result<()> {
+    let cluster = &options.cluster;
+    let mut publisher = Publisher::open(options, format!("operator-credential {steps:?}")).await?;
+    if steps.is_finish && !publisher.is_resumed && publisher.secrets().operator_digests.len() == 1 {
+        eprintln!(
+            "No rotation was unfinished, so the credential is unchanged. The command without --finish replaces it."
+        );
+    }
     let is_repeat = steps.keeps_old && publisher.secrets().operator_digests.len() > 1;
     if !steps.is_finish && !is_repeat {
         publisher.change_secrets(Rotation::add_operator_credential).await?;
@@ -132,22 +155,34 @@ async fn rotate_operator_credential(steps: Steps, cluster: &ClusterOptions) -> a
         );
     } else {
         publisher.change_secrets(|rotation| rotation.secrets.operator_digests.truncate(1)).await?;
-        eprintln!("Only the credential that is now in operator.credential is accepted.");
+        print_effect(&publisher, "Only the credential that is now in operator.credential is accepted");
     }
-    print_result(cluster, &publisher, json!({}))
+    finish_command(cluster, publisher, json!({}))
 }
 
-/// With `--json`, prints `document` and the fields that all rotations have.
-fn print_result(
+/// Prints the sentence `effect`, with its exception after `--force`.
+fn print_effect(publisher: &Publisher, effect: &str) {
+    let exception = if publisher.coverage_error.is_some() { ", except on the nodes that do not answer" } else { "" };
+    eprintln!("{effect}{exception}.");
+}
+
+/// Ends a command that has succeeded. With `--json`, prints `document` and the fields that all rotations have.
+fn finish_command(
     cluster: &ClusterOptions,
-    publisher: &Publisher,
+    publisher: Publisher,
     mut document: serde_json::Value,
 ) -> anyhow::Result<()> {
     if !publisher.unreachable_nodes.is_empty() {
         let nodes = format_list(&publisher.unreachable_nodes, 20);
         eprintln!("warning: these nodes get the change from their peers when they return: {nodes}");
     }
+    if let Some(error) = &publisher.coverage_error {
+        eprintln!("warning: some timelines can still commit with the old secrets, because {error:#}");
+    }
     document["version"] = json!(publisher.secrets().version);
     document["unreachable_nodes"] = json!(publisher.unreachable_nodes);
-    if cluster.is_json { print_json(&document) } else { Ok(()) }
+    if cluster.is_json {
+        print_json(&document)?;
+    }
+    publisher.finish_command()
 }

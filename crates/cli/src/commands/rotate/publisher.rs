@@ -17,6 +17,7 @@ use vatline_model::{
 };
 use vatline_server::{ClusterDirectory, Rotation, Secrets};
 
+use super::{RotationOptions, coverage::list_uncovered_timelines};
 use crate::{
     commands::deploy::write_root_token,
     options::{ClusterOptions, ask_nodes, list_node_ids},
@@ -30,6 +31,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Publisher {
     cluster: ClusterOptions,
+    is_forced: bool,
     pub directory: ClusterDirectory,
     /// Excludes other rotations, and changes of the nodes.
     _lock: File,
@@ -39,11 +41,17 @@ pub struct Publisher {
     /// The nodes that have confirmed every version so far.
     confirming_nodes: Vec<NodeId>,
     pub unreachable_nodes: Vec<NodeId>,
+    /// With `--force`, the reason why some timelines may still use the old secrets.
+    pub coverage_error: Option<anyhow::Error>,
+    /// The same command has stored a version before, and has not succeeded.
+    pub is_resumed: bool,
 }
 
 impl Publisher {
     /// Checks that the directory has the cluster's latest secrets, and completes the step of an interrupted rotation.
-    pub async fn open(cluster: &ClusterOptions) -> anyhow::Result<Self> {
+    /// `command` is equal for the commands that repeat each other.
+    pub async fn open(options: &RotationOptions, command: String) -> anyhow::Result<Self> {
+        let RotationOptions { cluster, is_forced } = options;
         let directory = ClusterDirectory::open(&cluster.directory)?;
         let _lock = directory.lock_manifest()?;
         let (rotation, client) = (Rotation::load(&directory)?, cluster.create_operator_client()?);
@@ -54,6 +62,9 @@ impl Publisher {
         }
         let mut publisher = Self {
             cluster: cluster.clone(),
+            is_forced: *is_forced,
+            coverage_error: None,
+            is_resumed: rotation.running_command.as_ref() == Some(&command),
             directory,
             _lock,
             rotation,
@@ -74,9 +85,18 @@ impl Publisher {
         }
         if version > 0 {
             publisher.publish_version().await?;
-            publisher.change_secrets(|rotation| rotation.secrets.key_ring.activate_staged_keys()).await?;
+        } else {
+            publisher.check_coverage().await?;
         }
+        // A restored cluster can have staged keys in version 0.
+        publisher.change_secrets(|rotation| rotation.secrets.key_ring.activate_staged_keys()).await?;
+        publisher.rotation.running_command = Some(command);
         Ok(publisher)
+    }
+
+    /// After this, the same command starts another rotation.
+    pub fn finish_command(mut self) -> anyhow::Result<()> {
+        self.rotation.finish_command(&self.directory)
     }
 
     pub fn secrets(&self) -> &Secrets {
@@ -123,6 +143,7 @@ impl Publisher {
                 .transpose()
                 .map_err(|cause| anyhow!("node={node} cannot store the secrets: {cause}"))?;
         }
+        self.check_coverage().await?;
 
         let client_config = self.cluster.load_client_config()?;
         self.rotation.write_operator_files(&self.directory)?;
@@ -132,6 +153,27 @@ impl Publisher {
         if self.cluster.load_client_config()? != client_config {
             self.client = self.cluster.create_operator_client()?;
         }
+        Ok(())
+    }
+
+    /// Without `--force`, fails unless the confirming nodes are a majority of every timeline.
+    async fn check_coverage(&mut self) -> anyhow::Result<()> {
+        if self.unreachable_nodes.is_empty() || self.coverage_error.is_some() {
+            return Ok(());
+        }
+        let error = match list_uncovered_timelines(&self.client, &self.confirming_nodes).await {
+            Ok(timelines) if timelines.is_empty() => return Ok(()),
+            Ok(timelines) => anyhow!("the other nodes are no majority of timelines={}", format_list(&timelines, 20)),
+            Err(error) => error.context("cannot read which timelines they host"),
+        };
+        let nodes = format_list(&self.unreachable_nodes, 20);
+        let error = error.context(format!("these nodes do not answer: {nodes}"));
+        ensure!(
+            self.is_forced,
+            "a rotation needs a majority of every timeline, and {error:#}\nRepeat the command when they are back. If they \
+             have stopped for good, use --force."
+        );
+        self.coverage_error = Some(error);
         Ok(())
     }
 

@@ -1,15 +1,15 @@
-//! `vatline rotate token` and `convert-tokens`.
-
-use std::io::{self, BufRead, BufWriter, Write};
+//! `vatline rotate token`.
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use vatline_client::{CallKind, CallOptions, format_token};
-use vatline_model::Reference;
-use vatline_server::ClusterDirectory;
-use vatline_value::{KeyRing, TOKEN_PREFIX, Value, parse_token};
+use vatline_client::{CallKind, CallOptions, Destination, format_token};
+use vatline_model::{
+    ErrorCode, Reference, Revision, Token,
+    admin::{AdminRequest, transaction::TransactionRequest},
+};
+use vatline_value::{KeyRing, Value};
 
-use super::{Publisher, Steps, print_result};
+use super::{Publisher, RotationOptions, Steps, finish_command, print_effect};
 use crate::{
     commands::deploy::write_root_token,
     options::{ClusterOptions, explain_error},
@@ -35,19 +35,15 @@ pub struct ReplacementArguments {
     #[arg(long = "revoke-facets", requires = "revokes_stored")]
     revokes_facets: bool,
     #[command(flatten)]
-    cluster: ClusterOptions,
-}
-
-#[derive(clap::Args)]
-pub struct ConversionArguments {
-    #[command(flatten)]
-    cluster: ClusterOptions,
+    options: RotationOptions,
 }
 
 pub async fn replace_tokens(arguments: ReplacementArguments) -> anyhow::Result<()> {
-    let ReplacementArguments { targets, steps, revokes_stored, revokes_facets, cluster } = arguments;
-    let tokens = targets.iter().map(|target| cluster.resolve_target(target)).collect::<Result<Vec<_>, _>>()?;
-    let mut publisher = Publisher::open(&cluster).await?;
+    let ReplacementArguments { targets, steps, revokes_stored, revokes_facets, options } = arguments;
+    let cluster = &options.cluster;
+    let mut tokens = targets.iter().map(|target| cluster.resolve_target(target)).collect::<Result<Vec<_>, _>>()?;
+    let objects: Vec<_> = tokens.iter().map(|token| token.reference.object.to_string()).collect();
+    let mut publisher = Publisher::open(&options, format!("token {steps:?} {targets:?} {objects:?}")).await?;
     for (position, token) in (1..).zip(&tokens) {
         let mut keys = publisher.secrets().key_ring.iter_all_keys();
         let is_known = keys.any(|key| key.verify_token(token).is_ok() || key.get_salt(&token.reference).is_some());
@@ -58,30 +54,105 @@ pub async fn replace_tokens(arguments: ReplacementArguments) -> anyhow::Result<(
             "--revoke-stored needs an object's own token, and token {position} is a facet"
         );
     }
+    if steps.is_finish {
+        check_replacements(&publisher, &tokens)?;
+    } else if !revokes_stored {
+        resolve_revisions(&publisher, &options, &targets, &mut tokens).await?;
+    }
     let mut references: Vec<_> = tokens.iter().map(|token| token.reference).collect();
     if revokes_stored {
         for reference in &mut references {
-            *reference = replace_reference(&publisher, &cluster, *reference, revokes_facets).await?;
+            *reference = replace_reference(&publisher, cluster, *reference, revokes_facets).await?;
         }
     } else {
-        change_salts(&mut publisher, &references, steps).await?;
+        change_salts(&mut publisher, &tokens, steps).await?;
     }
 
     if steps.keeps_old {
         eprintln!("The old tokens work until the same command with --finish.");
     } else {
-        eprintln!("The old tokens are refused.");
+        print_effect(&publisher, "The old tokens are refused");
     }
     let key = publisher.secrets().key_ring.current();
     let tokens: Vec<_> = references.iter().map(|&reference| format_token(&key.issue_token(reference))).collect();
     if !cluster.is_json && !steps.is_finish {
         tokens.iter().try_for_each(print_line)?;
     }
-    print_result(&cluster, &publisher, json!({"tokens": tokens}))
+    finish_command(cluster, publisher, json!({"tokens": tokens}))
 }
 
-async fn change_salts(publisher: &mut Publisher, references: &[Reference], steps: Steps) -> anyhow::Result<()> {
-    if !steps.is_finish {
+/// Fails if `--finish` has nothing to refuse for one of `tokens`, and that token works.
+fn check_replacements(publisher: &Publisher, tokens: &[Token]) -> anyhow::Result<()> {
+    let key_ring = &publisher.secrets().key_ring;
+    let unfinished = key_ring.list_unfinished_replacements();
+    for (position, token) in (1..).zip(tokens) {
+        let is_accepted = key_ring.iter_accepted_keys().any(|key| key.verify_token(token).is_ok());
+        ensure!(
+            publisher.is_resumed || !is_accepted || unfinished.binary_search(&token.reference).is_ok(),
+            "token {position} still works, and has no unfinished replacement; nothing was refused. To replace it, run \
+             the command without --finish"
+        );
+    }
+    Ok(())
+}
+
+/// Fails if `replaceRef` has revoked one of `tokens`, since replacing it would leave the object's live token working.
+/// The target `root` names the live token, so it is updated instead, along with its file.
+async fn resolve_revisions(
+    publisher: &Publisher,
+    options: &RotationOptions,
+    targets: &[String],
+    tokens: &mut [Token],
+) -> anyhow::Result<()> {
+    for ((position, target), token) in (1..).zip(targets).zip(tokens) {
+        let result = fetch_live_reference(publisher, token.reference).await;
+        let reference =
+            match result.with_context(|| format!("cannot tell whether replaceRef has revoked token {position}")) {
+                Err(error) if options.is_forced => {
+                    eprintln!("warning: {error:#}");
+                    continue;
+                }
+                result => result?,
+            };
+        if reference != token.reference {
+            ensure!(
+                target == "root",
+                "replaceRef has already revoked token {position}; nothing was replaced. Name the object's current \
+                 token, or revoke that with --revoke-stored"
+            );
+            *token = publisher.secrets().key_ring.current().issue_token(reference);
+            write_root_token(&options.cluster.directory, token)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the current own reference of the object. That of a destroyed object and a facet are returned as they are.
+async fn fetch_live_reference(publisher: &Publisher, target: Reference) -> anyhow::Result<Reference> {
+    if target.get_facet().is_some() {
+        return Ok(target);
+    }
+    let request = AdminRequest::Transaction(TransactionRequest::Inspect { target, entries: None });
+    let object: serde_json::Value =
+        match publisher.client.send_admin_request(Destination::Leader(target.timeline), &request).await {
+            Err(error) if error.code() == ErrorCode::ObjectDestroyed => return Ok(target),
+            reply => reply.map_err(explain_error)?,
+        };
+    Ok(target.with_revision(Revision(object["revision"].as_u64().unwrap_or(0))))
+}
+
+async fn change_salts(publisher: &mut Publisher, tokens: &[Token], steps: Steps) -> anyhow::Result<()> {
+    let references = &tokens.iter().map(|token| token.reference).collect::<Vec<_>>();
+    let key_ring = &publisher.secrets().key_ring;
+    let unfinished = key_ring.list_unfinished_replacements();
+    // The interrupted command may have put its new token into root.token, and that one can have leaked since.
+    let is_replaced = |token: &Token| {
+        unfinished.binary_search(&token.reference).is_ok()
+            && (steps.keeps_old || key_ring.current().verify_token(token).is_err())
+    };
+    if !steps.is_finish && publisher.is_resumed && tokens.iter().all(is_replaced) {
+        eprintln!("Continuing the interrupted replacement.");
+    } else if !steps.is_finish {
         let stage_tokens = |rotation: &mut vatline_server::Rotation| {
             rotation.stage_tokens(references);
             check_limits(&rotation.secrets.key_ring, steps)
@@ -124,48 +195,4 @@ async fn replace_reference(
         write_root_token(&cluster.directory, &token)?;
     }
     Ok(token.reference)
-}
-
-pub fn convert_tokens(ConversionArguments { cluster }: &ConversionArguments) -> anyhow::Result<()> {
-    let key_ring = ClusterDirectory::open(&cluster.directory)?.read_key_ring()?;
-    let (mut input, mut output) = (io::stdin().lock(), BufWriter::new(io::stdout().lock()));
-    let (mut line, mut counts) = (Vec::new(), ConversionCounts::default());
-    while input.read_until(b'\n', &mut line).context("cannot read standard input")? > 0 {
-        convert_line(&key_ring, &mut line, &mut counts);
-        output.write_all(&line)?;
-        line.clear();
-    }
-    output.flush()?;
-    let ConversionCounts { converted, current, invalid } = counts;
-    eprintln!("Converted {converted} token(s); {current} were current.");
-    ensure!(
-        invalid == 0,
-        "{invalid} token(s) were copied unchanged: they are replaced, or another cluster has issued them"
-    );
-    Ok(())
-}
-
-#[derive(Debug, Default, PartialEq, Eq)]
-struct ConversionCounts {
-    converted: u64,
-    current: u64,
-    invalid: u64,
-}
-
-/// A token keeps its length, so it is converted in place. `line` can have any ASCII-compatible encoding.
-fn convert_line(key_ring: &KeyRing, line: &mut [u8], counts: &mut ConversionCounts) {
-    for word in line.split_mut(|byte| !byte.is_ascii_alphanumeric() && !b"-_".contains(byte)) {
-        let Some(start) = word.windows(TOKEN_PREFIX.len()).position(|bytes| bytes == TOKEN_PREFIX.as_bytes()) else {
-            continue;
-        };
-        let Ok(token) = parse_token(&String::from_utf8_lossy(&word[start..])) else { continue };
-        match key_ring.convert_token(&token) {
-            Ok(converted) if converted == token => counts.current += 1,
-            Ok(converted) => {
-                word[start..].copy_from_slice(format_token(&converted).as_bytes());
-                counts.converted += 1;
-            }
-            Err(_) => counts.invalid += 1,
-        }
-    }
 }

@@ -44,6 +44,10 @@ export default class Market extends Persistent {
     return create(Account, [getRef(this)], { newVat: true });
   }
 
+  resetAccess() {
+    return replaceRef(this);
+  }
+
   recordSale() {
     this.saleCount.add(1);
   }

@@ -1,6 +1,8 @@
 //! `vatline rotate` and `replaceRef`, on clusters under load.
 
+mod effects;
 mod hosts;
+mod interruptions;
 mod load;
 
 use std::{

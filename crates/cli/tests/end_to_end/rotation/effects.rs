@@ -1,0 +1,81 @@
+//! A command that reports success has replaced the secret that was live.
+
+use super::{assert_refused, convert_tokens, restore_backup, start_market, take_backup};
+use crate::harness::{TestCluster, wait_until};
+use rustix::process::Signal;
+
+#[test]
+fn a_rotation_needs_a_majority_of_every_timeline() {
+    let cluster = TestCluster::start(5);
+    cluster.run(&["deploy", super::MARKET_PATH]);
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    let timeline = cluster.run_json(&["locate", &account])["timeline"].to_string();
+    cluster.run(&["timeline", "move", &timeline, "--to", "4,5,3"]);
+    cluster.run(&["timeline", "move", "0", "--to", "1,2,3"]);
+    [4, 5].into_iter().for_each(|node| cluster.pause_node(node));
+    for command in [&["token", &account][..], &["cluster-key"], &["operator-credential"]] {
+        cluster.assert_failure(&[&["rotate"], command].concat(), "needs a majority of every timeline");
+    }
+    assert!(!cluster.path.join("rotation.json").exists());
+
+    let output = cluster.try_run(&["rotate", "token", &account, "--force"]);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && message.contains("except on the nodes that do not answer"), "{message}");
+    [4, 5].into_iter().for_each(|node| cluster.signal_node(node, Signal::CONT));
+    let new_account = String::from_utf8(output.stdout).unwrap();
+    wait_until(|| cluster.call(4, new_account.trim(), "getBalance", serde_json::json!([])).0 == 200);
+    cluster.run(&["rotate", "operator-credential"]);
+    assert_refused(&cluster, &account);
+}
+
+#[test]
+fn a_token_that_replace_ref_has_revoked_is_not_taken_for_the_live_one() {
+    let (cluster, old_root) = start_market();
+    let leaked_root = cluster.run(&["call", "root", "resetAccess"]);
+    cluster.assert_failure(&["rotate", "token", &old_root], "has already revoked token 1");
+    let root = cluster.run(&["rotate", "token", "root"]);
+    assert_refused(&cluster, &leaked_root);
+    cluster.run(&["query", &cluster.run(&["rotate", "token", &root]), "getSaleCount"]);
+    cluster.run(&["query", "root", "getSaleCount"]);
+}
+
+#[test]
+fn finish_fails_for_a_token_that_it_would_leave_working() {
+    let (cluster, _) = start_market();
+    let mut token = cluster.run(&["call", "root", "openAccount"]);
+    for _ in 0..2 {
+        cluster.assert_failure(&["rotate", "token", &token, "--finish"], "token 1 still works");
+        let new_token = cluster.run(&["rotate", "token", &token]);
+        cluster.run(&["rotate", "token", &token, "--finish"]);
+        token = new_token;
+    }
+}
+
+#[test]
+fn a_restored_cluster_does_not_reissue_the_references_of_the_original() {
+    let (cluster, _) = start_market();
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    let backup = take_backup(&cluster, "backup");
+    let revoked = cluster.run(&["call", &account, "resetAccess", "--id", "sale"]);
+    let latest = cluster.run(&["call", &revoked, "resetAccess"]);
+
+    let restored = restore_backup(&backup, &["--cluster-key", cluster.path.join("cluster.key").to_str().unwrap()]);
+    let mut token = account;
+    for _ in 0..2 {
+        token = restored.run(&["call", &token, "resetAccess", "--id", "sale"]);
+        for other_token in [&revoked, &latest] {
+            restored.assert_failure(&["query", other_token, "getBalance"], "reference_revoked");
+        }
+    }
+}
+
+#[test]
+fn a_token_is_converted_whatever_follows_it() {
+    let (cluster, old_root) = start_market();
+    cluster.run(&["rotate", "cluster-key"]);
+    let root = convert_tokens(&cluster, &old_root).unwrap();
+    let format_text = |token: &str| format!("cart-{token}-2027 {token}_a {token}{token}x vt1_name");
+    assert_eq!(convert_tokens(&cluster, &format_text(&old_root)), Ok(format_text(&root)));
+    let truncated = &old_root[..old_root.len() - 1];
+    assert_eq!(convert_tokens(&cluster, truncated), Err(truncated.into()));
+}

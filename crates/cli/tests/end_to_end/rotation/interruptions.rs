@@ -1,0 +1,60 @@
+//! Commands that end after the nodes have received a version.
+
+use std::fs;
+
+use serde_json::Value as Json;
+
+use super::{assert_refused, restore_backup, start_market, take_backup};
+use crate::{
+    harness::{TestCluster, wait_until},
+    lifecycle::Process,
+};
+
+fn read_secrets(cluster: &TestCluster) -> Json {
+    let text = fs::read(cluster.path.join("rotation.json")).unwrap_or_default();
+    serde_json::from_slice::<Json>(&text).unwrap_or_default()["secrets"].clone()
+}
+
+/// Runs a command that fails when it first replaces the file `name`.
+fn interrupt_command(cluster: &TestCluster, arguments: &[&str], name: &str) {
+    let obstacle = cluster.path.join(format!("{name}.new"));
+    fs::create_dir(&obstacle).unwrap();
+    cluster.assert_failure(arguments, name);
+    fs::remove_dir(obstacle).unwrap();
+}
+
+#[test]
+fn a_key_that_was_staged_at_a_backup_is_activated_in_the_restored_cluster() {
+    let (cluster, _) = start_market();
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    interrupt_command(&cluster, &["rotate", "cluster-key"], "ca.pem");
+    let key_path = cluster.path.join("cluster.key");
+    let restored = restore_backup(&take_backup(&cluster, "backup"), &["--cluster-key", key_path.to_str().unwrap()]);
+    restored.run(&["rotate", "cluster-key"]);
+    restored.run(&["rotate", "cluster-key", "--finish"]);
+    assert_refused(&restored, &account);
+}
+
+#[test]
+fn repeating_the_last_step_of_a_certificate_rotation_creates_no_further_authority() {
+    let (cluster, _) = start_market();
+    // The command fails when it prints its result, unless it is killed before.
+    let mut command = cluster.build_command(&["rotate", "certificates", "--json"]);
+    let process = Process(command.stdout(fs::File::create("/dev/full").unwrap()).spawn().unwrap());
+    wait_until(|| read_secrets(&cluster)["version"] == 2);
+    drop(process);
+    let secrets = read_secrets(&cluster);
+    cluster.run(&["rotate", "certificates"]);
+    assert_eq!(read_secrets(&cluster), secrets);
+    assert_eq!(cluster.run_json(&["rotate", "certificates"])["version"], 4);
+}
+
+#[test]
+fn repeating_an_interrupted_replacement_stages_no_further_token() {
+    let (cluster, old_root) = start_market();
+    let arguments = ["rotate", "token", "root", "--keep-old"];
+    interrupt_command(&cluster, &arguments, "ca.pem");
+    assert_eq!(cluster.run_json(&arguments)["version"], 2);
+    cluster.run(&["rotate", "token", "root", "--finish"]);
+    assert_refused(&cluster, &old_root);
+}
