@@ -64,8 +64,9 @@ impl<'a> PageReader<'a> {
         Self { deploy_horizon, ..self }
     }
 
-    /// `recent` must have been copied before this call, so that `store` has whatever left the memory earlier.
-    pub fn read_node(&mut self, store: &RecordStore, recent: Option<&RecentHistory>) {
+    /// `detached_runs` are those of earlier replicas on this node. They and `recent` must have been copied before this call,
+    /// so that `store` has whatever left the memory earlier.
+    pub fn read_node(&mut self, store: &RecordStore, detached_runs: &[HistoryRun], recent: Option<&RecentHistory>) {
         self.page.replica = recent.map(|recent| recent.progress);
         if let Some(RecentHistory { open_run, .. }) = recent
             && self.advance_to(open_run.get_start(), open_run.get_start_clock()).is_continue()
@@ -73,6 +74,7 @@ impl<'a> PageReader<'a> {
             return self.read_history(open_run);
         }
         let _ = self.read_store(store);
+        detached_runs.iter().for_each(|run| self.read_history(run));
         let runs: Vec<_> =
             recent.iter().flat_map(|recent| recent.sealed_runs.iter().chain([&recent.open_run])).collect();
         for (position, run) in runs.iter().enumerate() {

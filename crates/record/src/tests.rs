@@ -62,7 +62,7 @@ fn read_page(writer: &RecordWriter, from_index: u64, filter: TurnFilter) -> (Vec
         ClassNames::default(),
     );
     let mut reader = PageReader::new(&request, None, &class_names);
-    reader.read_node(&writer.get_store(), None);
+    reader.read_node(&writer.get_store(), &[], None);
     let page = reader.into_page().unwrap();
     assert!(page.turns.iter().all(|turn| turn.id == Some(format!("key-{}", turn.index))));
     (page.turns.iter().map(|turn| turn.index).collect(), page.resumes_after.map(|start| start.turn_count + 1))
@@ -114,7 +114,7 @@ fn a_recent_turn_of_an_unknown_class_waits_for_the_deploy() {
     let count_turns = |from_index, class_names: ClassNames| {
         let request = PageRequest { timeline: TIMELINE, from_index, limit: 9, ..PageRequest::default() };
         let mut reader = PageReader::new(&request, None, &class_names).with_deploy_horizon(Timestamp(2_000_000));
-        reader.read_node(&writer.get_store(), None);
+        reader.read_node(&writer.get_store(), &[], None);
         reader.into_page().ok().map(|page| page.turns.len())
     };
     assert_eq!([1, 3].map(|from_index| count_turns(from_index, ClassNames::default())), [Some(2), None]);

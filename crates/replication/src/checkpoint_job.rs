@@ -19,6 +19,8 @@ use crate::{
 pub struct CheckpointJob {
     pub(crate) checkpoint: Checkpoint,
     pub(crate) runs: Vec<(TimelineId, Arc<EntryRun>)>,
+    /// The entries of removed and replaced replicas. Their writes do not go to the state store.
+    pub(crate) detached_runs: Vec<(TimelineId, Arc<EntryRun>)>,
     /// The chunks of incoming snapshots.
     pub(crate) snapshot_writes: Vec<(TimelineId, Vec<Bytes>)>,
     pub(crate) replicas: Vec<(TimelineId, StoredReplica)>,
@@ -85,12 +87,12 @@ impl<'a> WriteAccumulator<'a> {
 impl CheckpointJob {
     /// Iterates over the entries that a restart will no longer replay, for an archive.
     pub fn history_runs(&self) -> impl Iterator<Item = (TimelineId, HistoryRun)> {
-        self.runs.iter().map(|(timeline, run)| (*timeline, HistoryRun(run.clone())))
+        self.detached_runs.iter().chain(&self.runs).map(|(timeline, run)| (*timeline, HistoryRun(run.clone())))
     }
 
     /// Writes the state store and truncates the log. Then call [`crate::Replicator::handle_checkpoint_done`].
     pub fn execute(self, store: &dyn StateStore, log: &LogHandle) -> Result<(), StorageError> {
-        let Self { mut checkpoint, runs, snapshot_writes, replicas, released_pins, hash_seed } = self;
+        let Self { mut checkpoint, runs, snapshot_writes, replicas, released_pins, hash_seed, .. } = self;
         drop(released_pins);
         let mut accumulator =
             WriteAccumulator { rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() };

@@ -107,10 +107,13 @@ impl RecordService {
                 let (since, calls) = (request.filter.since.unwrap_or_default(), resolve_filter_id(&request));
                 let recent =
                     replicator.copy_recent_history(request.timeline, request.from_index, since, MAX_COPIED_BYTES);
+                let detached_runs =
+                    replicator.iter_detached_runs().filter(|(timeline, _)| *timeline == request.timeline);
+                let detached_runs: Vec<_> = detached_runs.map(|(_, run)| run).collect();
                 let read_page = move || {
                     let mut reader =
                         PageReader::new(&request, calls.as_deref(), &class_names).with_deploy_horizon(horizon);
-                    reader.read_node(&store, recent.as_ref());
+                    reader.read_node(&store, &detached_runs, recent.as_ref());
                     if let Some(archiver) =
                         archiver.as_ref().filter(|_| request.includes_archive && reader.lacks_first_turn())
                         && let Some(run) = archiver.find_spooled_run(request.timeline, request.from_index)?
@@ -194,5 +197,7 @@ fn copy_unstored_runs(
             return (runs, Some(TurnPosition { timeline, index }));
         }
     }
+    // These come last, because a replica can be detached between two requests.
+    runs.extend(replicator.iter_detached_runs());
     (runs, None)
 }

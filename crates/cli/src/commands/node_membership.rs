@@ -222,6 +222,12 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     }
 }
 
+/// Returns `None` if `node` does not answer.
+async fn count_uncheckpointed_turns(client: &Client, node: NodeId) -> Option<u64> {
+    let (_, report) = ask_nodes::<serde_json::Value>(client, [(node, AdminRequest::GetNodeReport)]).await.pop()?;
+    report.ok()?["replication"]["uncheckpointed_turn_count"].as_u64()
+}
+
 /// Has the drained `node` upload its turns. Returns false if it does not answer, and `other_node` may have an archive.
 async fn empty_archive_spool(client: &Client, node: NodeId, other_node: NodeId) -> anyhow::Result<bool> {
     let request_upload = async |node| {
@@ -230,10 +236,14 @@ async fn empty_archive_spool(client: &Client, node: NodeId, other_node: NodeId) 
     };
     let (mut previous_bytes, mut deadline) = (u64::MAX, Instant::now());
     loop {
-        let Some(report) = request_upload(node).await else {
+        // A checkpoint moves turns to the spool, so they are counted first.
+        let (Some(turn_count), Some(report)) =
+            (count_uncheckpointed_turns(client, node).await, request_upload(node).await)
+        else {
             return Ok(request_upload(other_node).await == Some(None));
         };
-        let Some(ArchiveReport { spooled_bytes: spooled_bytes @ 1.., is_failing, location, .. }) = report else {
+        let report = report.filter(|report| report.spooled_bytes > 0 || turn_count > 0);
+        let Some(ArchiveReport { spooled_bytes, is_failing, location, .. }) = report else {
             return Ok(true);
         };
         if spooled_bytes < previous_bytes || !is_failing {

@@ -81,6 +81,9 @@ pub struct ReplicationReport {
     pub unsynced_bytes: u64,
     /// Log records that a restart would replay.
     pub uncheckpointed_bytes: u64,
+    /// Committed turns that the record and the archive's spool may not have yet.
+    #[serde(default)]
+    pub uncheckpointed_turn_count: u64,
     /// Checkpointed entries that stay in memory for lagging followers and for readers of turns.
     pub retained_entry_bytes: u64,
     pub campaigns_total: u64,

@@ -370,7 +370,7 @@ impl Replica {
     }
 
     /// Logs the applied index as the commit index, because the entries above it may be about to be replaced.
-    fn log_hard_state(&mut self, context: &mut Context) {
+    pub fn log_hard_state(&mut self, context: &mut Context) {
         let state = HardState { commit_index: self.log().applied.index, ..self.get_hard_state() };
         self.append_record(context, &Record::HardState { timeline: self.timeline, state });
     }

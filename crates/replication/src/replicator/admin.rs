@@ -78,6 +78,7 @@ impl Replicator {
             cache_misses_total: context.cache_account.miss_count,
             unsynced_bytes: context.outbox.get_unsynced_bytes() as u64,
             uncheckpointed_bytes: (context.outbox.bytes_since_checkpoint + context.outbox.checkpointing_bytes) as u64,
+            uncheckpointed_turn_count: self.count_uncheckpointed_turns(),
             retained_entry_bytes: self.checkpoints.get_retained_bytes() as u64,
             ..context.counters.clone()
         }

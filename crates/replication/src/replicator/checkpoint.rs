@@ -15,7 +15,7 @@ use rand::Rng;
 use vatline_model::{Key, MemoryPressure, Now, Row, TimelineId};
 use vatline_storage::{Checkpoint, LogSequence};
 
-use super::{Pin, Replicator};
+use super::{Pin, Replicator, history::DetachedRuns};
 use crate::{
     CheckpointJob,
     fence_ceiling::FenceCeiling,
@@ -71,6 +71,7 @@ pub(super) struct Checkpoints {
     /// The `log_start` of the latest job.
     pub log_start: LogSequence,
     pub node_values: BTreeMap<Key, Row>,
+    pub detached_runs: DetachedRuns,
     /// A follower needs a snapshot at a later index, or a backup needs its runs.
     pub is_requested: bool,
     /// The next job drops them, because that can delete table files.
@@ -90,8 +91,8 @@ pub(super) struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(log_start: LogSequence, node_values: BTreeMap<Key, Row>) -> Self {
-        Self { log_start, node_values, ..Self::default() }
+    pub fn new(log_start: LogSequence, node_values: BTreeMap<Key, Row>, detached_runs: DetachedRuns) -> Self {
+        Self { log_start, node_values, detached_runs, ..Self::default() }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -115,6 +116,7 @@ impl Replicator {
         self.begin_input(now);
         let runs = self.checkpoints.job_runs.take().expect("a checkpoint job is outstanding");
         self.context.outbox.checkpointing_bytes = 0;
+        self.checkpoints.detached_runs.handle_checkpoint_done();
         self.visit_with_prefetch(
             runs,
             |run| (run.timeline, Access::Status),
@@ -157,6 +159,7 @@ impl Replicator {
         let mut job = CheckpointJob {
             checkpoint: Checkpoint::new(checkpoints.log_start),
             runs: Vec::new(),
+            detached_runs: Vec::new(),
             snapshot_writes: Vec::new(),
             replicas: Vec::new(),
             released_pins: mem::take(&mut checkpoints.released_pins),
@@ -179,6 +182,7 @@ impl Replicator {
 
     /// Adds everything that the log records so far have changed. It copies no applied entry.
     fn capture_changes(&mut self, job: &mut CheckpointJob) {
+        job.detached_runs = self.checkpoints.detached_runs.capture_runs();
         let mut timelines = mem::take(&mut self.context.queues.dirty_replicas);
         timelines.sort_unstable();
         timelines.dedup();

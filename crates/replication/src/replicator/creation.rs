@@ -299,6 +299,7 @@ impl Replicator {
     /// Logs and hosts `image`, instead of any earlier replica of `timeline`.
     pub(super) fn install_replica(&mut self, timeline: TimelineId, image: ReplicaImage) {
         let has_stored_replica = self.has_stored_replica();
+        self.retain_history(timeline);
         self.detach_replica(timeline);
         self.tombstones.remove(&timeline);
         self.creations.cancel(timeline);

@@ -1,11 +1,78 @@
-//! Hands the entries in memory to readers of turns, which run on other threads.
+//! Hands the entries in memory to readers of turns, which run on other threads, and keeps the entries of detached
+//! replicas until a checkpoint job has passed them to the record and the archive.
+
+use std::{mem, sync::Arc};
 
 use vatline_model::{TimelineId, Timestamp, admin::record::ReplicaProgress};
 
 use super::Replicator;
-use crate::{HistoryRun, RecentHistory};
+use crate::{
+    HistoryRun, RecentHistory,
+    entry_log::{EntryLog, EntryRun},
+    record::ReplicaImage,
+};
+
+/// The committed entries of removed and replaced replicas that no finished checkpoint job has had. A snapshot carries no
+/// turns, so these can be the only copies.
+#[derive(Default)]
+pub(super) struct DetachedRuns {
+    /// The runs of the outstanding job.
+    captured: Vec<(TimelineId, Arc<EntryRun>)>,
+    pending: Vec<(TimelineId, Arc<EntryRun>)>,
+}
+
+impl DetachedRuns {
+    /// Adds the committed entries of `image`, which a replayed log record has replaced.
+    pub fn add_image(&mut self, timeline: TimelineId, image: ReplicaImage) {
+        let mut log = EntryLog::new(image.run);
+        while log.apply_next_payload(image.hard_state.commit_index).is_some() {}
+        self.add_log(timeline, &mut log);
+    }
+
+    fn add_log(&mut self, timeline: TimelineId, log: &mut EntryLog) {
+        let captured = log.sealed_runs().filter(|run| run.last_index() > log.checkpointed_index);
+        self.captured.extend(captured.map(|run| (timeline, run.clone())));
+        self.pending.extend(log.seal_applied_entries().map(|run| (timeline, run)));
+    }
+
+    /// Returns the runs for a job that truncates the log.
+    pub fn capture_runs(&mut self) -> Vec<(TimelineId, Arc<EntryRun>)> {
+        self.captured.extend_from_slice(&self.pending);
+        mem::take(&mut self.pending)
+    }
+
+    pub fn handle_checkpoint_done(&mut self) {
+        self.captured = Vec::new();
+    }
+}
 
 impl Replicator {
+    /// Precedes the log record that removes or replaces the replica of `timeline`.
+    pub(super) fn retain_history(&mut self, timeline: TimelineId) {
+        let Some(replica) = self.replicas.get_mut(&timeline) else { return };
+        if replica.log().applied.index > replica.log().open_run().base.index {
+            // The commit index in the records of entries lags, so a replay would take the last ones for uncommitted.
+            replica.log_hard_state(&mut self.context);
+        }
+        self.checkpoints.detached_runs.add_log(timeline, replica.raft.mut_store());
+    }
+
+    /// Iterates over the entries of removed and replaced replicas that the record may not have yet, oldest first.
+    pub fn iter_detached_runs(&self) -> impl Iterator<Item = (TimelineId, HistoryRun)> {
+        let DetachedRuns { captured, pending } = &self.checkpoints.detached_runs;
+        captured.iter().chain(pending).map(|(timeline, run)| (*timeline, HistoryRun(run.clone())))
+    }
+
+    /// Counts the committed turns that no finished checkpoint job has had. It scans the replicas.
+    pub(super) fn count_uncheckpointed_turns(&self) -> u64 {
+        let count_hosted = |log: &EntryLog| {
+            let captured = log.sealed_runs().next_back().filter(|run| run.last_index() > log.checkpointed_index);
+            log.applied.turn_count - captured.map_or(log.open_run(), Arc::as_ref).base.turn_count
+        };
+        let hosted_counts = self.replicas.values().map(|replica| count_hosted(replica.log()));
+        hosted_counts.chain(self.iter_detached_runs().map(|(_, run)| run.count_turns())).sum()
+    }
+
     /// Iterates over the hosted vats that have turns, with the number of committed ones, in no particular order.
     pub fn iter_turn_counts(&self) -> impl Iterator<Item = (TimelineId, u64)> {
         let counts = self.replicas.iter().map(|(timeline, replica)| (*timeline, replica.log().applied.turn_count));

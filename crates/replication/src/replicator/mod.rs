@@ -377,6 +377,7 @@ impl Replicator {
     }
 
     fn delete_replica(&mut self, timeline: TimelineId, membership: Arc<Membership>) {
+        self.retain_history(timeline);
         let Some(replica) = self.detach_replica(timeline) else { return };
         let tombstone = Tombstone { serial: replica.member.id.serial, membership };
         self.tombstones.insert(timeline, tombstone.clone());

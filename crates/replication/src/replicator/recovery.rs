@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use vatline_model::{Key, NodeId, Now, Row, Scan, TimelineId};
 use vatline_storage::{LogHandle, LogSequence, StateStore, StorageError};
 
-use super::{Replicator, checkpoint::Checkpoints, snapshot::get_full_range};
+use super::{Replicator, checkpoint::Checkpoints, history::DetachedRuns, snapshot::get_full_range};
 use crate::{
     Config,
     context::Context,
@@ -61,6 +61,7 @@ struct Recovered {
     replicas: FxHashMap<TimelineId, (StoredReplica, bool)>,
     /// The replicas of earlier incarnations, whose metadata must be deleted.
     discarded: BTreeSet<TimelineId>,
+    detached_runs: DetachedRuns,
     node_values: BTreeMap<Key, Row>,
     is_disk_copied: bool,
     replayed_bytes: usize,
@@ -108,7 +109,11 @@ impl Recovered {
                 image.hard_state.commit_index = image.hard_state.commit_index.max(commit_index);
             }
             Record::HardState { timeline, state } => self.modify_image(sequence, timeline)?.hard_state = state,
-            Record::Replica { timeline, stored } => drop(self.replicas.insert(timeline, (stored, true))),
+            Record::Replica { timeline, stored } => {
+                if let Some((StoredReplica::Hosted(image), _)) = self.replicas.insert(timeline, (stored, true)) {
+                    self.detached_runs.add_image(timeline, *image);
+                }
+            }
             Record::Peer { node, stored } => drop(self.peers.insert(node, stored.into_owned())),
             Record::DiskCopied(is_disk_copied) => self.is_disk_copied = is_disk_copied,
             Record::NodeValue { key, row } => drop(self.node_values.insert(key, row)),
@@ -137,6 +142,7 @@ impl Replicator {
             peers,
             replicas,
             discarded,
+            detached_runs,
             mut node_values,
             is_disk_copied,
             replayed_bytes,
@@ -146,7 +152,7 @@ impl Replicator {
         let mut all_values: BTreeMap<_, _> = stored_values.into_iter().chain(node_values.clone()).collect();
         let fence_ceiling = FenceCeiling::from_row(&all_values.remove(&FenceCeiling::get_key()).unwrap_or_default())?;
         node_values.remove(&FenceCeiling::get_key());
-        let checkpoints = Checkpoints::new(store.get_log_start()?, node_values);
+        let checkpoints = Checkpoints::new(store.get_log_start()?, node_values, detached_runs);
 
         let outbox = Outbox::new(log.get_durable_sequence(), record_count, replayed_bytes);
         let peers = Peers::new(config.node, config.suspicion_tick_count, peers);

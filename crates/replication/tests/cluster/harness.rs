@@ -9,7 +9,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_model::{admin::replication::*, *};
-use vatline_replication::{CheckpointJob, Config, ReplicaStatus, Replicator};
+use vatline_replication::{CheckpointJob, Config, HistoryRun, ReplicaStatus, Replicator};
 use vatline_storage::{LogBatch, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log};
 
 use crate::workload::Model;
@@ -62,6 +62,8 @@ pub struct Machine {
     pub is_disk_stalled: bool,
     pub is_checkpoint_stalled: bool,
     pub is_paused: bool,
+    /// What the checkpoint jobs have passed to the record and the archive.
+    pub recorded_runs: Vec<(TimelineId, HistoryRun)>,
     process: Option<Process>,
 }
 
@@ -132,6 +134,7 @@ impl Cluster {
                 is_disk_stalled: false,
                 is_checkpoint_stalled: false,
                 is_paused: false,
+                recorded_runs: Vec::new(),
                 process: None,
             };
             cluster.machines.insert(node, machine);
@@ -317,9 +320,10 @@ impl Cluster {
                 replicator.handle_log_sync(now, writer.commit_batches(&std::mem::take(batches)).unwrap());
             }
         });
-        let is_visible_early = self.is_checkpoint_visible_early;
+        let (is_visible_early, mut recorded_runs) = (self.is_checkpoint_visible_early, Vec::new());
         self.give_input(node, |Process { replicator, writer, job, has_unreported_job, .. }| {
             if let Some(job) = job.take_if(|_| is_checkpointed || is_visible_early) {
+                recorded_runs.extend(job.history_runs());
                 job.execute(&*store, &writer.get_handle()).unwrap();
                 *has_unreported_job = true;
             }
@@ -327,6 +331,7 @@ impl Cluster {
                 replicator.handle_checkpoint_done(now);
             }
         });
+        self.get_machine(node).recorded_runs.extend(recorded_runs);
     }
 
     fn run_workload(&mut self, node: NodeId) {

@@ -7,6 +7,7 @@ mod disks;
 mod failover;
 mod followers;
 mod harness;
+mod history;
 mod large_batches;
 mod membership;
 mod memory;
