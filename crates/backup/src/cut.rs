@@ -36,6 +36,17 @@ const MAX_CUT_COUNT: u32 = 5;
 const DECISION_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_LISTED_TIMELINES: usize = 12;
 
+/// What becomes of a timeline that has no majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupMode {
+    /// The backup fails.
+    Complete,
+    /// It is taken from its most recent replica, at the risk of partial transactions.
+    Salvage,
+    /// Likewise, and it is empty if no replica answers.
+    SalvageAndOmit,
+}
+
 /// The nodes that have pinned their replicas for one attempt.
 pub(crate) struct Pins {
     pub client: Client,
@@ -61,7 +72,8 @@ pub(crate) enum Source {
     Unknown,
     /// No majority has a replica yet, so nothing is committed. Unlike the later variants, this can change.
     Uncreated,
-    /// No replica answers. A salvage accepts that for the directory alone, since every node has a copy of the map.
+    /// No node that answers has a replica. A salvage accepts that for the directory, since every node has a copy of the
+    /// map, for a timeline that a surviving founder has never seen start, and with [`BackupMode::SalvageAndOmit`].
     Lost,
     /// The replica whose log ends at the highest term and index. Only for a timeline without a majority.
     Salvaged {
@@ -103,20 +115,18 @@ impl Pins {
         Ok(self.client.send_admin_request(Destination::AnyNode, &AdminRequest::Directory(request)).await?)
     }
 
-    /// With `is_salvage`, a timeline without a majority is taken from its most recent replica.
-    ///
     /// A restore commits each attempt whose votes are all in the cut, but this cluster can abort it after a failure. Such a
     /// cut is replaced. It is still consistent and fresh, so the last one is kept, and lasting faults prevent no backup.
-    pub async fn choose_cut(&mut self, is_salvage: bool) -> Result<Cut> {
+    pub async fn choose_cut(&mut self, mode: BackupMode) -> Result<Cut> {
         for _ in 1..MAX_CUT_COUNT {
-            let cut = self.establish_cut(is_salvage).await?;
-            if is_salvage || self.wait_for_decisions(cut.timestamp).await == CutStatus::Decided {
+            let cut = self.establish_cut(mode).await?;
+            if mode != BackupMode::Complete || self.wait_for_decisions(cut.timestamp).await == CutStatus::Decided {
                 return Ok(cut);
             }
             self.release().await;
             *self = Self::new(self.client.clone());
         }
-        self.establish_cut(is_salvage).await
+        self.establish_cut(mode).await
     }
 
     async fn wait_for_decisions(&self, cut: Timestamp) -> CutStatus {
@@ -133,8 +143,8 @@ impl Pins {
         tokio::join!(read_status(), self.renew()).0
     }
 
-    async fn establish_cut(&mut self, is_salvage: bool) -> Result<Cut> {
-        let mut lost_timelines = BTreeSet::new();
+    async fn establish_cut(&mut self, mode: BackupMode) -> Result<Cut> {
+        let (is_salvage, mut lost_timelines) = (mode != BackupMode::Complete, BTreeSet::new());
         if is_salvage {
             let status: ClusterStatus = self.ask_directory(DirectoryRequest::GetStatus).await?;
             lost_timelines.extend(status.unavailable_timelines);
@@ -155,16 +165,19 @@ impl Pins {
             let unsealed = cut.find_timelines(|_, timeline| timeline.source == Source::Unknown);
             if !unsealed.is_empty() {
                 // A timeline can have a majority of replicas and still no leader, if one of them is a copy.
-                let is_late = Instant::now() >= deadline;
-                let has_new_loss = is_late && is_salvage && unsealed.iter().any(|id| !lost_timelines.contains(id));
-                if has_new_loss {
+                if Instant::now() >= deadline {
+                    let description = describe_timelines(&unsealed);
+                    ensure!(is_salvage, "no replica was sealed within timeout={SEAL_TIMEOUT:?} for {description}");
+                    if unsealed.iter().all(|id| lost_timelines.contains(id)) {
+                        ensure!(
+                            mode == BackupMode::SalvageAndOmit,
+                            "no replica answers for {description}; start a node that has one, or give up their data with \
+                             --omit-missing-timelines"
+                        );
+                        unsealed.iter().for_each(|id| cut.timelines[id.0 as usize].source = Source::Lost);
+                    }
                     lost_timelines.extend(&unsealed);
                 }
-                ensure!(
-                    !is_late || has_new_loss,
-                    "no replica was sealed within timeout={SEAL_TIMEOUT:?} for {}",
-                    describe_timelines(&unsealed)
-                );
                 sleep(SEAL_INTERVAL).await;
             } else if !has_new_rows {
                 return Ok(cut);
@@ -228,23 +241,8 @@ impl Pins {
 
     /// Asks each node once. Returns true if a timeline with rows has found its source.
     async fn seal_timelines(&self, cut: &mut Cut, lost_timelines: &BTreeSet<TimelineId>) -> bool {
-        let count_sources = |cut: &Cut| cut.timelines.iter().filter(|timeline| timeline.source.has_rows()).count();
-        let previous_count = count_sources(cut);
-        let mut states = vec![Vec::new(); cut.timelines.len()];
-        let request = BackupRequest::Seal { id: self.id, cut: cut.timestamp };
-        for (node, reply) in self.broadcast::<Vec<PinnedReplica>>(request).await {
-            for PinnedReplica { timeline, state } in reply.unwrap_or_default() {
-                states.get_mut(timeline.0 as usize).into_iter().for_each(|states| states.push((node, state)));
-            }
-        }
-        for ((id, timeline), states) in (0..).map(TimelineId).zip(&mut cut.timelines).zip(states) {
-            let is_lost = lost_timelines.contains(&id);
-            timeline.update_source(&states, is_lost);
-            if is_lost && id == TimelineId::DIRECTORY {
-                timeline.source = timeline.source.max(Source::Lost);
-            }
-        }
-        count_sources(cut) > previous_count
+        let replies = self.broadcast(BackupRequest::Seal { id: self.id, cut: cut.timestamp }).await;
+        cut.update_sources(replies.into_iter().map(|(node, reply)| (node, reply.ok())).collect(), lost_timelines)
     }
 }
 
@@ -255,6 +253,34 @@ impl Source {
 }
 
 impl Cut {
+    /// Takes each node's answer to a `Seal`, if any. Returns true if a timeline with rows has found its source.
+    fn update_sources(
+        &mut self,
+        replies: Vec<(NodeId, Option<Vec<PinnedReplica>>)>,
+        lost_timelines: &BTreeSet<TimelineId>,
+    ) -> bool {
+        let count_sources = |cut: &Cut| cut.timelines.iter().filter(|timeline| timeline.source.has_rows()).count();
+        let previous_count = count_sources(self);
+        let mut states = vec![Vec::new(); self.timelines.len()];
+        let has_all_replies = replies.iter().all(|(_, reply)| reply.is_some());
+        for (node, reply) in replies {
+            for PinnedReplica { timeline, state } in reply.unwrap_or_default() {
+                states.get_mut(timeline.0 as usize).into_iter().for_each(|states| states.push((node, state)));
+            }
+        }
+        for ((id, timeline), states) in (0..).map(TimelineId).zip(&mut self.timelines).zip(states) {
+            let is_lost = lost_timelines.contains(&id);
+            timeline.update_source(&states, is_lost);
+            let is_unstarted = timeline.source == Source::Unknown
+                && has_all_replies
+                && states.iter().any(|(_, state)| *state == CutState::Uncreated);
+            if is_lost && (id == TimelineId::DIRECTORY || is_unstarted) {
+                timeline.source = timeline.source.max(Source::Lost);
+            }
+        }
+        count_sources(self) > previous_count
+    }
+
     pub fn find_timelines(&self, is_match: impl Fn(TimelineId, &CutTimeline) -> bool) -> Vec<TimelineId> {
         let timelines = (0..).map(TimelineId).zip(&self.timelines);
         timelines.filter(|(id, timeline)| is_match(*id, timeline)).map(|(id, _)| id).collect()
@@ -265,6 +291,7 @@ impl CutTimeline {
     fn update_source(&mut self, states: &[(NodeId, CutState)], is_lost: bool) {
         let founders = &self.entry.replicas;
         let is_waiting = |node: &&NodeId| states.contains(&(**node, CutState::Uncreated));
+        // The directory abandons a spare on the same evidence, which it may have had from nodes that are gone by now.
         let is_uncreated = 2 * founders.iter().filter(is_waiting).count() >= founders.len()
             || (self.entry.is_abandoned && states.iter().all(|(_, state)| *state == CutState::Uncreated));
         if self.source <= Source::Uncreated {
@@ -300,4 +327,37 @@ impl CutTimeline {
 fn describe_timelines(timelines: &[TimelineId]) -> String {
     let listed: Vec<_> = timelines.iter().take(MAX_LISTED_TIMELINES).map(|timeline| timeline.0).collect();
     format!("timeline_count={}, such as {listed:?}", timelines.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SPARE: TimelineId = TimelineId(1);
+
+    /// The founders are nodes 1 to 3, and `replies` are those of the first ones.
+    fn find_source(replies: &[Option<&[CutState]>], is_lost: bool) -> Source {
+        let replicas = (1..=3).map(NodeId).collect();
+        let entry =
+            CatalogTimeline { replicas, destination: Vec::new(), requested_replica_count: 3, is_abandoned: false };
+        let timelines = (0..=SPARE.0).map(|_| CutTimeline { entry: entry.clone(), source: Source::Unknown }).collect();
+        let mut cut = Cut { timestamp: Timestamp(1), timelines, code: None };
+        let describe =
+            |states: &[CutState]| states.iter().map(|&state| PinnedReplica { timeline: SPARE, state }).collect();
+        let replies = (1..).map(NodeId).zip(replies.iter().map(|reply| reply.map(describe))).collect();
+        cut.update_sources(replies, &is_lost.then_some(SPARE).into_iter().collect());
+        cut.timelines[SPARE.0 as usize].source
+    }
+
+    #[test]
+    fn only_a_salvage_accepts_one_founder_as_evidence_that_a_spare_has_not_started() {
+        let uncreated = Some(&[CutState::Uncreated][..]);
+        assert_eq!(find_source(&[uncreated, uncreated], false), Source::Uncreated);
+        assert_eq!(find_source(&[uncreated], false), Source::Unknown);
+        assert_eq!(find_source(&[uncreated], true), Source::Lost);
+        // A silent node may have a replica, and an empty disk knows nothing.
+        assert_eq!(find_source(&[uncreated, None], true), Source::Unknown);
+        assert_eq!(find_source(&[Some(&[])], true), Source::Unknown);
+        assert!(find_source(&[uncreated, Some(&[CutState::Open { term: 1, entry_index: 1 }])], true).has_rows());
+    }
 }

@@ -12,6 +12,7 @@ mod restore;
 mod s3;
 mod take;
 
+pub use cut::BackupMode;
 pub use format::{ChunkRecord, Manifest, TimelineRecord};
 pub use location::Location;
 pub use restore::{Backup, RestoredNode};

@@ -26,7 +26,7 @@ use vatline_model::{
 
 use crate::{
     CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
-    cut::{Cut, CutTimeline, Pins, Source},
+    cut::{BackupMode, Cut, CutTimeline, Pins, Source},
     format::{CHUNK_DIRECTORY, MANIFEST_NAME, ManifestFile, Page, encode_chunk},
     location::convert_error,
 };
@@ -43,8 +43,7 @@ pub struct BackupOptions {
     pub cluster_key: [u8; 32],
     /// The text of `cluster.key`, which a backup in a directory then holds, readable by its owner alone.
     pub stored_key_file: Option<String>,
-    /// Takes each timeline that has no majority from its most recent replica, at the risk of partial transactions.
-    pub is_salvage: bool,
+    pub mode: BackupMode,
 }
 
 pub enum BackupProgress<'a> {
@@ -131,7 +130,7 @@ async fn attempt_backup(
     report_progress: &dyn Fn(BackupProgress),
 ) -> Result<Manifest> {
     let start_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let cut = pins.choose_cut(options.is_salvage).await?;
+    let cut = pins.choose_cut(options.mode).await?;
     let renew_pins = async {
         loop {
             sleep(RENEWAL_INTERVAL).await;

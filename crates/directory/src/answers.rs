@@ -143,9 +143,16 @@ pub fn check_claims(
     for timeline in timelines {
         if context.led_timelines.contains(&timeline) {
             let is_claimed = !replicator.read_row(timeline, &Key::new(KeySpace::VatClaim)).is_empty();
-            if is_claimed { &mut claims.claimed } else { &mut claims.unclaimed }.push(timeline);
-        } else if purpose == CheckPurpose::Reclaim && replicator.get_replica_status(timeline).is_none() {
-            claims.absent.push(timeline);
+            let is_abandoned = context.map.get_assignment(timeline).is_some_and(|assignment| assignment.is_abandoned);
+            if is_claimed {
+                claims.claimed.push(timeline);
+            } else if purpose == CheckPurpose::Reclaim || !is_abandoned {
+                claims.unclaimed.push(timeline);
+            }
+        } else if purpose == CheckPurpose::Reclaim {
+            let has_turns = replicator.get_replica_status(timeline).is_some_and(|status| status.turn_count > 0);
+            claims.written.extend(has_turns.then_some(timeline));
+            claims.absent.extend(replicator.is_uncreated(timeline).then_some(timeline));
         }
     }
     if claims != Claims::default() {

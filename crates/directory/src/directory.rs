@@ -358,11 +358,6 @@ impl Directory {
         self.gossip.has_started() && self.context.map.get_member(self.context.node_id).is_some()
     }
 
-    /// Returns the lowest id of the timelines that are known to have been added while this process ran.
-    pub fn get_first_new_timeline(&self) -> TimelineId {
-        TimelineId(self.hosting.verified_timeline_count.unwrap_or(u32::MAX))
-    }
-
     pub fn get_report(&self) -> DirectoryReport {
         let map = &self.context.map;
         DirectoryReport {

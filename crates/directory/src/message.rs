@@ -77,8 +77,10 @@ pub enum Body {
 pub struct Claims {
     pub claimed: Vec<TimelineId>,
     pub unclaimed: Vec<TimelineId>,
-    /// Timelines of which the sender has no replica. Only for [`CheckPurpose::Reclaim`].
+    /// Timelines of which no disk of the sender has ever had a replica. Only for [`CheckPurpose::Reclaim`].
     pub absent: Vec<TimelineId>,
+    /// Timelines of which the sender has a replica with turns, and is not the leader. Only for [`CheckPurpose::Reclaim`].
+    pub written: Vec<TimelineId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

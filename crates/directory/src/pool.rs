@@ -24,6 +24,8 @@ const DEMAND_WINDOW: Duration = Duration::from_millis(200);
 /// The first and the last delay before a question to a new spare's replicas. It doubles in between.
 const MIN_CHECK_DELAY: Duration = Duration::from_millis(10);
 const MAX_CHECK_DELAY: Duration = Duration::from_secs(4);
+/// This long after its grant, a pool has given up a spare that has not started.
+pub const CONFIRMATION_TIMEOUT: Duration = MAX_CHECK_DELAY.saturating_mul(2);
 /// Up to this delay, a spare is expected to start, and no other is requested in its place.
 const NORMAL_CHECK_DELAY: Duration = Duration::from_millis(320);
 /// Below this delay, only the preferred leader is asked.

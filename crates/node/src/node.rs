@@ -159,12 +159,7 @@ impl Node {
             Ok(AuthorizedRequest::Backup(request)) => {
                 let cut = if let BackupRequest::Seal { cut, .. } = request { cut } else { Timestamp::default() };
                 let clock = self.transactions.advance_clock(now, cut);
-                match self.replicator.handle_backup_request(
-                    now,
-                    clock,
-                    self.directory.get_first_new_timeline(),
-                    request,
-                ) {
+                match self.replicator.handle_backup_request(now, clock, request) {
                     Ok(BackupReply::Export(job)) => return self.export_jobs.push((connection, request_id, job)),
                     Ok(BackupReply::Document(document)) => ResponseBody::Admin(document),
                     Err(failure) => ResponseBody::Refused(failure),

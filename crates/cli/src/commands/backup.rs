@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::Context;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
-use vatline_backup::{BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, take_backup};
+use vatline_backup::{BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, take_backup};
 use vatline_server::ClusterDirectory;
 
 use crate::{
@@ -24,11 +24,20 @@ pub struct Arguments {
     /// Take each timeline that has no majority from a surviving replica, which can lack its last commits.
     #[arg(long = "salvage")]
     is_salvage: bool,
+    /// Let a salvage give up the data of each timeline of which no replica answers.
+    #[arg(long = "omit-missing-timelines", requires = "is_salvage")]
+    omits_missing_timelines: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
-pub async fn run(Arguments { location, is_key_omitted, is_salvage, cluster }: Arguments) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { location, is_key_omitted, is_salvage, omits_missing_timelines, cluster } = arguments;
+    let mode = match (is_salvage, omits_missing_timelines) {
+        (false, _) => BackupMode::Complete,
+        (true, false) => BackupMode::Salvage,
+        (true, true) => BackupMode::SalvageAndOmit,
+    };
     let client = cluster.create_operator_client()?;
     let key_ring = ClusterDirectory::open(&cluster.directory)?.read_key_ring()?;
     let is_key_stored = !is_key_omitted && matches!(location, Location::Directory(_));
@@ -41,7 +50,7 @@ pub async fn run(Arguments { location, is_key_omitted, is_salvage, cluster }: Ar
         BackupProgress::Retrying(error) => bar.suspend(|| eprintln!("warning: starting again: {error:#}")),
     };
     let stored_key_file = is_key_stored.then(|| key_ring.format_text());
-    let options = BackupOptions { cluster_key: *key_ring.current().secret(), stored_key_file, is_salvage };
+    let options = BackupOptions { cluster_key: *key_ring.current().secret(), stored_key_file, mode };
     let result = take_backup(&client, &location, &options, &report_progress).await;
     bar.finish_and_clear();
     let manifest = result.context("no backup was made")?;

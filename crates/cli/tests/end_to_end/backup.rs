@@ -190,6 +190,26 @@ fn a_lost_majority_is_salvaged_only_on_request() {
 }
 
 #[test]
+fn a_salvage_omits_a_vat_without_a_replica_only_on_request() {
+    let cluster = TestCluster::start(4);
+    cluster.deploy_bank();
+    let (accounts, path) = ([70, 5].map(|balance| cluster.open_account(balance)), get_backup_path(&cluster, "backup"));
+    let timelines = accounts.each_ref().map(|account| parse_token(account).unwrap().reference.timeline);
+    for (timeline, nodes) in [(1, "1,2,3"), (timelines[0].0, "1,2,3"), (timelines[1].0, "2,3,4")] {
+        cluster.run(&["timeline", "move", &timeline.to_string(), "--to", nodes]);
+    }
+    (2..=4).for_each(|node| cluster.signal_node(node, Signal::KILL));
+    wait_until(|| cluster.run_json(&["status"])["unavailable_timelines"][0] == 0);
+
+    cluster.assert_failure(&["backup", &path, "--salvage"], "--omit-missing-timelines");
+    let summary = cluster.run_json(&["backup", &path, "--salvage", "--omit-missing-timelines"]);
+    assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timelines[1])), "{summary}");
+    let restored = restore_cluster(&path, 1, &[]);
+    assert_eq!(restored.run(&["query", &accounts[0], "getBalance"]), "70");
+    restored.assert_failure(&["query", &accounts[1], "getBalance"], "object_destroyed");
+}
+
+#[test]
 fn a_salvage_has_the_commits_that_only_a_copy_of_the_files_holds() {
     let cluster = TestCluster::start(3);
     cluster.deploy_bank();

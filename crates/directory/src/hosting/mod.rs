@@ -22,8 +22,6 @@ pub struct Hosting {
     registration: Registration,
     /// Whether the map is known not to be a relic of an empty or old disk.
     is_map_verified: bool,
-    /// The number of timelines when the map was verified.
-    pub verified_timeline_count: Option<u32>,
     mover: Mover,
     leadership_return: LeadershipReturn,
     shedder: Shedder,
@@ -37,7 +35,6 @@ impl Hosting {
         Self {
             registration,
             is_map_verified: false,
-            verified_timeline_count: None,
             mover,
             leadership_return,
             shedder,
@@ -50,7 +47,6 @@ impl Hosting {
     /// and this node would found them a second time if no founder remembered them.
     pub fn handle_map_verified(&mut self, context: &Context, replicator: &mut Replicator) {
         if !std::mem::replace(&mut self.is_map_verified, true) {
-            self.verified_timeline_count = Some(context.map.timeline_count());
             context.map.assignments().for_each(|(timeline, _)| self.handle_assignment(context, replicator, timeline));
         }
     }

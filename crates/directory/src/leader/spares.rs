@@ -5,6 +5,9 @@
 //! because only one transaction can write its claim row.
 //!
 //! A spare that cannot start, because a founding node is gone, is marked as abandoned until its leader answers a check.
+//! Drains, backups and the status ignore it, so it must be empty and stay empty:
+//! - Half of its founders have answered that none of their disks has had a replica. Silence is no evidence.
+//! - They are asked only when no pool waits for the spare any more, and no leader confirms an abandoned one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +22,7 @@ use crate::{
     map::{Assignment, ClusterMap},
     message::{Body, CheckPurpose, Claims},
     planning::{Balancing, ROOT_TIMELINE, plan_moves},
+    pool::CONFIRMATION_TIMEOUT,
 };
 
 /// A row's key is this byte and the big-endian timeline id.
@@ -32,15 +36,17 @@ const MAX_TIMELINES_PER_CHECK: usize = 512;
 
 struct Grant {
     check_time: Duration,
+    /// Until then, a pool can still confirm the spare and offer it.
+    earliest_check_time: Duration,
     /// Whether the check asks all hosts, and not only the preferred leader.
     is_failure_suspected: bool,
-    /// The hosts that had no replica in the latest check.
+    /// The hosts that had never had a replica at the latest check.
     absent_hosts: BTreeSet<NodeId>,
 }
 
 impl Grant {
     fn new(check_time: Duration, is_failure_suspected: bool) -> Self {
-        Self { check_time, is_failure_suspected, absent_hosts: BTreeSet::new() }
+        Self { check_time, earliest_check_time: Duration::ZERO, is_failure_suspected, absent_hosts: BTreeSet::new() }
     }
 }
 
@@ -97,7 +103,9 @@ impl Spares {
     }
 
     pub fn record_grant(&mut self, context: &Context, timeline: TimelineId) {
-        self.granted.insert(timeline, Grant::new(context.now + 2 * context.settings.spare_lifetime, false));
+        let earliest_check_time = context.now + CONFIRMATION_TIMEOUT;
+        let check_time = earliest_check_time.max(context.now + 2 * context.settings.spare_lifetime);
+        self.granted.insert(timeline, Grant { earliest_check_time, ..Grant::new(check_time, false) });
         self.edits.insert(timeline, Some(GRANTED));
     }
 
@@ -133,7 +141,7 @@ impl Spares {
             self.edits.insert(timeline, Some(GRANTED));
         }
         for (_, grant) in self.granted.iter_mut().filter(|(timeline, _)| is_on_node(timeline)) {
-            *grant = Grant::new(context.now, true);
+            (grant.check_time, grant.is_failure_suspected) = (grant.earliest_check_time, true);
         }
     }
 
@@ -152,6 +160,10 @@ impl Spares {
                 }
             }
         }
+        // Releases up to 0.2.0 could mark a vat as abandoned.
+        for &timeline in claims.written.iter().filter(|timeline| self.granted.contains_key(timeline)) {
+            is_plan_due |= set_abandoned(map, timeline, false);
+        }
         if is_plan_due {
             plan_moves(map, Balancing::RepairOnly);
         }
@@ -160,10 +172,8 @@ impl Spares {
             grant.absent_hosts.insert(sender);
             let founders = map.get_assignment(timeline).and_then(Assignment::founding_replicas).unwrap_or_default();
             let is_active = |node: &NodeId| map.get_state(*node) == Some(MemberState::Active);
-            let has_lost_founder = founders.iter().any(is_active) && !founders.iter().all(is_active);
-            // The founders also lack a timeline that has moved away, so the destinations must lack it too.
-            let is_absent = |node: &NodeId| !is_active(node) || grant.absent_hosts.contains(node);
-            if has_lost_founder && map.get_hosts(timeline).iter().all(is_absent) {
+            let absent_count = founders.iter().filter(|node| grant.absent_hosts.contains(node)).count();
+            if !founders.iter().all(is_active) && 2 * absent_count >= founders.len() {
                 set_abandoned(map, timeline, true);
             }
         }
@@ -209,21 +219,25 @@ mod tests {
     }
 
     #[test]
-    fn spare_that_has_left_its_founders_is_abandoned_only_if_its_destinations_lack_it_too() {
+    fn spare_is_abandoned_only_if_half_of_its_founders_have_never_had_it() {
         let nodes: Vec<_> = (1..=6).map(NodeId).collect();
         let mut map = build_founding_map(&nodes.iter().copied().map(build_member).collect::<Vec<_>>());
         let timeline = TimelineId(2);
         let founders = map.get_hosts(timeline).to_vec();
         let destinations: Vec<_> = nodes.into_iter().filter(|node| !founders.contains(node)).collect();
         map.set_assignment(timeline, map.get_assignment(timeline).unwrap().with_goal(&destinations));
-        map.set_member(Membership { member: build_member(founders[0]), state: MemberState::Draining });
+        for &founder in &founders[1..] {
+            map.set_member(Membership { member: build_member(founder), state: MemberState::Draining });
+        }
 
         let mut spares = Spares::default();
         spares.granted.insert(timeline, Grant::new(Duration::ZERO, true));
         let claims = Claims { absent: vec![timeline], ..Claims::default() };
-        for (senders, is_abandoned) in [(founders, false), (destinations, true)] {
-            senders.into_iter().for_each(|sender| spares.handle_claims(&mut map, sender, &claims));
+        for (senders, is_abandoned) in [(&destinations[..], false), (&founders[..1], false), (&founders[1..2], true)] {
+            senders.iter().for_each(|&sender| spares.handle_claims(&mut map, sender, &claims));
             assert_eq!(map.get_assignment(timeline).unwrap().is_abandoned, is_abandoned);
         }
+        spares.handle_claims(&mut map, founders[2], &Claims { written: vec![timeline], ..Claims::default() });
+        assert!(!map.get_assignment(timeline).unwrap().is_abandoned);
     }
 }

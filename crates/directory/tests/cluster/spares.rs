@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use vatline_model::*;
+use vatline_directory::Settings;
+use vatline_model::{admin::directory::*, *};
 
 use crate::harness::{Cluster, SECOND};
 
@@ -79,5 +80,27 @@ fn a_node_that_dies_during_creation_leaves_no_unavailable_timeline() {
     cluster.start_node(NodeId(5));
     cluster.run_for(5 * SECOND);
     cluster.wait_until_healthy(30 * SECOND);
+    cluster.check_vats(&vats);
+}
+
+#[test]
+fn a_new_vat_with_two_dead_nodes_and_an_empty_disk_is_unavailable_and_not_abandoned() {
+    let mut cluster = Cluster::start_with(9, 6, Settings { repair_delay: 5 * SECOND, ..Settings::default() });
+    let vats = cluster.create_vats(NodeId(1), 1, None);
+    let (vat, nodes) = (vats[0], cluster.get_replicas(vats[0]));
+    let replicas = cluster.get_running_nodes().into_iter().filter(|node| !nodes.contains(node)).take(3).collect();
+    cluster.send_request(NodeId(1), DirectoryRequest::MoveTimeline { timeline: TimelineId::DIRECTORY, replicas });
+    cluster.run_for(3 * SECOND);
+    nodes.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.erase_disk(nodes[2]);
+    cluster.start_node(nodes[2]);
+    cluster.run_for(100 * SECOND);
+
+    let status = cluster.get_status();
+    assert_eq!(status.nodes[nodes[0].0 as usize - 1].state, MemberState::Dead);
+    assert!(status.unavailable_timelines.contains(&vat));
+    nodes[..2].iter().for_each(|&node| cluster.start_node(node));
+    cluster.run_for(5 * SECOND);
+    cluster.wait_until_healthy(60 * SECOND);
     cluster.check_vats(&vats);
 }

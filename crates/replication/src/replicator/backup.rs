@@ -101,13 +101,11 @@ fn encode_document(document: &impl serde::Serialize) -> String {
 
 impl Replicator {
     /// `clock` is a fresh reading of the node's hybrid clock, which has observed the `cut` of a `Seal`. Otherwise a
-    /// message could depend on an entry above the cut without carrying a clock above it. The timelines from
-    /// `first_new_timeline` on were added while this process ran, so no lost disk of this node has had a replica of them.
+    /// message could depend on an entry above the cut without carrying a clock above it.
     pub fn handle_backup_request(
         &mut self,
         now: Now,
         clock: Timestamp,
-        first_new_timeline: TimelineId,
         request: BackupRequest,
     ) -> Result<BackupReply, Failure> {
         self.begin_input(now);
@@ -115,7 +113,7 @@ impl Replicator {
             BackupRequest::Begin { id } => encode_document(&self.create_pin(id, clock)?),
             BackupRequest::Seal { id, cut } => {
                 let mut replicas = self.seal_pin(id, cut, clock)?;
-                let uncreated = self.creations.timelines().filter(|timeline| *timeline >= first_new_timeline);
+                let uncreated = self.creations.timelines().filter(|timeline| self.is_uncreated(*timeline));
                 replicas.extend(uncreated.map(|timeline| PinnedReplica { timeline, state: CutState::Uncreated }));
                 encode_document(&replicas)
             }

@@ -79,9 +79,8 @@ impl Creations {
         self.pending.values().flat_map(|creation| creation.nodes.iter().copied())
     }
 
-    /// Iterates over the pending timelines of which no disk of this node has had a replica.
     pub fn timelines(&self) -> impl Iterator<Item = TimelineId> {
-        self.pending.keys().copied().filter(|timeline| self.coverage.covers_timeline(*timeline) == Some(true))
+        self.pending.keys().copied()
     }
 
     pub fn cancel(&mut self, timeline: TimelineId) {
@@ -141,6 +140,15 @@ impl Replicator {
     /// Returns true if this disk has never had a replica of `timeline`, and is not going to create one.
     pub fn is_replica_missing(&self, timeline: TimelineId) -> bool {
         !self.has_hosted(timeline) && self.creations.pending.get(&timeline).is_none_or(|creation| creation.is_refused)
+    }
+
+    /// Returns true if no disk of this node has ever had a replica of `timeline`. If that holds for half of its founders,
+    /// the timeline has committed nothing.
+    pub fn is_uncreated(&self, timeline: TimelineId) -> bool {
+        self.context.is_ready
+            && !self.context.is_disk_copied
+            && !self.has_hosted(timeline)
+            && self.creations.coverage.covers_timeline(timeline) == Some(true)
     }
 
     /// Creates the local initial replica of `timeline`, once all `nodes` have confirmed that this is safe. Idempotent,

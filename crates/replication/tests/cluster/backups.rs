@@ -14,7 +14,7 @@ const CUT: Timestamp = Timestamp(1_000_000);
 
 fn send_request(cluster: &mut Cluster, node: NodeId, request: BackupRequest) -> BackupReply {
     let (now, clock) = (cluster.get_now(), Timestamp(CUT.0 + u64::from(matches!(request, BackupRequest::Seal { .. }))));
-    cluster.get_replicator(node).handle_backup_request(now, clock, TimelineId(u32::MAX), request).unwrap()
+    cluster.get_replicator(node).handle_backup_request(now, clock, request).unwrap()
 }
 
 /// Returns true if all replicas of `node` are sealed.
