@@ -99,6 +99,15 @@ fn format_1_decodes_with_derived_declarations() {
 }
 
 #[test]
+fn a_template_literal_does_not_end_a_class_of_format_1() {
+    let mut bundle = create_bundle();
+    bundle.modules[0].code =
+        "class Root extends Persistent {\n\tformat() {\n\t\treturn /`/ + `{é${1}\n}`;\n\t}\n\tmigrate() {}\n}".into();
+    let encoded = postcard::to_extend(&bundle, FORMAT_1[..8].to_vec()).unwrap();
+    assert!(Bundle::decode(&encoded).unwrap().schema.declarations[0].migration.is_some());
+}
+
+#[test]
 fn format_2_is_stable() {
     assert_eq!(create_bundle().encode(), FORMAT_2);
     assert_eq!(Bundle::decode(FORMAT_2).unwrap(), create_bundle());

@@ -63,7 +63,7 @@ fn emit_module<'a>(
     let classes =
         class_table.iter().flat_map(|table| &table.classes).filter(|class| class.module_index == module.index);
     let spans = classes.clone().flat_map(find_repeated_migrations).collect();
-    CallRemover { builder: AstBuilder::new(&allocator), spans }.visit_program(&mut program);
+    CallRemover { allocator: &allocator, spans }.visit_program(&mut program);
     let mut rewriter = ClassRewriter {
         allocator: &allocator,
         builder: AstBuilder::new(&allocator),

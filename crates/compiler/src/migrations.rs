@@ -1,20 +1,21 @@
-//! Describes each class's `migrate`, and removes the calls of `super.migrate` that the engine makes itself.
+//! Describes each class's `migrate`, and disables the calls of `super.migrate` that the engine makes itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::{
-    ast::{ast::*, builder::AstBuilder},
+    allocator::{Allocator, CloneIn},
+    ast::ast::*,
     ast_visit::{Visit, VisitMut, walk, walk_mut},
     span::{GetSpan, Span},
     syntax::scope::ScopeFlags,
 };
-use vatline_bundle::{Migration, UpgradeMembers, find_migration_owner};
+use vatline_bundle::{BASE_MIGRATION_PROPERTY, Migration, UpgradeMembers, find_migration_owner};
 
 use crate::{
     classes::{PersistentClass, format_private_name, get_class_name, get_member_name, get_property_name},
     diagnostics::Report,
     graph::{Definition, Graph},
-    syntax::list_methods,
+    syntax::{instantiate_template, list_methods},
 };
 
 pub(crate) fn declares_version(class: &Class) -> bool {
@@ -246,17 +247,18 @@ impl<'a> Visit<'a> for SuperCallFinder {
     }
 }
 
-/// Replaces the expressions at `spans` with `undefined`.
+/// Makes the expressions at `spans` evaluate to `undefined`, except in a pending migration of format 1.
 pub(crate) struct CallRemover<'a> {
-    pub builder: AstBuilder<'a>,
+    pub allocator: &'a Allocator,
     pub spans: Vec<Span>,
 }
 
 impl<'a> VisitMut<'a> for CallRemover<'a> {
     fn visit_expression(&mut self, expression: &mut Expression<'a>) {
-        if self.spans.contains(&expression.span()) {
-            *expression = Expression::new_void_0(Span::default(), &self.builder);
+        if !self.spans.contains(&expression.span()) {
+            return walk_mut::walk_expression(self, expression);
         }
-        walk_mut::walk_expression(self, expression);
+        let template = self.allocator.alloc_str(&format!("this[{BASE_MIGRATION_PROPERTY:?}] ? $ : void 0"));
+        *expression = instantiate_template(self.allocator, template, [expression.clone_in(self.allocator)]);
     }
 }

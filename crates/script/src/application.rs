@@ -9,7 +9,7 @@ use vatline_model::{ClassId, DeployNumber, ErrorCode, Failure, Key, Lane};
 use crate::{
     Limits,
     layout::{self, Header},
-    migrations::Generations,
+    migrations::{Generations, hash_initializers},
     native::Native,
     quickjs::{Atom, Context, Host, JsResult, Kind, OwnedAtom, Snapshot, Thrown, Value},
     stack_trace,
@@ -157,12 +157,14 @@ pub struct FieldName {
     pub initializer: Option<Value>,
     /// Whether an absent column means `undefined`, as opposed to an absent property.
     pub is_undefined_omitted: bool,
+    /// Whether the class has a method or an accessor with this name; see `execution/hidden_fields.rs`.
+    pub is_hidden: bool,
 }
 
 impl FieldName {
     pub fn new_undeclared(atom: OwnedAtom, column: Key) -> Self {
         let counter_column = layout::get_counter_column(&column);
-        Self { atom, column, counter_column, initializer: None, is_undefined_omitted: false }
+        Self { atom, column, counter_column, initializer: None, is_undefined_omitted: false, is_hidden: false }
     }
 
     pub fn is_declared(&self) -> bool {
@@ -318,9 +320,10 @@ fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: D
     if !bundle.has_library_state {
         helpers.harden.apply(std::slice::from_ref(&modules))?;
     }
+    let keeps_base_calls = bundle.keeps_base_migration_calls();
     let load_class = |(class, declaration): (&bundle::Class, _)| {
         let constructor = modules.get_named(&format!("module{}", class.module_index))?.get_named(&class.export_name)?;
-        index_class(context, helpers, bundle, (class, declaration), constructor, deploy)
+        index_class(context, helpers, bundle, (class, declaration), constructor, deploy, keeps_base_calls)
     };
     bundle.classes.iter().zip(&bundle.schema.declarations).map(load_class).collect()
 }
@@ -332,6 +335,7 @@ fn index_class(
     (class, declaration): (&bundle::Class, &bundle::Declaration),
     constructor: Value,
     deploy: DeployNumber,
+    keeps_base_calls: bool,
 ) -> JsResult<Class> {
     let prototype = constructor.get_named("prototype")?;
     let static_version = match constructor.get_named("version")?.get_kind() {
@@ -365,7 +369,7 @@ fn index_class(
         members.insert(name.atom.as_atom().get_id(), ClassMember::Field(name.clone()));
         fields.push(name);
     }
-    let generations = Generations::new(bundle, &class.name, static_version);
+    let generations = Generations::new(bundle, &class.name, static_version, keeps_base_calls);
     let (generation, version) = (generations.get_current().id, generations.get_current().get_header_version());
     // Without a history, a class migrates for its whole hierarchy.
     let has_migration = declaration.migration.is_some() || bundle.schema.histories.is_empty();
@@ -377,7 +381,9 @@ fn index_class(
             class_id: class.id.0,
             version,
             deploy,
-            initializer_hash: hash_initializers(class),
+            initializer_hash: hash_initializers(
+                class.fields.iter().filter(|field| field.initializer.is_some()).map(|field| &*field.name),
+            ),
             generation,
         },
         static_version,
@@ -399,14 +405,6 @@ fn find_field_key(context: &Context, prototype: &Value, field_name: &str) -> JsR
         return context.new_atom(field_name);
     }
     reader.call(&context.new_host_object(prototype, 0)?, &[])?.to_atom()
-}
-
-fn hash_initializers(class: &bundle::Class) -> [u8; 4] {
-    let mut names: Vec<&str> =
-        class.fields.iter().filter(|field| field.initializer.is_some()).map(|field| &*field.name).collect();
-    names.sort_unstable();
-    let hash = blake3::hash(names.join("\0").as_bytes());
-    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 fn create_reference_members(

@@ -1,28 +1,41 @@
 //! Decides which migrations a stored object needs.
 
-use vatline_bundle::{Bundle, ClassHistory, FieldShape, Generation, GenerationId, GenerationState, compute_class_id};
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use vatline_bundle::{
+    Bundle, ClassHistory, Content, FieldOrigin, FieldShape, Generation, GenerationId, GenerationState, Guard,
+    PendingMigration, Shape, ValueType, compute_class_id,
+};
 use vatline_model::ClassId;
 
 use crate::layout::Header;
 
 /// The generations of one class.
-pub struct Generations(ClassHistory);
+pub struct Generations {
+    history: ClassHistory,
+    keeps_base_calls: bool,
+    /// By [`Header::initializer_hash`]: the fields that such an object lacks only if its own code has left them so.
+    retained_absences: FxHashMap<[u8; 4], BTreeSet<String>>,
+}
 
 /// What turns an outdated object into one that the deployed code can use.
 pub struct Upgrade<'a> {
     pub header: Header,
     /// The class whose `migrate` to call, with its `fromVersion`, the base class first.
     pub steps: Vec<(ClassId, u32)>,
+    /// Set if the object has missed a migration of format 1.
+    pub pending_migration: Option<PendingMigration>,
     stored_generation: &'a Generation,
 }
 
 impl Generations {
     /// A bundle of format 1 has no history. Its classes have one generation, and one version for their whole hierarchy.
-    pub fn new(bundle: &Bundle, class_name: &str, static_version: u32) -> Self {
+    pub fn new(bundle: &Bundle, class_name: &str, static_version: u32, keeps_base_calls: bool) -> Self {
         let mut histories = bundle.schema.histories.iter();
         let history =
             histories.find(|history| history.class_name == class_name && history.get_current_generation().is_some());
-        Self(history.cloned().unwrap_or_else(|| {
+        let history = history.cloned().unwrap_or_else(|| {
             let id = GenerationId(0);
             let generation = Generation {
                 format_1_version: Some(static_version),
@@ -34,11 +47,13 @@ impl Generations {
                 current: Some(id),
                 generations: vec![generation],
             }
-        }))
+        });
+        let retained_absences = list_retained_absences(&history);
+        Self { history, keeps_base_calls, retained_absences }
     }
 
     pub fn get_current(&self) -> &Generation {
-        self.0.get_current_generation().expect("the constructor requires it")
+        self.history.get_current_generation().expect("the constructor requires it")
     }
 
     /// `current` is the header of a new object. Returns `None` if the code cannot read an object with `stored`.
@@ -46,22 +61,64 @@ impl Generations {
         let current = &Header { revisions: stored.revisions, ..*current };
         let is_readable = |generation: &&Generation| generation.state != GenerationState::Empty { is_readable: false };
         let (stored_generation, target) =
-            (self.0.get_generation(stored.generation).filter(is_readable)?, self.get_current());
+            (self.history.get_generation(stored.generation).filter(is_readable)?, self.get_current());
         if stored_generation.is_ahead_of(target) {
             // A rollback leaves the object in its generation, so that no migration runs twice.
             let header = Header { version: stored.version, generation: stored.generation, ..*current };
-            return Some(Upgrade { header, steps: Vec::new(), stored_generation });
+            return Some(Upgrade { header, steps: Vec::new(), pending_migration: None, stored_generation });
         }
         let steps = stored_generation.iter_steps(stored.version, target);
         let steps = steps.map(|step| (compute_class_id(step.class_name), step.from_version)).collect();
-        Some(Upgrade { header: *current, steps, stored_generation })
+        let pending_migration = match target.shapes.last() {
+            Some(shape) => {
+                stored_generation.find_pending_migration(stored.version, (target, shape), self.keeps_base_calls)
+            }
+            None => (stored.version < current.version).then_some(PendingMigration::SingleCall),
+        };
+        Some(Upgrade { header: *current, steps, pending_migration, stored_generation })
+    }
+
+    /// Returns whether an object with `stored` gets the initializer's value if it lacks the field `name`.
+    pub fn needs_initializer(&self, stored: &Header, name: &str) -> bool {
+        self.retained_absences.get(&stored.initializer_hash).is_none_or(|names| !names.contains(name))
+    }
+
+    /// Returns whether a `migrate` of the deployed hierarchy assigns or deletes a property `name`.
+    pub fn is_assigned_by_migration(&self, name: &str) -> bool {
+        let is_assigned =
+            |shape: &Shape| shape.migrations.iter().any(|(_, migration)| migration.assigned_names.contains(name));
+        self.get_current().shapes.last().is_none_or(is_assigned)
     }
 
     /// After a rollback, returns a field of the generation `stored` that the deployed code lacks, and that a rolled-back
     /// migration uses together with the field `source_name`.
     pub fn find_derived_field(&self, stored: GenerationId, source_name: &str) -> Option<&FieldShape> {
-        self.0.get_generation(stored)?.iter_derived_fields(self.get_current(), source_name).next()
+        self.history.get_generation(stored)?.iter_derived_fields(self.get_current(), source_name).next()
     }
+}
+
+pub fn hash_initializers<'a>(field_names: impl Iterator<Item = &'a str>) -> [u8; 4] {
+    let mut names: Vec<&str> = field_names.collect();
+    names.sort_unstable();
+    let hash = blake3::hash(names.join("\0").as_bytes());
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+/// A field stays absent if its initializer has run on the object, or if it was `undefined` and its type still names that.
+fn list_retained_absences(history: &ClassHistory) -> FxHashMap<[u8; 4], BTreeSet<String>> {
+    let deployed = history.get_current_generation().and_then(|current| current.shapes.last());
+    let is_optional = |name: &str| {
+        let content = deployed.and_then(|deployed| Some(&deployed.get_field(name)?.content));
+        matches!(content, Some(Content::Value(value)) if value.has_member(ValueType::ROOT, &Guard::Undefined))
+    };
+    let has_initializer = |field: &&FieldShape| field.origin == FieldOrigin::Initializer;
+    let mut absences = FxHashMap::<_, BTreeSet<_>>::default();
+    for shape in history.generations.iter().flat_map(|generation| &generation.shapes) {
+        let hash = hash_initializers(shape.fields.iter().filter(has_initializer).map(|field| &*field.name));
+        let fields = shape.fields.iter().filter(|field| has_initializer(field) || is_optional(&field.name));
+        absences.entry(hash).or_default().extend(fields.map(|field| field.name.clone()));
+    }
+    absences
 }
 
 impl Upgrade<'_> {

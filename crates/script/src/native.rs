@@ -19,6 +19,7 @@ define_natives! {
     InvokeMethod = "invokeMethod",
     DescribeReference = "describeReference",
     AdoptInstance = "adoptInstance",
+    MigratesBaseClasses = "migratesBaseClasses",
     Create = "create",
     Destroy = "destroy",
     GetRef = "getRef",

@@ -57,7 +57,7 @@ impl KnownMembers {
 
     /// Returns false for a cluster so small that each timeline has one replica.
     pub fn is_replicated(&self) -> bool {
-        self.get_latest_members().len() >= vatline_directory::DEFAULT_REPLICA_COUNT.into()
+        self.get_latest_members().len() >= usize::from(vatline_directory::DEFAULT_REPLICA_COUNT)
     }
 
     pub fn has_other_member(&self, node: NodeId) -> bool {

@@ -74,7 +74,7 @@ impl ValueType {
         ids.into_iter().map(|id| (id, self.get_guard(id)))
     }
 
-    fn has_member(&self, id: GuardId, member: &Guard) -> bool {
+    pub fn has_member(&self, id: GuardId, member: &Guard) -> bool {
         self.iter_members(id).any(|(_, guard)| guard == member)
     }
 

@@ -5,9 +5,11 @@ use std::{collections::BTreeSet, fmt};
 use vatline_model::ClassId;
 
 use super::{
-    Bound, ClassHistory, Content, FieldOrigin, FieldShape, Generation, GenerationState, Migration, Shape, ValueType,
+    Bound, ClassHistory, Content, FieldOrigin, FieldShape, Generation, GenerationState, Migration, PendingMigration,
+    Shape, ValueType,
     assignability::{can_read_field, find_changed_enum_member},
     format_field_name,
+    ownership::AmbiguousMove,
 };
 use crate::describe_guard;
 
@@ -19,6 +21,9 @@ pub(super) struct Reader<'a> {
     pub shape: &'a Shape,
     /// All classes of the new code.
     pub classes: &'a [ClassId],
+    pub ambiguous_moves: Vec<AmbiguousMove>,
+    /// See [`crate::Bundle::keeps_base_migration_calls`].
+    pub keeps_base_calls: bool,
 }
 
 #[derive(Clone, Default)]
@@ -36,7 +41,9 @@ impl Reader<'_> {
         let mut comparison =
             Comparison { reader: self, stored, migrations: migrations.collect(), differences: Differences::default() };
         comparison.compare_hierarchy();
+        comparison.compare_owners();
         comparison.compare_migrations();
+        comparison.compare_pending_migration();
         comparison.compare_contents();
         stored.shapes.iter().for_each(|shape| comparison.compare_field_names(shape));
         comparison.compare_restored_fields();
@@ -99,6 +106,51 @@ impl Comparison<'_> {
                 self.require_migration(problem, "convert the stored objects");
             }
         }
+    }
+
+    /// Finds the steps that belong to the version of another class than the one whose `migrate` has them.
+    fn compare_owners(&mut self) {
+        let Reader { target, shape, ambiguous_moves, .. } = self.reader;
+        let moves = ambiguous_moves.iter().filter(|moved| self.stored.get_version(&moved.previous_owner) > Some(1));
+        self.differences.conflicts.extend(moves.map(|moved| moved.conflict.clone()));
+        for step in
+            self.stored.iter_steps(u32::MAX, target).filter(|step| shape.get_migration(step.class_name).is_none())
+        {
+            let (class_name, version) = (step.class_name, target.get_version(step.class_name).unwrap_or(1));
+            for (base, base_version) in target.versions.iter().take_while(|(name, _)| name != class_name) {
+                let mut conditions = shape.get_migration(base).into_iter().flat_map(|base| base.used_names.values());
+                if conditions.any(|max_version| (step.from_version.max(*base_version)..version).contains(max_version)) {
+                    self.differences.conflicts.push(format!(
+                        "{base}.migrate has a step for version {version}, which would not run, because only the version \
+                         of {class_name} rises; set `static version = {version}` in {base}, or move that step to \
+                         {class_name}.migrate"
+                    ));
+                }
+            }
+        }
+    }
+
+    /// Checks that the new code can still run a pending migration of format 1, unless the deployed code cannot either.
+    fn compare_pending_migration(&mut self) {
+        let Reader { history, target, shape, keeps_base_calls, .. } = *self.reader;
+        let Some(header_version) = self.stored.format_1_version.map(|version| version.saturating_sub(1)) else {
+            return;
+        };
+        let find_migration = |code| self.stored.find_pending_migration(header_version, code, keeps_base_calls);
+        let deployed = history.get_current_generation().and_then(|current| Some((current, current.shapes.last()?)));
+        let remedy = match find_migration((target, shape)) {
+            Some(PendingMigration::CallsRemoved) => "deploy with the cluster's release",
+            Some(PendingMigration::Changed) if deployed.and_then(find_migration) != Some(PendingMigration::Changed) => {
+                "keep each `migrate` and `super.migrate` of its hierarchy, and the versions of its base classes, until \
+                 each of those objects has been called"
+            }
+            _ => return,
+        };
+        self.differences.conflicts.push(format!(
+            "objects of {} from release 0.1.0 may have a pending migration, which this code would not run as that \
+             release did; {remedy}",
+            history.class_name
+        ));
     }
 
     /// Finds the migrations that objects would miss.

@@ -4,30 +4,57 @@
 //! column, and each of its members starts on a line of its own, after one tab. The types are gone, so a field's type is
 //! unknown, except that it includes the value of a literal initializer.
 
+use oxc::{allocator::Allocator, ast::ast::TemplateElement, ast_visit::Visit, parser::Parser, span::SourceType};
+
 use super::{
     Bound, Content, Declaration, FieldOrigin, FieldShape, Migration, UpgradeMembers, ValueType, find_migration_owner,
 };
 use crate::{Bundle, Class, Guard, GuardId};
 
 pub(crate) fn derive_declarations(bundle: &Bundle) -> Vec<Declaration> {
-    bundle.classes.iter().map(|class| derive_declaration(class, &list_lineage(bundle, class))).collect()
+    let codes = flatten_templates(bundle);
+    bundle.classes.iter().map(|class| derive_declaration(class, &list_lineage(bundle, &codes, class))).collect()
+}
+
+/// Returns the code of each module with spaces for the line breaks in its template literals. Those are the only lines
+/// whose start the generator does not control.
+fn flatten_templates(bundle: &Bundle) -> Vec<String> {
+    struct Flattener(String);
+    impl<'a> Visit<'a> for Flattener {
+        fn visit_template_element(&mut self, element: &TemplateElement<'a>) {
+            let range = element.span.start as usize..element.span.end as usize;
+            self.0.replace_range(range.clone(), &self.0[range].replace('\n', " "));
+        }
+    }
+    let flatten_module = |(index, module): (usize, &crate::Module)| {
+        let mut flattener = Flattener(module.code.clone());
+        if module.code.contains('`') && bundle.classes.iter().any(|class| class.module_index as usize == index) {
+            let allocator = Allocator::default();
+            flattener.visit_program(&Parser::new(&allocator, &module.code, SourceType::mjs()).parse().program);
+        }
+        flattener.0
+    };
+    bundle.modules.iter().enumerate().map(flatten_module).collect()
 }
 
 /// Returns whether `bundle`, which is the decoding of `encoded`, has format 1 and calls a migration that the engine
 /// calls too. The compiler of format 2 removes such a call.
 pub(super) fn repeats_migration(encoded: &[u8], bundle: &Bundle) -> bool {
-    matches!(crate::split_header(encoded), Ok((1, _)))
-        && bundle.classes.iter().any(|class| {
-            let lineage = list_lineage(bundle, class);
-            lineage[0].0.contains("super.migrate") && lineage[1..].iter().any(|base| base.list_members().has_version)
-        })
+    if !matches!(crate::split_header(encoded), Ok((1, _))) {
+        return false;
+    }
+    let codes = flatten_templates(bundle);
+    bundle.classes.iter().any(|class| {
+        let lineage = list_lineage(bundle, &codes, class);
+        lineage[0].0.contains("super.migrate") && lineage[1..].iter().any(|base| base.list_members().has_version)
+    })
 }
 
 /// Returns the bodies of `class` and its ancestors, the class first.
-fn list_lineage<'a>(bundle: &'a Bundle, class: &'a Class) -> Vec<ClassBody<'a>> {
+fn list_lineage<'a>(bundle: &'a Bundle, codes: &'a [String], class: &'a Class) -> Vec<ClassBody<'a>> {
     let lineage = std::iter::successors(Some(class), |class| bundle.get_class(class.parent?));
     let find_body = |class: &Class| {
-        let code = &bundle.modules[class.module_index as usize].code;
+        let code = &codes[class.module_index as usize];
         let body = code.split_once(&format!("class {} extends ", class.name)).map_or("", |(_, rest)| rest);
         let is_empty = body.lines().next().is_some_and(|line| line.ends_with('}'));
         ClassBody(body.split("\n}").next().filter(|_| !is_empty).unwrap_or_default())

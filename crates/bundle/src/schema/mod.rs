@@ -9,13 +9,15 @@ mod comparison;
 pub(crate) mod format_1;
 mod history;
 mod messages;
+mod ownership;
+mod pending_migrations;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{history::*, plan::*};
+pub use self::{history::*, pending_migrations::*, plan::*};
 use crate::{Guard, GuardId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,6 +98,11 @@ impl Migration {
         let words = source.split_whitespace().chain(used_names.keys().map(String::as_str));
         let hash = blake3::hash(words.collect::<String>().as_bytes());
         Self { hash: std::array::from_fn(|index| hash.as_bytes()[index]), used_names, assigned_names }
+    }
+
+    /// Returns whether it contains `super.migrate`.
+    pub fn calls_base(&self) -> bool {
+        self.used_names.contains_key("migrate")
     }
 
     pub fn uses_name(&self, name: &str, from_version: u32) -> bool {

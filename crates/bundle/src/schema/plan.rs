@@ -5,6 +5,7 @@ use vatline_model::{ClassId, DeployNumber, admin::directory::Application};
 use super::{
     ClassHistory, Declaration, Generation, GenerationId, GenerationState, Shape,
     comparison::{Differences, Reader},
+    ownership::{VersionOrigin, transfer_versions},
 };
 use crate::{Bundle, DecodeError};
 
@@ -13,6 +14,8 @@ pub struct DeployPlan {
     pub application: Application,
     /// The deploy is safe only if these have no objects, and get none.
     pub unreadable_generations: Vec<UnreadableGeneration>,
+    /// The classes whose code is that of an earlier version, with that version.
+    pub rollbacks: Vec<(String, u32)>,
 }
 
 pub struct UnreadableGeneration {
@@ -75,13 +78,20 @@ impl DeployPlan {
         let mut histories = deployed.map_or_else(Vec::new, |deployed| read_histories(deployed, deployed_bundle));
         let classes = list_classes(application, bundle.as_ref());
         let class_ids: Vec<_> = application.classes.iter().map(|class| class.id).collect();
-        let unreadable_generations = extend_histories(&mut histories, &classes, &class_ids, number)?;
+        let keeps_base_calls = bundle.as_ref().is_none_or(Bundle::keeps_base_migration_calls);
+        let unreadable_generations =
+            extend_histories(&mut histories, (&classes, &class_ids), deployed, number, keeps_base_calls)?;
+        let rollbacks = histories.iter().filter_map(|history| {
+            let version = history.get_current_generation()?.get_version(&history.class_name)?;
+            (version < history.declared_version).then(|| (history.class_name.clone(), version))
+        });
+        let rollbacks = rollbacks.collect();
         let mut application = application.clone();
         if let Some(mut bundle) = bundle {
             bundle.schema.histories = histories;
             application.bundle = bundle.encode();
         }
-        Ok(Self { application, unreadable_generations })
+        Ok(Self { application, unreadable_generations, rollbacks })
     }
 }
 
@@ -145,6 +155,15 @@ impl Class<'_> {
         Generation::new(id, self.lineage.iter().map(|&index| (classes[index].name.into(), versions[index])).collect())
     }
 
+    /// `was_inherited` is exact only for a class that has version 1 in every generation.
+    fn find_version_origin(&self, deployed: Option<&Application>) -> VersionOrigin {
+        let mut deployed_classes = deployed.iter().flat_map(|deployed| &deployed.classes);
+        VersionOrigin {
+            was_inherited: deployed_classes.any(|class| class.name == self.name && class.version > 1),
+            is_declared: self.declaration.declares_version,
+        }
+    }
+
     fn build_empty_history(&self) -> ClassHistory {
         ClassHistory {
             class_name: self.name.into(),
@@ -156,8 +175,9 @@ impl Class<'_> {
 
     /// Returns the version that the class gives its objects.
     ///
-    /// That is the declared one, except in a rollback: code with the migration and the fields of an earlier version
-    /// gives them that version. So they migrate when the later code returns, even if they are created meanwhile.
+    /// That is the declared one, except in a rollback: code with the current version, and with the migration and the
+    /// fields of an earlier one, gives them the earlier one. So they migrate when the later code returns, even if they
+    /// are created meanwhile.
     fn resolve_version(&self, shape: &Shape, history: &ClassHistory) -> Result<u32, PlanError> {
         let Some(current) = history.get_current_generation() else { return Ok(self.version) };
         if self.static_version < history.declared_version {
@@ -169,7 +189,7 @@ impl Class<'_> {
         if current.shapes.last().is_some_and(has_same_migration) && self.version == history.declared_version {
             return Ok(current_version);
         }
-        if self.version > history.declared_version && self.declaration.migration.is_some() {
+        if self.version > history.declared_version {
             return Ok(self.version);
         }
         let mut shapes = history.iter_shapes(self.name);
@@ -186,9 +206,10 @@ impl Class<'_> {
 
 fn extend_histories(
     histories: &mut Vec<ClassHistory>,
-    classes: &[Class],
-    class_ids: &[ClassId],
+    (classes, class_ids): (&[Class], &[ClassId]),
+    deployed: Option<&Application>,
     number: DeployNumber,
+    keeps_base_calls: bool,
 ) -> Result<Vec<UnreadableGeneration>, PlanError> {
     let mut unreadable_generations = Vec::new();
     for history in histories.iter_mut().filter(|history| classes.iter().all(|class| class.name != history.class_name)) {
@@ -213,7 +234,10 @@ fn extend_histories(
         versions.push(class.resolve_version(&shape, history)?);
         let id = GenerationId(if history.generations.is_empty() { 0 } else { number.0 });
         let target = class.build_generation(id, classes, &versions);
-        let reader = Reader { history, target: &target, shape: &shape, classes: class_ids };
+        let origins: Vec<_> = class.lineage.iter().map(|&index| classes[index].find_version_origin(deployed)).collect();
+        let ambiguous_moves = transfer_versions(history, &target, &shape, &origins);
+        let reader =
+            Reader { history, target: &target, shape: &shape, classes: class_ids, ambiguous_moves, keeps_base_calls };
         let differences: Vec<_> = history.generations.iter().map(|stored| reader.compare_generation(stored)).collect();
         unreadable_generations.extend(close_generations(history, differences));
         history.declared_version = class.version;

@@ -104,6 +104,12 @@ pub async fn deploy_application(
             "warning: objects of removed or changed classes were created meanwhile; deploy code that reads them: {classes}"
         );
     }
+    for (class_name, version) in &reply.rollbacks {
+        eprintln!(
+            "{class_name} is rolled back to version {version}: its new objects get that version, and migrate later. If this \
+             code only drops a finished migration, raise its `static version` and deploy again."
+        );
+    }
     // The deploy has succeeded, and the next one can print the token.
     write_root_token(cluster_directory, &reply.root).unwrap_or_else(|error| eprintln!("warning: {error:#}"));
     if let Ok(directory) = ClusterDirectory::open(cluster_directory) {

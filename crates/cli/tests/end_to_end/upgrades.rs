@@ -57,6 +57,20 @@ fn a_query_shows_the_upgraded_values_that_later_calls_see() {
 }
 
 #[test]
+fn a_deploy_names_a_rollback() {
+    let cluster = TestCluster::start(1);
+    let second = "static version = 2; fee = 0; migrate() { this.fee = 1; }";
+    for (members, is_rollback) in
+        [("", false), (second, false), ("static version = 2;", true), ("static version = 3;", false)]
+    {
+        let output = cluster.try_run(&["deploy", &write_items(&cluster, "app.ts", members)]);
+        let messages = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{messages}");
+        assert_eq!(messages.contains("Item is rolled back to version 1"), is_rollback, "{messages}");
+    }
+}
+
+#[test]
 fn a_check_changes_nothing_and_one_of_two_conflicting_deploys_is_refused() {
     let cluster = TestCluster::start(3);
     let first_path = write_items(&cluster, "app.ts", "sold = true;");

@@ -45,7 +45,7 @@ impl Assignment {
     }
 
     pub fn is_well_formed(&self) -> bool {
-        (1..=self.hosts.len()).contains(&self.settled_count.into())
+        (1..=self.hosts.len()).contains(&usize::from(self.settled_count))
     }
 
     pub fn hosts(&self) -> &[NodeId] {

@@ -101,7 +101,11 @@ impl Deployment {
     ) -> Self {
         let step = Step::Synchronize(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT));
         Self {
-            plan: DeployPlan { application: application.clone(), unreadable_generations: Vec::new() },
+            plan: DeployPlan {
+                application: application.clone(),
+                unreadable_generations: Vec::new(),
+                rollbacks: Vec::new(),
+            },
             application,
             root_object,
             nonce,
@@ -130,7 +134,8 @@ impl Deployment {
             Err(failure) => return Some(Err(failure)),
         };
         let root = sign_reference(context.map.deploy().expect("the deploy is in the map").root);
-        Some(Ok(DeployReply { root, version: self.get_number(), unreachable_nodes, orphaned_classes }))
+        let rollbacks = std::mem::take(&mut self.plan.rollbacks);
+        Some(Ok(DeployReply { root, version: self.get_number(), unreachable_nodes, orphaned_classes, rollbacks }))
     }
 
     pub fn poll_check(

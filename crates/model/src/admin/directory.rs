@@ -103,6 +103,9 @@ pub struct DeployReply {
     /// Dropped or changed classes whose first objects were created while the deploy was in progress. Those objects are intact,
     /// and unusable until code that can read them is deployed again.
     pub orphaned_classes: Vec<String>,
+    /// The classes whose code is that of an earlier version, with that version.
+    #[serde(default)]
+    pub rollbacks: Vec<(String, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -195,7 +195,11 @@ impl Runner<'_> {
 
     pub(super) fn require_changeable(&self, attachment: &Attachment) -> JsResult<()> {
         self.require_writable(|| format!("change {}", self.describe_attachment(attachment)))?;
-        attachment.field.borrow().as_ref().map_or(Ok(()), |name| self.check_derived_fields(&attachment.owner, name))
+        let Some(name) = &*attachment.field.borrow() else { return Ok(()) };
+        if self.is_within_upgrade() {
+            self.check_observed_attachment(&attachment.owner, name)?;
+        }
+        self.check_derived_fields(&attachment.owner, name)
     }
 
     pub(super) fn describe_attachment(&self, attachment: &Attachment) -> String {

@@ -11,6 +11,7 @@ use super::{
     identity::{Annotation, ObjectGraph, SharedObjects},
     objects::Instance,
     races::{Access, Location},
+    speculation::FieldSource,
 };
 use crate::{
     application::{ClassMember, FieldName},
@@ -52,6 +53,11 @@ impl Field {
         }
     }
 
+    /// Returns whether its name denotes a member of the class again.
+    fn is_replaced_by_member(&self) -> bool {
+        matches!(self.content, Content::Dirty(None)) && self.name.is_hidden
+    }
+
     fn has_annotation(&self) -> bool {
         self.stored.as_deref().is_some_and(|cell| split_annotation(cell).0.is_some())
     }
@@ -71,6 +77,12 @@ impl Instance {
     /// Returns each field that the execution has used, with its value if that may differ from the stored one.
     pub fn list_touched_fields(&self) -> Vec<(Rc<FieldName>, Option<Value>)> {
         self.fields.borrow().iter().map(|field| (field.name.clone(), field.get_changeable_value())).collect()
+    }
+
+    /// Returns a field that a migration has used instead of a member with the same name, and has not deleted.
+    pub fn find_visible_hidden_field(&self) -> Option<Rc<FieldName>> {
+        let is_visible = |field: &&Field| field.name.is_hidden && !field.is_replaced_by_member();
+        self.fields.borrow().iter().find(is_visible).map(|field| field.name.clone())
     }
 
     /// Returns the value of the field `key`, if it may differ from the stored one.
@@ -93,6 +105,16 @@ impl Runner<'_> {
         Ok(index)
     }
 
+    /// Must precede each use of the field at `index` by application code.
+    #[inline]
+    fn report_use(&self, instance: &Instance, index: usize) -> JsResult<()> {
+        if self.undo_log.get_scope().is_none() || !self.is_within_upgrade() {
+            return Ok(());
+        }
+        let name = instance.fields.borrow()[index].name.clone();
+        self.observe_field(instance, &name)
+    }
+
     #[cold]
     fn save_field(&self, instance: &Instance, index: usize) -> JsResult<()> {
         let (field, object) = (instance.fields.borrow()[index].clone(), instance.reference);
@@ -113,11 +135,15 @@ impl Runner<'_> {
 
     fn find_or_read_field(&self, instance: &Instance, key: Atom) -> JsResult<Option<usize>> {
         if let Some(index) = instance.fields.borrow().iter().position(|field| field.key_id == key.get_id()) {
-            return Ok(Some(index));
+            return Ok(Some(index).filter(|&index| !instance.fields.borrow()[index].is_replaced_by_member()));
         }
         let name = match self.get_class(instance).get_member(key) {
             Some(ClassMember::Field(name)) => name.clone(),
-            Some(ClassMember::Inherited) => return Ok(None),
+            Some(ClassMember::Inherited) if !self.is_within_upgrade() => return Ok(None),
+            Some(ClassMember::Inherited) => match self.find_hidden_field(instance, key)? {
+                Some(name) => name,
+                None => return Ok(None),
+            },
             None => {
                 let name = self.context.new_key(key)?;
                 if name.get_kind() == Kind::Symbol {
@@ -144,6 +170,12 @@ impl Runner<'_> {
         Ok(Some(fields.len() - 1))
     }
 
+    /// Returns the cell that the touched field `key` would be written as, without an annotation if it has changed.
+    pub(super) fn encode_touched_field(&self, instance: &Instance, key: Atom) -> Option<CellValue> {
+        let field = instance.fields.borrow().iter().find(|field| field.key_id == key.get_id())?.clone();
+        if matches!(field.content, Content::Dirty(_)) { self.encode_current_field(instance, key) } else { field.stored }
+    }
+
     /// Returns the property key of the field that is stored in `column`.
     pub(super) fn get_field_key(&self, instance: &Instance, column: &[u8]) -> JsResult<OwnedAtom> {
         match self.get_class(instance).find_field(column) {
@@ -162,6 +194,7 @@ impl Runner<'_> {
 
     pub(super) fn get_field(&self, instance: &Rc<Instance>, key: Atom) -> JsResult<Option<Value>> {
         let Some(index) = self.find_field(instance, key)? else { return Ok(None) };
+        self.report_use(instance, index)?;
         self.record_access(Access::Read, || Location::Field(instance.reference.object, key.get_id()));
         self.load_field(instance, index)
     }
@@ -242,6 +275,7 @@ impl Runner<'_> {
     }
 
     fn replace_field(&self, instance: &Rc<Instance>, index: usize, value: Option<Value>) -> JsResult<()> {
+        self.report_use(instance, index)?;
         let (name, has_dependents) = {
             let field = &instance.fields.borrow()[index];
             (

@@ -46,6 +46,7 @@ impl Host for Runner<'_> {
                 context.new_string(reference.map_or("Ref".into(), |reference| self.describe_reference(&reference)))
             }
             Native::AdoptInstance => self.adopt_instance(first),
+            Native::MigratesBaseClasses => Ok(self.context.new_boolean(self.migrates_base_classes(first))),
             Native::Destroy => self.destroy_object(first).map(return_undefined),
             Native::GetRef => self.new_reference(self.require_instance(first, "getRef")?.get_own_reference()),
             Native::ReplaceRef => self.replace_own_reference(first, second),

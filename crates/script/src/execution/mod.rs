@@ -16,9 +16,11 @@ mod entry_copies;
 mod facets;
 mod fields;
 mod guards;
+mod hidden_fields;
 mod host;
 mod identity;
 mod inspect;
+mod migration_order;
 mod objects;
 mod opaque;
 mod prefetch;
@@ -99,6 +101,8 @@ pub struct Runner<'a> {
     early_end: Cell<Option<Box<Execution>>>,
     /// The objects that a query has upgraded for its own calls, including calls that were undone.
     upgraded_objects: RefCell<Vec<Reference>>,
+    /// The object whose migration has used a field too early; see `migration_order.rs`.
+    early_observer: Cell<Option<Reference>>,
     written_bytes: Cell<usize>,
     read_key_bytes: Cell<usize>,
     id_generator: Generator,
@@ -153,6 +157,7 @@ impl<'a> Runner<'a> {
             result: Cell::new(None),
             early_end: Cell::new(None),
             upgraded_objects: RefCell::default(),
+            early_observer: Cell::new(None),
             written_bytes: Cell::new(0),
             read_key_bytes: Cell::new(0),
             id_generator: Generator::new(invocation.seed, 0),
@@ -289,9 +294,13 @@ impl<'a> Runner<'a> {
         matches!(self.invocation.kind, InvocationKind::Query | InvocationKind::Inspect)
     }
 
+    fn is_within_upgrade(&self) -> bool {
+        self.current_frame.borrow().as_ref().is_some_and(|frame| frame.is_within_upgrade)
+    }
+
     /// Fails in a query, except during a migration, whose writes the turn keeps in memory.
     fn require_writable(&self, describe_write: impl FnOnce() -> String) -> JsResult<()> {
-        if self.is_query() && !self.current_frame.borrow().as_ref().is_some_and(|frame| frame.is_within_upgrade) {
+        if self.is_query() && !self.is_within_upgrade() {
             return Err(self.fail(ErrorCode::ReadOnly, format!("a query cannot {}", describe_write())));
         }
         Ok(())

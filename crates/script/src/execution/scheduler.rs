@@ -24,6 +24,7 @@ use super::{
     queue::{Resolver, Task, TaskQueue},
     races::Access,
     unawaited::Origin,
+    upgrades::UpgradeState,
 };
 use crate::{
     limits::{MAX_CALL_DEPTH, MAX_STORED_VALUE_BYTES},
@@ -54,7 +55,7 @@ pub enum Purpose {
     Method(OwnedAtom),
     Constructor,
     /// The initializers of new fields, and `migrate`.
-    Upgrade,
+    Upgrade(Rc<UpgradeState>),
 }
 
 /// A call in progress.
@@ -72,7 +73,11 @@ pub struct Frame {
 
 impl Frame {
     pub fn is_upgrade(&self) -> bool {
-        matches!(self.purpose, Purpose::Upgrade)
+        self.get_upgrade_state().is_some()
+    }
+
+    pub fn get_upgrade_state(&self) -> Option<&UpgradeState> {
+        if let Purpose::Upgrade(state) = &self.purpose { Some(state) } else { None }
     }
 
     /// Iterates over this frame and its callers.
@@ -221,7 +226,7 @@ impl Runner<'_> {
             );
         }
         let frame = Rc::new(Frame {
-            is_within_upgrade: matches!(purpose, Purpose::Upgrade)
+            is_within_upgrade: matches!(purpose, Purpose::Upgrade(_))
                 || caller.as_ref().is_some_and(|caller| caller.is_within_upgrade),
             instance,
             purpose,
@@ -267,7 +272,7 @@ impl Runner<'_> {
                 let max_bytes = if is_stored { MAX_STORED_VALUE_BYTES } else { vatline_value::MAX_VALUE_BYTES };
                 self.result.set(Some(self.encode_value(value, max_bytes, &describe_result)?));
             }
-            (Purpose::Upgrade, _) => {}
+            (Purpose::Upgrade(_), _) => {}
         }
         Ok(self.context.new_undefined())
     }
@@ -277,7 +282,7 @@ impl Runner<'_> {
         let method = match &frame.purpose {
             Purpose::Method(name) => &self.describe_key(name.as_atom()),
             Purpose::Constructor => "constructor",
-            Purpose::Upgrade => "migrate",
+            Purpose::Upgrade(_) => "migrate",
         };
         format!("{}.{method}", self.get_class(&frame.instance).name)
     }

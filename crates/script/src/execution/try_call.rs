@@ -17,7 +17,7 @@ type Undo = Box<dyn FnOnce(&Runner) -> JsResult<()>>;
 
 #[derive(Default)]
 pub struct UndoLog {
-    /// Empty outside `tryCall`.
+    /// Empty outside `tryCall` and migrations.
     entries: RefCell<Vec<Undo>>,
     /// Identifies the innermost tried call, or is 0.
     scope: Cell<u32>,
@@ -50,6 +50,22 @@ impl Runner<'_> {
     /// Returns `{ ok: true, value }` with the result of `run_call`, or undoes it and returns `{ ok: false, error }`.
     #[inline(never)]
     pub(super) fn try_call(&self, run_call: impl FnOnce() -> Step<Value>) -> Step<Value> {
+        let result = self.run_undoable(run_call, || self.take_failure(is_recoverable))?;
+        let outcome = self.context.new_object()?;
+        outcome.define_named("ok", self.context.new_boolean(result.is_ok()))?;
+        match result {
+            Ok(value) => outcome.define_named("value", value)?,
+            Err(failure) => outcome.define_named("error", self.convert_failure(&failure)?)?,
+        }
+        Ok(outcome)
+    }
+
+    /// Returns the result of `run_call`. If that fails and `recover` succeeds, undoes it and returns the latter's result.
+    pub(super) fn run_undoable<T, E>(
+        &self,
+        run_call: impl FnOnce() -> Step<T>,
+        recover: impl FnOnce() -> JsResult<E>,
+    ) -> Step<Result<T, E>> {
         let UndoLog { entries, scope, scope_count } = &self.undo_log;
         scope_count.update(|count| count + 1);
         let (outer_scope, entry_count) = (scope.replace(scope_count.get()), entries.borrow().len());
@@ -58,7 +74,7 @@ impl Runner<'_> {
         self.turn().create_savepoint();
 
         let result = match run_call().and_then(|value| Ok(self.check_rejections().map(|()| value)?)) {
-            Err(Stop::Thrown) => self.take_recoverable_failure().map(Err).map_err(Stop::from),
+            Err(Stop::Thrown) => recover().map(Err).map_err(Stop::from),
             result => result.map(Ok),
         };
 
@@ -76,18 +92,11 @@ impl Runner<'_> {
         } else if outer_scope == 0 {
             entries.borrow_mut().clear();
         }
-        let result = result?;
-        let outcome = self.context.new_object()?;
-        outcome.define_named("ok", self.context.new_boolean(result.is_ok()))?;
-        match result {
-            Ok(value) => outcome.define_named("value", value)?,
-            Err(failure) => outcome.define_named("error", self.convert_failure(&failure)?)?,
-        }
-        Ok(outcome)
+        result
     }
 
     /// Lets the execution continue after its failure, if that is recoverable.
-    fn take_recoverable_failure(&self) -> JsResult<Failure> {
+    pub(super) fn take_failure(&self, is_recoverable: fn(ErrorCode) -> bool) -> JsResult<Failure> {
         self.record_exception();
         match self.early_end.take().map(|execution| *execution) {
             Some(Execution::Failed(failure)) if is_recoverable(failure.code) => {

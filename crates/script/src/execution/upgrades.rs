@@ -3,19 +3,34 @@
 //! A query upgrades objects in memory only to find all that it needs. Its result is discarded, because an upgrade can
 //! depend on the time, on random numbers and on other objects. It runs again when the upgrades have committed.
 
-use std::rc::Rc;
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+};
 
 use bytes::Bytes;
-use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, format_field_name};
-use vatline_model::{ErrorCode, Execution, Reference};
+use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, PendingMigration, format_field_name};
+use vatline_model::{ErrorCode, Execution, Key, Reference};
 
-use super::{Runner, Step, objects::Instance, scheduler::Purpose};
+use super::{Runner, Step, migration_order::ObservedField, objects::Instance, scheduler::Purpose};
 use crate::{
     application::{Class, FieldName},
     layout::{self, Descriptor, HEADER_COLUMN, Header},
     migrations::Upgrade,
     quickjs::{JsResult, Value},
 };
+
+/// An upgrade in progress.
+#[derive(Default)]
+pub struct UpgradeState {
+    /// Whether the initializers have run, and a migration follows them.
+    pub is_migrating: Cell<bool>,
+    /// See [`PendingMigration::SingleCall`].
+    is_single_call: bool,
+    /// By column.
+    pub observed_fields: RefCell<BTreeMap<Key, ObservedField>>,
+}
 
 impl<'a> Runner<'a> {
     /// Upgrades an outdated object, unless that has begun already: a migration can cause calls of its own object.
@@ -33,6 +48,22 @@ impl<'a> Runner<'a> {
         if stored.has_same_shape(&upgrade.header) {
             return Ok(false);
         }
+        let has_migration = !upgrade.steps.is_empty() || upgrade.pending_migration.is_some();
+        if has_migration && !self.is_within_upgrade() {
+            self.upgrade_in_order(instance)?
+        } else {
+            self.run_upgrade(instance)?
+        }
+        Ok(true)
+    }
+
+    /// Upgrades `instance`, unless another object's migration has done that.
+    pub(super) fn run_upgrade(&self, instance: &Rc<Instance>) -> Step<()> {
+        let stored = instance.header.get();
+        let upgrade = self.plan_upgrade(self.get_class(instance), &stored)?;
+        if stored.has_same_shape(&upgrade.header) {
+            return Ok(());
+        }
         let is_moving = stored.generation != upgrade.header.generation;
         if is_moving {
             self.add_to_class_count(instance, -1);
@@ -43,40 +74,77 @@ impl<'a> Runner<'a> {
             self.add_to_class_count(instance, 1);
         }
         self.write_cell(&instance.row, HEADER_COLUMN, Some(upgrade.header.encode()))?;
-        self.run_frame(instance.clone(), Purpose::Upgrade, |_| self.start_upgrade(instance, &upgrade))?;
+        let is_single_call = upgrade.pending_migration == Some(PendingMigration::SingleCall);
+        let state = Rc::new(UpgradeState { is_single_call, ..UpgradeState::default() });
+        let start = |_: &_| self.start_upgrade(instance, &stored, &upgrade, &state);
+        self.run_frame(instance.clone(), Purpose::Upgrade(state.clone()), start)?;
+        self.verify_hidden_fields(instance)?;
+        self.finish_observations(instance, &state)?;
         let fields = &self.application.bundle.schema.declarations[instance.class_index].fields;
         for field in fields.iter().filter(|field| upgrade.converts_field(field) && !instance.is_destroyed.get()) {
             self.verify_conversion(instance, field, stored.version)?;
         }
-        if self.is_query() && !self.current_frame.borrow().as_ref().is_some_and(|frame| frame.is_within_upgrade) {
+        if self.is_query() && !self.is_within_upgrade() {
             self.upgraded_objects.borrow_mut().push(instance.reference);
         }
-        Ok(true)
+        Ok(())
     }
 
     fn plan_upgrade(&self, class: &'a Class, stored: &Header) -> JsResult<Upgrade<'a>> {
-        class.generations.plan_upgrade(stored, &class.header).ok_or_else(|| {
+        let upgrade = class.generations.plan_upgrade(stored, &class.header).ok_or_else(|| {
             let message = format!(
                 "deploy={} created this {} while another deploy changed the class; deploy code that can read or migrate it",
                 stored.deploy, class.name
             );
             self.fail_unless_outdated(ErrorCode::MethodNotAllowed, message)
-        })
+        })?;
+        if upgrade.pending_migration == Some(PendingMigration::CallsRemoved) {
+            let message = format!(
+                "this {} has a pending migration of release 0.1.0, which needs the `super.migrate` that release 0.2.0 \
+                 removed from the code; deploy the source again with the cluster's release",
+                class.name
+            );
+            return Err(self.fail_unless_outdated(ErrorCode::MethodNotAllowed, message));
+        }
+        Ok(upgrade)
     }
 
-    /// Initializes the fields that the object lacks, and returns the promise of its migrations.
-    fn start_upgrade(&self, instance: &Rc<Instance>, upgrade: &Upgrade) -> JsResult<Value> {
-        for name in &self.get_class(instance).fields {
+    /// Implements [`vatline_bundle::BASE_MIGRATION_PROPERTY`].
+    pub(super) fn migrates_base_classes(&self, object: &Value) -> bool {
+        let frame = self.current_frame.borrow();
+        let mut upgrades = frame.iter().flat_map(|frame| frame.iter_upgrades());
+        upgrades.any(|(instance, state)| state.is_single_call && instance.value.is_same(object))
+    }
+
+    /// Initializes the fields that are new to the object, and returns the promise of its migrations.
+    fn start_upgrade(
+        &self,
+        instance: &Rc<Instance>,
+        stored: &Header,
+        upgrade: &Upgrade,
+        state: &UpgradeState,
+    ) -> JsResult<Value> {
+        let class = self.get_class(instance);
+        for name in &class.fields {
             if let Some(initializer) = &name.initializer
+                && class.generations.needs_initializer(stored, &String::from_utf8_lossy(&name.column))
                 && self.get_field(instance, name.atom.as_atom())?.is_none()
             {
                 self.define_field(instance, name.atom.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
             }
         }
-        let steps = upgrade.steps.iter().filter_map(|&(class, from_version)| {
-            let migrate = self.application.get_class(class)?.migrate.clone()?;
-            Some(self.context.new_array([migrate, self.new_integer(from_version.into())]))
-        });
+        let steps: Vec<_> = if state.is_single_call {
+            let migrate = Some(class.prototype.get_named("migrate")?).filter(Value::is_object);
+            migrate.map(|migrate| (migrate, stored.version)).into_iter().collect()
+        } else {
+            let find_call =
+                |&(class, from_version)| Some((self.application.get_class(class)?.migrate.clone()?, from_version));
+            upgrade.steps.iter().filter_map(find_call).collect()
+        };
+        state.is_migrating.set(!steps.is_empty());
+        let steps = steps
+            .into_iter()
+            .map(|(migrate, from_version)| self.context.new_array([migrate, self.new_integer(from_version.into())]));
         let steps = self.context.new_array(steps.collect::<JsResult<Vec<_>>>()?)?;
         let run_migrations = &self.application.helpers.run_migrations;
         self.races.starting_method.set(run_migrations.get_identity());

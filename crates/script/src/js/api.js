@@ -8,6 +8,11 @@ export class Persistent {
   constructor() {
     return host.adoptInstance(new.target);
   }
+
+  /** See `BASE_MIGRATION_PROPERTY` in the `bundle` crate. */
+  get "#migrates base classes"() {
+    return host.migratesBaseClasses(this);
+  }
 }
 
 export class Counter {

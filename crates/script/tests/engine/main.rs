@@ -2,6 +2,7 @@
 
 mod blocking;
 mod calls;
+mod cluster;
 mod collections;
 mod conformance;
 mod deploys;
@@ -13,6 +14,7 @@ mod harness;
 mod identity;
 mod libraries;
 mod limits;
+mod migrations;
 mod misuse;
 mod model;
 mod modules;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use vatline_model::ErrorCode;
 
-use super::program::*;
+use super::{program::*, upgrades::Upgrade};
 
 #[derive(Clone, Default)]
 struct Object {
@@ -22,6 +22,13 @@ struct Object {
     /// Indexes into `item_counts`.
     items: VecDeque<usize>,
     added_fields: Vec<i64>,
+}
+
+impl Object {
+    fn push_item(&mut self, count: i64) {
+        self.items.push_back(self.item_counts.len());
+        self.item_counts.push(count);
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +59,8 @@ pub struct Model<'a> {
     objects: Vec<Object>,
     facets: Vec<Facet>,
     pub messages: VecDeque<ModelCall>,
+    pub upgrades: Vec<Upgrade>,
+    pub early_observer: Option<usize>,
 }
 
 fn mix(state: i64, values: impl IntoIterator<Item = i64>) -> i64 {
@@ -62,7 +71,15 @@ impl<'a> Model<'a> {
     pub fn new(program: &'a Program) -> Self {
         let object = Object { version: 1, counter: MAX_COUNT / 2, item_counts: vec![0], ..Object::default() };
         let objects = vec![object; OBJECT_COUNT];
-        Self { program, version: 1, objects, facets: Vec::new(), messages: VecDeque::new() }
+        Self {
+            program,
+            version: 1,
+            objects,
+            facets: Vec::new(),
+            messages: VecDeque::new(),
+            upgrades: Vec::new(),
+            early_observer: None,
+        }
     }
 
     pub fn run_transaction<T>(
@@ -112,13 +129,28 @@ impl<'a> Model<'a> {
 
     fn prepare_object(&mut self, target: ModelReference, method_count: usize) -> Result<(), ErrorCode> {
         self.check_reference(target, method_count)?;
-        let object = &mut self.objects[target.object];
-        let stored_version = std::mem::replace(&mut object.version, self.version);
-        if stored_version < self.version {
-            object.added_fields.resize(self.version - 1, object.total);
-            self.run_body(target.object, 0, &self.program.migration, stored_version as i64)?;
-        }
+        self.upgrade_object(target.object)?;
         self.check_reference(target, method_count)
+    }
+
+    /// Returns the stored version, if the object is outdated.
+    pub fn start_upgrade(&mut self, index: usize) -> Option<i64> {
+        let object = &mut self.objects[index];
+        let stored_version = std::mem::replace(&mut object.version, self.version);
+        object.added_fields.resize(self.version - 1, object.total);
+        (stored_version < self.version).then_some(stored_version as i64)
+    }
+
+    /// The value of a counter or a collection is empty.
+    pub fn get_field(&self, index: usize, field: &str) -> Vec<i64> {
+        let object = &self.objects[index];
+        match field {
+            "total" => vec![object.total],
+            "grant" => Vec::from_iter(object.grant.map(|facet| facet as i64)),
+            "items" => object.items.iter().map(|&item| object.item_counts[item]).collect(),
+            "latest" => Vec::from_iter(object.item_counts.last().copied()),
+            _ => Vec::new(),
+        }
     }
 
     fn resolve_target(&self, holder: usize, target: Target) -> ModelReference {
@@ -130,7 +162,7 @@ impl<'a> Model<'a> {
         }
     }
 
-    fn run_body(&mut self, index: usize, level: usize, body: &[Statement], state: i64) -> Result<i64, ErrorCode> {
+    pub fn run_body(&mut self, index: usize, level: usize, body: &[Statement], state: i64) -> Result<i64, ErrorCode> {
         body.iter().try_fold(state, |state, statement| self.run_statement(index, level, statement, state))
     }
 
@@ -148,6 +180,7 @@ impl<'a> Model<'a> {
             method_index,
             state,
         };
+        self.use_initial_fields(index, statement, state % RARITY == 0)?;
         let (object, key, is_rare) = (&mut self.objects[index], state % KEY_COUNT, state % RARITY == 0);
         match statement {
             Statement::Calls(style, calls) => {
@@ -155,23 +188,35 @@ impl<'a> Model<'a> {
                 let initial_calls = Vec::from_iter(calls.iter().map(|call| resolve_call(self, call)));
                 for (call, initial_call) in calls.iter().zip(initial_calls) {
                     // Only in a sequence is a target evaluated after the preceding call.
+                    if *style == CallStyle::InSequence && matches!(call.target, Target::Grant) {
+                        self.use_field(index, "grant")?;
+                    }
                     let call = if *style == CallStyle::InSequence { resolve_call(self, call) } else { initial_call };
                     let mut result = self.run_call(call)?;
                     if *style == CallStyle::Callbacks {
+                        self.use_field(index, "total")?;
                         result = mix(result, [self.objects[index].total]);
                         self.objects[index].total = result;
                     }
                     state = mix(state, [result]);
                 }
+                self.use_field(index, "total")?;
                 self.objects[index].total = state;
             }
             Statement::TryCalls(calls) => {
+                self.use_field(index, "items")?;
                 for call in Vec::from_iter(calls.iter().map(|call| resolve_call(self, call))) {
                     let earlier = self.clone();
-                    let result = self.run_call(call).inspect_err(|_| *self = earlier);
+                    let result = self.run_call(call);
+                    match result {
+                        Err(ErrorCode::InvalidValue) => return result,
+                        Err(_) => *self = Self { upgrades: std::mem::take(&mut self.upgrades), ..earlier },
+                        Ok(_) => {}
+                    }
                     state = mix(state, [result.unwrap_or_else(|code| code.to_string().as_bytes()[0].into())]);
                 }
-                return self.run_statement(index, level, &Statement::PushItem, state);
+                self.use_field(index, "latest")?;
+                self.objects[index].push_item(state);
             }
             &Statement::GetStatus(target) => {
                 let status = match self.check_reference(self.resolve_target(index, target), 0) {
@@ -218,10 +263,7 @@ impl<'a> Model<'a> {
             Statement::ReplaceMap => object.entries.clear(),
             Statement::Append => object.log.push(state),
             Statement::Slice => state = mix(state, object.log[object.log.len().saturating_sub(2)..].to_vec()),
-            Statement::PushItem => {
-                object.items.push_back(object.item_counts.len());
-                object.item_counts.push(state);
-            }
+            Statement::PushItem => object.push_item(state),
             Statement::ShiftItem => drop(object.items.pop_front()),
             Statement::ChangeLatestItem => {
                 state = mix(state, object.item_counts.pop());

@@ -3,6 +3,7 @@
 mod interpreter;
 mod program;
 mod strands;
+mod upgrades;
 
 use std::{cell::RefCell, collections::BTreeMap};
 

@@ -1,0 +1,112 @@
+//! Orders migrations that call each other.
+//!
+//! A migration can call another outdated object, whose migration calls back. The inner one then sees an object that has
+//! not finished migrating. That is harmless unless the outer one later changes a field that the inner one has used. In
+//! that case both are undone, and the inner object is upgraded first.
+
+use std::rc::Rc;
+
+use vatline_model::{CellValue, ErrorCode, Reference};
+
+use super::{Runner, Step, objects::Instance, scheduler::Frame, upgrades::UpgradeState};
+use crate::{
+    application::FieldName,
+    quickjs::{JsResult, Thrown},
+};
+
+/// A field of an unfinished object that the migration of another object has used.
+pub struct ObservedField {
+    name: Rc<FieldName>,
+    observer: Reference,
+    /// The field's cell at the end of that migration. `None` until then.
+    cell: Option<Option<CellValue>>,
+}
+
+impl Frame {
+    /// Iterates over the upgrades in progress, the innermost first.
+    pub fn iter_upgrades(&self) -> impl Iterator<Item = (&Instance, &UpgradeState)> {
+        let frames = self.iter_stack().take_while(|frame| frame.is_within_upgrade);
+        frames.filter_map(|frame| Some((&*frame.instance, frame.get_upgrade_state()?)))
+    }
+
+    pub fn find_upgrade(&self, instance: &Instance) -> Option<&UpgradeState> {
+        self.iter_upgrades().find(|(other, _)| other.reference == instance.reference).map(|(_, state)| state)
+    }
+}
+
+impl Runner<'_> {
+    /// Upgrades `instance`, after each object whose migration would otherwise see it unfinished.
+    pub(super) fn upgrade_in_order(&self, instance: &Rc<Instance>) -> Step<()> {
+        let mut waiting_instances = vec![instance.clone()];
+        while let Some(next) = waiting_instances.last() {
+            let take_observer = || {
+                let is_new = |observer: &Reference| waiting_instances.iter().all(|other| other.reference != *observer);
+                let observer = self.early_observer.take().filter(is_new).ok_or(Thrown)?;
+                self.take_failure(|code| code == ErrorCode::InvalidValue).map(|_| observer)
+            };
+            match self.run_undoable(|| self.run_upgrade(next), take_observer)? {
+                Ok(()) => drop(waiting_instances.pop()),
+                Err(observer) => waiting_instances.push(self.load_object(&observer)?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Must precede each access to the field `name` during [`Self::upgrade_in_order`].
+    #[cold]
+    pub(super) fn observe_field(&self, instance: &Instance, name: &Rc<FieldName>) -> JsResult<()> {
+        let frame = self.get_current_frame()?;
+        let Some(((observer, _), state)) = frame.iter_upgrades().next().zip(frame.find_upgrade(instance)) else {
+            return Ok(());
+        };
+        if observer.reference == instance.reference {
+            return Ok(());
+        }
+        let field = ObservedField { name: name.clone(), observer: observer.reference, cell: None };
+        let previous = state.observed_fields.borrow_mut().insert(name.column.clone(), field);
+        previous.map_or(Ok(()), |previous| self.verify_observed_field(instance, &previous))
+    }
+
+    /// Verifies the observed fields of `instance`, whose migration has ended, and saves those that it has observed.
+    pub(super) fn finish_observations(&self, instance: &Instance, state: &UpgradeState) -> JsResult<()> {
+        state.observed_fields.take().values().try_for_each(|field| self.verify_observed_field(instance, field))?;
+        let frame = self.current_frame.borrow().clone();
+        for (outer, state) in frame.iter().flat_map(|frame| frame.iter_upgrades()) {
+            let mut fields = state.observed_fields.take();
+            for field in fields.values_mut().filter(|field| field.cell.is_none()) {
+                field.cell = Some(self.encode_touched_field(outer, field.name.atom.as_atom()));
+            }
+            state.observed_fields.replace(fields);
+        }
+        Ok(())
+    }
+
+    /// Must precede a change of the `Counter` or the collection in the field `name`, whose cell does not show it.
+    #[cold]
+    pub(super) fn check_observed_attachment(&self, instance: &Instance, name: &FieldName) -> JsResult<()> {
+        let frame = self.get_current_frame()?;
+        let own_upgrade = frame.iter_upgrades().next().filter(|(other, _)| other.reference == instance.reference);
+        let field = own_upgrade.and_then(|(_, state)| state.observed_fields.borrow_mut().remove(&name.column));
+        field.map_or(Ok(()), |field| Err(self.fail_on_early_use(instance, &field)))
+    }
+
+    fn verify_observed_field(&self, instance: &Instance, field: &ObservedField) -> JsResult<()> {
+        match &field.cell {
+            Some(cell) if *cell != self.encode_touched_field(instance, field.name.atom.as_atom()) => {
+                Err(self.fail_on_early_use(instance, field))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn fail_on_early_use(&self, instance: &Instance, field: &ObservedField) -> Thrown {
+        self.early_observer.set(Some(field.observer));
+        let message = format!(
+            "the migration of {} uses {} before its migration has changed it, and the reverse order fails too; in one \
+             `migrate`, change the fields before the call, or make the call with `send`",
+            self.describe_reference(&field.observer),
+            self.describe_field(instance, &field.name)
+        );
+        self.fail(ErrorCode::InvalidValue, message)
+    }
+}

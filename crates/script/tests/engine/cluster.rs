@@ -1,0 +1,99 @@
+//! Compares each deploy with the stored objects, as the directory does.
+
+use vatline_bundle::DeployPlan;
+use vatline_model::{DeployNumber, Engine, KeySpace, Lane, Reference, admin::directory::Application, decode_counter};
+use vatline_script::ScriptEngine;
+
+use crate::harness::*;
+
+const ROOT: &str = "export default class Root extends Persistent { make() { return create(Item, []); } }";
+
+pub struct Cluster {
+    pub harness: Harness,
+    deployed: Option<Application>,
+}
+
+/// Returns the source of the class `Item`.
+pub fn format_item(members: &str) -> String {
+    format!("export class Item extends Persistent {{ {members}\n read() {{ return {{ ...this }}; }} }}")
+}
+
+fn build_application(classes: &str) -> Application {
+    let application = compile_source(&format!("{classes}\n{ROOT}")).to_application();
+    let mut engine = ScriptEngine::new(Lane::Background);
+    engine.install_deploy(DeployNumber(1), &application.bundle).unwrap();
+    Application { classes: engine.list_classes(), ..application }
+}
+
+impl Cluster {
+    pub fn without_history(classes: &str) -> Self {
+        Self { harness: Harness::new(&format!("{classes}\n{ROOT}")), deployed: Some(build_application(classes)) }
+    }
+
+    /// Deploys as release 0.1.0 did, with no comparison and no generations.
+    pub fn deploy_without_history(&mut self, classes: &str) {
+        self.install_application(build_application(classes));
+    }
+
+    pub fn new(classes: &str) -> Self {
+        let mut cluster = Self { harness: Harness::new(&format!("{classes}\n{ROOT}")), deployed: None };
+        cluster.deploy(classes);
+        cluster
+    }
+
+    pub fn plan_deploy(&self, classes: &str) -> Result<DeployPlan, String> {
+        let number = DeployNumber(self.harness.engine.get_deploy().0 + 1);
+        DeployPlan::new(&build_application(classes), self.deployed.as_ref(), number).map_err(|error| error.to_string())
+    }
+
+    pub fn install_plan(&mut self, plan: DeployPlan) {
+        self.install_application(plan.application);
+    }
+
+    pub fn install_application(&mut self, application: Application) {
+        let engine = &mut self.harness.engine;
+        engine.install_deploy(DeployNumber(engine.get_deploy().0 + 1), &application.bundle).unwrap();
+        self.deployed = Some(application);
+    }
+
+    pub fn try_deploy(&mut self, classes: &str) -> Result<(), String> {
+        let plan = self.plan_deploy(classes)?;
+        let has_objects = |column: &str| {
+            let mut rows =
+                self.harness.store.rows.iter().filter(|(address, _)| address.key.is_in(KeySpace::ClassCount));
+            rows.any(|(_, row)| decode_counter(row.get_column(column.as_bytes())) > 0)
+        };
+        match plan.unreadable_generations.iter().find(|generation| has_objects(&generation.count_column)) {
+            Some(generation) => return Err(generation.conflicts.join("\n")),
+            None => self.install_plan(plan),
+        }
+        Ok(())
+    }
+
+    #[track_caller]
+    pub fn deploy(&mut self, classes: &str) {
+        self.try_deploy(classes).unwrap();
+    }
+
+    #[track_caller]
+    pub fn expect_refusal(&mut self, classes: &str, expected: &str) {
+        let result = self.try_deploy(classes);
+        assert!(result.as_ref().is_err_and(|message| message.contains(expected)), "{classes}\ngave {result:?}");
+    }
+
+    pub fn create_item(&mut self) -> Reference {
+        self.harness.call_for_reference("make", &[])
+    }
+
+    #[track_caller]
+    pub fn expect_fields(&mut self, item: Reference, expected_json: &str) {
+        expect_json(self.harness.call_on(item, "read", &[]), expected_json);
+    }
+}
+
+/// Returns a cluster with one object of an `Item` that has `members`.
+pub fn store_item(members: &str) -> (Cluster, Reference) {
+    let mut cluster = Cluster::new(&format_item(members));
+    let item = cluster.create_item();
+    (cluster, item)
+}

@@ -1,0 +1,27 @@
+# A migration ran twice after it moved within a hierarchy
+
+- **Finder:** the `applications` tester, a model.
+- **Scripts:** `applications/moved_migration_runs_twice`. Each passed three times running after the fix.
+
+## Symptom
+
+Merging a base class into its subclass, or moving `migrate` or `version` between them, turned a price of 500 into 50,000.
+
+## Cause
+
+Versions are stored by class name, and a class that only inherits one has version 1. The new owner therefore rose from 1.
+
+## Fix
+
+The deploy transfers the former owner's versions to the new one in every generation (`bundle/src/schema/ownership.rs`). If the code also
+changes, or is a copy, it could be the old step or a new one; the deploy then asks for a higher version, with which both readings agree.
+A step of a base class that only a subclass's version would run is refused.
+
+## Test
+
+`a_migration_that_moves_within_a_hierarchy_runs_once` and the four tests after it in `crates/script/tests/engine/migrations.rs`, seen to fail before the fix.
+
+## Costs, limits and rejected options
+
+Refusing each step whose visible `static version` has not risen would refuse the documented first migration of a subclass whose base class
+is at version 2. A step that is removed in one deploy and returns later in another class, with other text, counts as a new one.
