@@ -157,10 +157,10 @@ fn other_node_or_cluster_is_refused_without_changes() {
 #[test]
 fn newer_format_is_refused_and_not_moved_aside() {
     let directory = create_sample();
-    let json = r#"{"format_version":2}"#;
+    let json = r#"{"format_version":3}"#;
     let contents = format!("{json}\n{:08x}\n", crc32fast::hash(json.as_bytes()));
     fs::write(directory.path().join("active/identity"), contents).unwrap();
-    assert!(matches!(open_directory(directory.path()), Err(StorageError::UnsupportedFormat { found: 2, .. })));
+    assert!(matches!(open_directory(directory.path()), Err(StorageError::UnsupportedFormat { found: 3, .. })));
     assert!(!directory.path().join("damaged-1").exists());
 }
 
@@ -295,5 +295,15 @@ fn damage_found_by_a_read_is_reported_at_the_next_start() {
 #[test]
 fn directory_of_format_version_1_opens() {
     let copy = copy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1"));
+    check_sample(&open_directory(copy.path()).unwrap()).unwrap();
+}
+
+/// Releases up to 0.2.0 refuse any version but 1.
+#[test]
+fn first_start_raises_the_format_version() {
+    let copy = copy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1"));
+    drop(open_directory(copy.path()).unwrap());
+    let identity = fs::read_to_string(copy.path().join("active/identity")).unwrap();
+    assert!(identity.starts_with(r#"{"format_version":2,"#), "{identity}");
     check_sample(&open_directory(copy.path()).unwrap()).unwrap();
 }

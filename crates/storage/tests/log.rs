@@ -71,9 +71,9 @@ fn decode_hex(text: &str) -> Vec<u8> {
 }
 
 #[test]
-fn format_version_1_is_written_and_read_byte_for_byte() {
+fn format_version_2_is_written_and_version_1_is_read_byte_for_byte() {
     let blocks = [
-        "5641544c4e4c4f47 01000000 8877665544332211 d4f36826",
+        "5641544c4e4c4f47 02000000 8877665544332211 2421f651 0080000000000000 9b3534ed",
         "8877665544332211 0100000000000000 0100000000000000 0200000000000000 0b00000000000000 70330a44 28807c6e \
          03000000 616263 00000000",
         "8877665544332211 0100000000000000 0300000000000000 0100000000000000 0600000000000000 6192b610 c2457848 \
@@ -95,6 +95,8 @@ fn format_version_1_is_written_and_read_byte_for_byte() {
     writer.commit_batches(&[batch]).unwrap();
     assert!(fs::read(get_segment_path(written.path(), 1)).unwrap() == expected);
 
+    expected[..BLOCK_BYTES].fill(0);
+    expected[..24].copy_from_slice(&decode_hex("5641544c4e4c4f47 01000000 8877665544332211 d4f36826"));
     let fixture = tempfile::tempdir().unwrap();
     fs::write(get_segment_path(fixture.path(), 1), expected).unwrap();
     let mut records = Vec::new();
@@ -104,14 +106,21 @@ fn format_version_1_is_written_and_read_byte_for_byte() {
     };
     open_files(fixture.path(), 1).unwrap().get_handle().read_records(LogSequence::FIRST, collect_record).unwrap();
     assert_eq!(records, [(1, b"abc".to_vec()), (2, vec![]), (3, vec![0xac, 0x02])]);
+
+    // The next frame starts a segment of version 2, whose truncation is noticed.
+    assert_eq!(commit_frames(&mut open_files(fixture.path(), 1).unwrap(), 1), LogSequence(4));
+    assert_eq!(read_sequences(&open_files(fixture.path(), 1).unwrap().get_handle(), 4).unwrap(), [4]);
+    let file = File::options().write(true).open(get_segment_path(fixture.path(), 2)).unwrap();
+    file.set_len(BLOCK_BYTES as u64).unwrap();
+    assert!(is_damaged(open_files(fixture.path(), 1)));
 }
 
 #[test]
 fn newer_format_version_is_refused() {
     let directory = create_log(1);
     let file = File::options().write(true).open(get_segment_path(directory.path(), 1)).unwrap();
-    file.write_all_at(&decode_hex("5641544c4e4c4f47 02000000 8877665544332211 2421f651"), 0).unwrap();
-    assert!(matches!(open_files(directory.path(), 1), Err(StorageError::UnsupportedFormat { found: 2, .. })));
+    file.write_all_at(&decode_hex("5641544c4e4c4f47 03000000 8877665544332211 4b6d53ca"), 0).unwrap();
+    assert!(matches!(open_files(directory.path(), 1), Err(StorageError::UnsupportedFormat { found: 3, .. })));
 }
 
 #[test]
@@ -155,6 +164,26 @@ fn missing_segment_is_damage() {
         let directory = create_log(2 * FRAMES_PER_SEGMENT + 1);
         fs::remove_file(get_segment_path(directory.path(), number)).unwrap();
         assert!(is_damaged(open_files(directory.path(), 1)), "number={number}");
+    }
+}
+
+#[test]
+fn loss_of_the_newest_segments_is_damage() {
+    for first_lost_number in 2..=3 {
+        let directory = create_log(2 * FRAMES_PER_SEGMENT + 3);
+        let paths = (first_lost_number..).map(|number| get_segment_path(directory.path(), number));
+        paths.take_while(|path| path.exists()).for_each(|path| fs::remove_file(path).unwrap());
+        assert!(is_damaged(open_files(directory.path(), 1)), "first_lost_number={first_lost_number}");
+    }
+}
+
+#[test]
+fn truncated_segment_is_damage() {
+    for length in (BLOCK_BYTES..5 * BLOCK_BYTES).step_by(BLOCK_BYTES / 2) {
+        let directory = create_log(FRAMES_PER_SEGMENT + 4);
+        let file = File::options().write(true).open(get_segment_path(directory.path(), 2)).unwrap();
+        file.set_len(length as u64).unwrap();
+        assert!(is_damaged(open_files(directory.path(), 1)), "length={length}");
     }
 }
 

@@ -13,8 +13,9 @@ use vatline_model::NodeId;
 use super::{DataDirectoryOptions, LOG_NAME, STATE_NAME};
 use crate::{StorageError, files};
 
-/// Covers the layout of the directory and the keys of the state store. Log segments carry their own version.
-const FORMAT_VERSION: u32 = 1;
+/// Covers everything that a node stores. Raise it whenever the previous release would misread or discard any of that.
+/// Releases up to 0.2.0 have version 1.
+const FORMAT_VERSION: u32 = 2;
 const FILE_NAME: &str = "identity";
 
 #[derive(Deserialize)]
@@ -50,19 +51,24 @@ pub(super) fn write_identity(
 pub(super) fn bind_parts(directory: &Path, options: &DataDirectoryOptions, log_id: u64) -> Result<(), StorageError> {
     let state_path = directory.join(STATE_NAME);
     let reason = "it belongs to another data directory";
-    match check_identity(directory, options)? {
+    match read_identity(directory, options)?.log_id {
         None => [&state_path, directory].into_iter().try_for_each(|path| write_identity(path, options, Some(log_id))),
         Some(expected_id) if expected_id != log_id => Err(StorageError::from_damage(&directory.join(LOG_NAME), reason)),
-        Some(_) => match check_identity(&state_path, options) {
-            Ok(Some(state_log_id)) if state_log_id == log_id => Ok(()),
+        Some(_) => match read_identity(&state_path, options) {
+            Ok(identity) if identity.log_id == Some(log_id) => Ok(()),
             Ok(_) | Err(StorageError::WrongIdentity { .. }) => Err(StorageError::from_damage(&state_path, reason)),
             Err(error) => Err(error),
         },
     }
 }
 
-/// Returns the id of the log that belongs to `directory`, if it is recorded.
-pub(super) fn check_identity(directory: &Path, options: &DataDirectoryOptions) -> Result<Option<u64>, StorageError> {
+/// Checks that `directory` belongs to this node, and makes earlier releases refuse it. It precedes any other write.
+pub(super) fn check_and_upgrade_identity(directory: &Path, options: &DataDirectoryOptions) -> Result<(), StorageError> {
+    let Identity { format_version, log_id, .. } = read_identity(directory, options)?;
+    if format_version < FORMAT_VERSION { write_identity(directory, options, log_id) } else { Ok(()) }
+}
+
+fn read_identity(directory: &Path, options: &DataDirectoryOptions) -> Result<Identity, StorageError> {
     let path = directory.join(FILE_NAME);
     let contents = files::read_required(&path)?;
     let contents = String::from_utf8_lossy(&contents);
@@ -72,7 +78,7 @@ pub(super) fn check_identity(directory: &Path, options: &DataDirectoryOptions) -
     };
     let convert_error = |error: serde_json::Error| StorageError::from_damage(&path, error.to_string());
     let Version { format_version } = serde_json::from_str(json).map_err(convert_error)?;
-    if format_version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&format_version) {
         return Err(StorageError::UnsupportedFormat { path, found: format_version, supported: FORMAT_VERSION });
     }
     let identity: Identity = serde_json::from_str(json).map_err(convert_error)?;
@@ -85,7 +91,7 @@ pub(super) fn check_identity(directory: &Path, options: &DataDirectoryOptions) -
             expected_node: options.node,
         });
     }
-    Ok(identity.log_id)
+    Ok(identity)
 }
 
 fn format_checksum(json: &str) -> String {

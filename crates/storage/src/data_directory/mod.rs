@@ -108,7 +108,7 @@ impl DataDirectory {
             create_active(&active_path, options)?;
         }
         files::sync_directory(path)?;
-        identity::check_identity(&active_path, options)?;
+        identity::check_and_upgrade_identity(&active_path, options)?;
         let is_copy = boot::detect_copy(&active_path)?;
 
         move_unknown_files(path)?;

@@ -1,23 +1,24 @@
-//! The bytes of a segment file, format version 1. Integers are little-endian, and checksums are CRC-32 (IEEE).
+//! The bytes of a segment file, format version 2. Integers are little-endian, and checksums are CRC-32 (IEEE).
 //!
 //! ```text
-//! segment = segment_header padding frame*        the header has the first block to itself, and never changes
-//! frame   = frame_header record* padding         zero padding up to the next block
+//! segment = segment_header length_header padding frame*    the headers have the first block, and never change
+//! frame   = frame_header record* padding                   zero padding up to the next block
 //! record  = length:u32 bytes
 //!
 //! segment_header = "VATLNLOG" format_version:u32 log_id:u64 checksum:u32
+//! length_header  = created_length:u64 checksum:u32
 //! frame_header   = log_id:u64 segment_number:u64 first_sequence:u64 record_count:u64 payload_bytes:u64
 //!                  payload_checksum:u32 checksum:u32
 //! ```
 //!
-//! Recycling gives a segment a new number, which invalidates the frames that it holds.
+//! Recycling gives a segment a new number, which invalidates the frames that it holds. Version 1 has no `length_header`.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::LogSequence;
 use crate::BLOCK_BYTES;
 
-pub(super) const FORMAT_VERSION: u32 = 1;
+pub(super) const FORMAT_VERSION: u32 = 2;
 pub(super) const MAGIC: [u8; 8] = *b"VATLNLOG";
 pub(super) const FIRST_FRAME_OFFSET: u64 = BLOCK_BYTES as u64;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
@@ -51,6 +52,16 @@ pub(super) struct SegmentHeader {
 
 impl Header for SegmentHeader {
     const ENCODED_BYTES: usize = 24;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct LengthHeader {
+    #[serde(with = "postcard::fixint::le")]
+    pub created_length: u64,
+}
+
+impl Header for LengthHeader {
+    const ENCODED_BYTES: usize = 12;
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -5,6 +5,8 @@
 //!   synced sequence, and only the last frame can be torn.
 //! - A frame starts at a block boundary, so a write never touches a block that holds synced records.
 //! - Segment numbers have no gaps, because each directory change is synced before the next.
+//! - A segment gets frames only while a later one exists, so the loss of the newest files leaves one that has frames last.
+//! - Only a segment's sole frame can exceed the length in its header, so a truncation that loses more is noticed.
 //! - The segment with the last record before the truncation point is kept, so recovery always finds the sequence.
 //!
 //! # Torn tail or damage

@@ -1,11 +1,12 @@
 //! The list of segments, and their preparation and recycling off the commit path.
 //!
-//! The list's lock is never held during I/O. The writer only takes prepared spares; if there is none, it extends its
-//! current file instead of waiting. Spare space follows the recent size of the log, so a busy log writes no zeros and
+//! The list's lock is never held during I/O. The writer takes a spare only if another follows it, and otherwise
+//! waits for maintenance. Spare space follows the recent size of the log, so a busy log writes no zeros and
 //! an idle one shrinks.
 
 use std::{
     collections::VecDeque,
+    io,
     sync::{
         Arc, Condvar, Mutex, MutexGuard,
         atomic::{AtomicU64, Ordering},
@@ -30,6 +31,7 @@ pub(super) struct UsedSegment {
     pub number: u64,
     pub first_sequence: LogSequence,
     pub length: u64,
+    pub is_recyclable: bool,
 }
 
 pub(super) struct SegmentPool {
@@ -38,6 +40,7 @@ pub(super) struct SegmentPool {
     durable_sequence: AtomicU64,
     state: Mutex<PoolState>,
     state_changed: Condvar,
+    task_finished: Condvar,
 }
 
 pub(super) struct PoolState {
@@ -71,7 +74,8 @@ impl SegmentPool {
         let mut state = PoolState { used, spares, truncation_point, recent_bytes: 0, error: None, is_closed: false };
         state.recent_bytes = state.get_spare_bytes();
         let durable_sequence = AtomicU64::new(durable_sequence.0);
-        Self { disk, options, durable_sequence, state: Mutex::new(state), state_changed: Condvar::new() }
+        let (state_changed, task_finished) = Default::default();
+        Self { disk, options, durable_sequence, state: Mutex::new(state), state_changed, task_finished }
     }
 
     pub(super) fn lock_state(&self) -> MutexGuard<'_, PoolState> {
@@ -86,15 +90,28 @@ impl SegmentPool {
         self.durable_sequence.store(sequence.0, Ordering::Release);
     }
 
-    /// Returns the next segment, for records from `first_sequence` on, if it is prepared. `current_length` is that of
-    /// the segment that it follows.
-    pub(super) fn take_spare(&self, current_length: u64, first_sequence: LogSequence) -> Option<Segment> {
-        let mut state = self.lock_state();
-        state.used.back_mut().expect("used is never empty").length = current_length;
-        let spare = state.spares.pop_front()?;
-        state.used.push_back(UsedSegment { number: spare.number, first_sequence, length: spare.length });
+    /// Blocks until `spare_count` spares exist, which is at most [`MIN_SPARE_COUNT`].
+    pub(super) fn wait_for_spares(&self, spare_count: usize) -> Result<MutexGuard<'_, PoolState>, StorageError> {
+        let is_waiting = |state: &mut PoolState| state.spares.len() < spare_count && !state.is_closed;
+        let state = self.task_finished.wait_while(self.lock_state(), is_waiting);
+        let mut state = state.expect("no thread panicked while it held the segment list");
+        if state.spares.len() >= spare_count {
+            return Ok(state);
+        }
+        let wrap_error = StorageError::wrap_io("create a log segment in", self.disk.get_path());
+        Err(state.error.take().unwrap_or_else(|| wrap_error(io::Error::other("maintenance has ended"))))
+    }
+
+    /// Returns the segment after `current`, for records from `first_sequence` on, once it has a successor itself.
+    pub(super) fn take_spare(&self, current: &Segment, first_sequence: LogSequence) -> Result<Segment, StorageError> {
+        let mut state = self.wait_for_spares(2)?;
+        let filled = state.used.back_mut().expect("used is never empty");
+        (filled.length, filled.is_recyclable) = (current.length, current.is_recyclable());
+        let spare = state.spares.pop_front().expect("two spares exist");
+        let Segment { number, length, .. } = spare;
+        state.used.push_back(UsedSegment { number, first_sequence, length, is_recyclable: spare.is_recyclable() });
         self.request_maintenance(state);
-        Some(spare)
+        Ok(spare)
     }
 
     pub(super) fn truncate_below(&self, sequence: LogSequence) {
@@ -147,6 +164,7 @@ impl SegmentPool {
                 Ok(spare) => state.spares.extend(spare),
                 Err(error) => (state.error, state.is_closed) = (Some(error), true),
             }
+            self.task_finished.notify_one();
         }
         state
     }
@@ -193,13 +211,13 @@ impl PoolState {
         let lacks_spares = self.spares.len() < MIN_SPARE_COUNT;
 
         if self.used.get(1).is_some_and(|second| second.first_sequence < self.truncation_point) {
-            let UsedSegment { number, length, .. } = self.used.pop_front()?;
+            let UsedSegment { number, length, is_recyclable, .. } = self.used.pop_front()?;
             let has_suitable_length = (target_length / 4..=target_length.max(self.recent_bytes / 2)).contains(&length);
             // The spares must last until the next truncation, with the minimum still left. Any more would let one slow
             // checkpoint raise the disk use for good.
             let max_bytes = self.recent_bytes / 8 * 9 + (MIN_SPARE_COUNT as u64 + 1) * target_length;
             let is_needed = lacks_spares || self.get_retained_bytes() + spare_bytes + length <= max_bytes;
-            return Some(if has_suitable_length && is_needed {
+            return Some(if is_recyclable && has_suitable_length && is_needed {
                 Task::Recycle { old_number: number, new_number: next_number }
             } else {
                 Task::Remove { number }

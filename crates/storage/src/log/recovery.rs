@@ -17,6 +17,8 @@ struct SegmentSummary {
     number: u64,
     log_id: u64,
     length: u64,
+    is_version_1: bool,
+    is_recyclable: bool,
     first_sequence: Option<LogSequence>,
 }
 
@@ -45,8 +47,16 @@ pub fn open_log(disk: Arc<dyn Disk>, options: LogOptions, log_start: LogSequence
     let summaries = summarize_segments(&*disk, &numbers)?;
     let end = find_end(&*disk, &summaries, log_start)?;
     check_tail(&*disk, &summaries[end.segment_index..], &end, log_start)?;
+    // The writer of version 1 did not keep a spare after its segment.
+    if let Some(last) = summaries.last().filter(|last| last.first_sequence.is_some() && !last.is_version_1) {
+        return Err(build_missing_segment_error(&*disk, last.number + 1));
+    }
 
-    let (used, spares) = summaries.split_at(end.segment_index + 1);
+    let (used, mut spares) = summaries.split_at(end.segment_index + 1);
+    while let Some((last, earlier)) = spares.split_last().filter(|(last, _)| last.is_version_1) {
+        remove_durably(&*disk, &format_segment_name(last.number))?;
+        spares = earlier;
+    }
     let used = list_used_segments(&*disk, used)?;
     let mut spares: VecDeque<_> =
         spares.iter().map(|spare| Segment::open(&*disk, spare.number)).collect::<Result<_, _>>()?;
@@ -69,9 +79,13 @@ fn list_segments(disk: &dyn Disk) -> Result<Vec<u64>, StorageError> {
     let mut numbers: Vec<u64> = names.iter().filter_map(|name| parse_segment_name(name)).collect();
     numbers.sort_unstable();
     match numbers.windows(2).find(|pair| pair[0] + 1 != pair[1]) {
-        Some(pair) => Err(StorageError::from_damage(disk.get_path(), format!("segment={} is missing", pair[0] + 1))),
+        Some(pair) => Err(build_missing_segment_error(disk, pair[0] + 1)),
         None => Ok(numbers),
     }
+}
+
+fn build_missing_segment_error(disk: &dyn Disk, number: u64) -> StorageError {
+    StorageError::from_damage(disk.get_path(), format!("segment={number} is missing"))
 }
 
 fn summarize_segments(disk: &dyn Disk, numbers: &[u64]) -> Result<Vec<SegmentSummary>, StorageError> {
@@ -81,8 +95,14 @@ fn summarize_segments(disk: &dyn Disk, numbers: &[u64]) -> Result<Vec<SegmentSum
         if summaries.last().is_some_and(|previous| previous.log_id != segment.log_id) {
             return Err(StorageError::from_damage(&segment.path, "the previous segment belongs to another log"));
         }
-        let Segment { log_id, length, .. } = segment;
-        summaries.push(SegmentSummary { number, log_id, length, first_sequence: segment.read_first_sequence()? });
+        summaries.push(SegmentSummary {
+            number,
+            log_id: segment.log_id,
+            length: segment.length,
+            is_version_1: segment.created_length.is_none(),
+            is_recyclable: segment.is_recyclable(),
+            first_sequence: segment.read_first_sequence()?,
+        });
     }
     Ok(summaries)
 }
@@ -145,9 +165,9 @@ fn check_tail(
 /// is removed, together with the older ones.
 fn list_used_segments(disk: &dyn Disk, summaries: &[SegmentSummary]) -> Result<VecDeque<UsedSegment>, StorageError> {
     let mut used: VecDeque<UsedSegment> = VecDeque::new();
-    for &SegmentSummary { number, length, first_sequence, .. } in summaries {
+    for &SegmentSummary { number, length, is_recyclable, first_sequence, .. } in summaries {
         match first_sequence.or((number == FIRST_SEGMENT_NUMBER).then_some(LogSequence::FIRST)) {
-            Some(first_sequence) => used.push_back(UsedSegment { number, first_sequence, length }),
+            Some(first_sequence) => used.push_back(UsedSegment { number, first_sequence, length, is_recyclable }),
             None => {
                 for number in used.drain(..).map(|segment| segment.number).chain([number]) {
                     remove_durably(disk, &format_segment_name(number))?;

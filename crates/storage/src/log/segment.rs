@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use super::{
     LogSequence,
     format::{
-        FIRST_FRAME_OFFSET, FORMAT_VERSION, FrameHeader, Header, MAGIC, SegmentHeader, compute_frame_bytes,
-        format_segment_name,
+        FIRST_FRAME_OFFSET, FORMAT_VERSION, FrameHeader, Header, LengthHeader, MAGIC, SegmentHeader,
+        compute_frame_bytes, format_segment_name,
     },
 };
 use crate::{BLOCK_BYTES, Disk, DiskFile, StorageError, disk::BlockBuffer};
@@ -22,6 +22,8 @@ pub(super) struct Segment {
     pub log_id: u64,
     /// The length in whole blocks, in bytes.
     pub length: u64,
+    /// The `length` before any frame was written. `None` in format version 1.
+    pub created_length: Option<u64>,
     pub path: PathBuf,
     file: Box<dyn DiskFile>,
 }
@@ -34,15 +36,16 @@ impl Segment {
             let mut buffer = BlockBuffer::default();
             let chunk = buffer.allocate_slice(length.min(ZERO_FILL_CHUNK_BYTES) as usize);
             SegmentHeader { magic: MAGIC, format_version: FORMAT_VERSION, log_id }.encode_into(chunk);
+            LengthHeader { created_length: length }.encode_into(&mut chunk[SegmentHeader::ENCODED_BYTES..]);
             for offset in (0..length).step_by(chunk.len()) {
                 file.write_all_at(&chunk[..chunk.len().min((length - offset) as usize)], offset)?;
-                chunk[..SegmentHeader::ENCODED_BYTES].fill(0);
+                chunk[..BLOCK_BYTES].fill(0);
             }
             file.sync_data().map(|()| file)
         };
         let file = fill_file().map_err(StorageError::wrap_io("create a log segment in", disk.get_path()))?;
         let path = rename_durably(disk, TEMPORARY_NAME, number)?;
-        Ok(Self { number, log_id, length, path, file })
+        Ok(Self { number, log_id, length, created_length: Some(length), path, file })
     }
 
     /// Opens a segment and checks its header.
@@ -51,18 +54,32 @@ impl Segment {
         let path = disk.get_path().join(&name);
         let file = disk.open_file(&name).map_err(StorageError::wrap_io("open", &path))?;
         let length = file.get_length().map_err(StorageError::wrap_io("get the length of", &path))?;
-        let mut segment = Self { number, log_id: 0, length: length - length % BLOCK_BYTES as u64, path, file };
+        let length = length - length % BLOCK_BYTES as u64;
+        let segment = Self { number, log_id: 0, length, created_length: None, path, file };
 
-        let header = SegmentReader::new(&segment, 0).read_blocks(0, BLOCK_BYTES)?.and_then(SegmentHeader::decode_from);
-        let Some(header) = header.filter(|header| header.magic == MAGIC) else {
-            return Err(StorageError::from_damage(&segment.path, "the segment header is invalid"));
-        };
-        if header.format_version != FORMAT_VERSION {
-            let (path, found) = (segment.path, header.format_version);
-            return Err(StorageError::UnsupportedFormat { path, found, supported: FORMAT_VERSION });
+        let mut reader = SegmentReader::new(&segment, 0);
+        let block = reader.read_blocks(0, BLOCK_BYTES)?.unwrap_or_default();
+        let build_header_error = || StorageError::from_damage(&segment.path, "the segment header is invalid");
+        let header = SegmentHeader::decode_from(block).filter(|header| header.magic == MAGIC);
+        let SegmentHeader { format_version, log_id, .. } = header.ok_or_else(build_header_error)?;
+        match format_version {
+            1 => Ok(Self { log_id, ..segment }),
+            FORMAT_VERSION => {
+                let LengthHeader { created_length } =
+                    LengthHeader::decode_from(&block[SegmentHeader::ENCODED_BYTES..]).ok_or_else(build_header_error)?;
+                if length < created_length {
+                    let reason = format!("the segment was truncated from created_length={created_length}");
+                    return Err(StorageError::from_damage(&segment.path, reason));
+                }
+                Ok(Self { log_id, created_length: Some(created_length), ..segment })
+            }
+            found => Err(StorageError::UnsupportedFormat { path: segment.path, found, supported: FORMAT_VERSION }),
         }
-        segment.log_id = header.log_id;
-        Ok(segment)
+    }
+
+    /// Returns true if the header states the present length.
+    pub(super) fn is_recyclable(&self) -> bool {
+        self.created_length == Some(self.length)
     }
 
     pub(super) fn write_frame(&mut self, frame: &[u8], offset: u64) -> Result<(), StorageError> {

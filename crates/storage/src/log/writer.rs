@@ -40,7 +40,9 @@ impl LogWriter {
         let maintenance_thread = (pool.options.has_maintenance_thread.then(spawn_thread).transpose())
             .map_err(StorageError::wrap_io("start the maintenance thread of", pool.disk.get_path()))?;
         let (written_sequence, buffer) = (pool.get_durable_sequence(), BlockBuffer::default());
-        Ok(Self { pool, maintenance_thread, segment, offset, written_sequence, buffer, has_failed: false })
+        let writer = Self { pool, maintenance_thread, segment, offset, written_sequence, buffer, has_failed: false };
+        drop(writer.pool.wait_for_spares(1)?);
+        Ok(writer)
     }
 
     pub(crate) fn log_id(&self) -> u64 {
@@ -84,11 +86,10 @@ impl LogWriter {
             return Ok(());
         }
         let frame_bytes = compute_frame_bytes(payload_bytes);
-        if self.offset + frame_bytes as u64 > self.segment.length
-            && self.offset > FIRST_FRAME_OFFSET
-            && let Some(spare) = self.pool.take_spare(self.segment.length, first_sequence)
-        {
-            (self.segment, self.offset) = (spare, FIRST_FRAME_OFFSET);
+        // A segment of format version 1 has no `created_length`, so the writer leaves it at once.
+        let is_full = self.segment.created_length.is_none_or(|length| self.offset + frame_bytes as u64 > length);
+        if is_full && self.offset > FIRST_FRAME_OFFSET {
+            (self.segment, self.offset) = (self.pool.take_spare(&self.segment, first_sequence)?, FIRST_FRAME_OFFSET);
         }
 
         let frame = self.buffer.allocate_slice(frame_bytes);
