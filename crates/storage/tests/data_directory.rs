@@ -185,6 +185,33 @@ fn backup_restored_over_the_original_is_a_copy() {
     assert_eq!(get_condition(directory.path()), DiskCondition::Copied);
 }
 
+/// A power loss leaves each sector old or new. Any other change may have hit a write that was acknowledged.
+#[test]
+fn corrupt_last_write_makes_the_directory_possibly_old_and_a_torn_one_does_not() {
+    // The larger record starts the next segment.
+    for (record_bytes, segment_number, frame_offset) in [(6000, 1, 5 * 4096), (1 << 20, 2, 4096)] {
+        for (offset, is_torn) in [20, 100, 5000].into_iter().flat_map(|offset| [(offset, false), (offset, true)]) {
+            let directory = create_sample();
+            let mut batch = LogBatch::new(LogSequence(5));
+            batch.append_bytes(&vec![7; record_bytes]);
+            open_directory(directory.path()).unwrap().log.commit_batches(&[batch]).unwrap();
+            let path = directory.path().join(format!("active/log/{segment_number:012}.log"));
+            let mut contents = fs::read(&path).unwrap();
+            if is_torn {
+                contents[frame_offset + offset / 512 * 512..][..512].fill(0);
+            } else {
+                contents[frame_offset + offset] ^= 1;
+            }
+            fs::write(path, contents).unwrap();
+            for _ in 0..2 {
+                let DataDirectory { condition, log, .. } = open_directory(directory.path()).unwrap();
+                assert_eq!(log.get_handle().get_durable_sequence(), LogSequence(4));
+                assert_eq!(condition, if is_torn { DiskCondition::Intact } else { DiskCondition::Copied });
+            }
+        }
+    }
+}
+
 #[test]
 fn missing_or_truncated_file_is_damage() {
     let sample = create_sample();

@@ -15,6 +15,7 @@ use vatline_storage::{
 };
 
 const LOG_ID: u64 = 0x1122_3344_5566_7788;
+const VERSION_1_HEADER: &str = "5641544c4e4c4f47 01000000 8877665544332211 d4f36826";
 /// The number of one-block frames in a segment of [`open_files`].
 const FRAMES_PER_SEGMENT: u64 = 7;
 
@@ -93,10 +94,15 @@ fn format_version_2_is_written_and_version_1_is_read_byte_for_byte() {
     writer.commit_batches(&[first_batch, batch.take_records()]).unwrap();
     batch.append_bytes(&[0xac, 0x02]);
     writer.commit_batches(&[batch]).unwrap();
-    assert!(fs::read(get_segment_path(written.path(), 1)).unwrap() == expected);
+    let mut with_sectors = expected.clone();
+    for frame in with_sectors.chunks_mut(BLOCK_BYTES).skip(1).take(2) {
+        let checksum = crc32fast::hash(&frame[..508]);
+        frame[508..512].copy_from_slice(&checksum.to_le_bytes());
+    }
+    assert!(fs::read(get_segment_path(written.path(), 1)).unwrap() == with_sectors);
 
     expected[..BLOCK_BYTES].fill(0);
-    expected[..24].copy_from_slice(&decode_hex("5641544c4e4c4f47 01000000 8877665544332211 d4f36826"));
+    expected[..24].copy_from_slice(&decode_hex(VERSION_1_HEADER));
     let fixture = tempfile::tempdir().unwrap();
     fs::write(get_segment_path(fixture.path(), 1), expected).unwrap();
     let mut records = Vec::new();
@@ -113,6 +119,18 @@ fn format_version_2_is_written_and_version_1_is_read_byte_for_byte() {
     let file = File::options().write(true).open(get_segment_path(fixture.path(), 2)).unwrap();
     file.set_len(BLOCK_BYTES as u64).unwrap();
     assert!(is_damaged(open_files(fixture.path(), 1)));
+}
+
+#[test]
+fn empty_log_of_version_1_takes_frames() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut contents = decode_hex(VERSION_1_HEADER);
+    contents.resize(32 << 10, 0);
+    fs::write(get_segment_path(directory.path(), 1), contents).unwrap();
+    let mut batch = LogBatch::new(LogSequence::FIRST);
+    batch.append_bytes(&[1; BLOCK_BYTES]);
+    open_files(directory.path(), 1).unwrap().commit_batches(&[batch]).unwrap();
+    assert_eq!(open_files(directory.path(), 1).unwrap().get_handle().get_durable_sequence(), LogSequence::FIRST);
 }
 
 #[test]

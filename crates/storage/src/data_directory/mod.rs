@@ -43,8 +43,8 @@ pub enum DiskCondition {
     Fresh,
     /// The files are those that the previous run left. Peers may still know that they are old.
     Intact,
-    /// The files are valid, but were copied or restored, so they may be old. It is reported at every start until
-    /// [`DataDirectory::clear_copy_flag`] is called.
+    /// The files are valid, but may be old: they were copied or restored, or the last write of the log was corrupt. It
+    /// is reported at every start until [`DataDirectory::clear_copy_flag`] is called.
     Copied,
     /// The log or the store was damaged. Both have been moved aside and are now empty.
     Damaged,
@@ -116,11 +116,14 @@ impl DataDirectory {
         let store = LsmStore::open(&active_path.join(STATE_NAME), options.cache_bytes, lock)?;
         let log = open_existing_log(&active_path.join(LOG_NAME), store.get_log_start()?)?;
         identity::bind_parts(&active_path, options, log.log_id())?;
+        if log.had_corrupt_tail {
+            tracing::error!(?path, "discarded a corrupt last write of the log, which may have been acknowledged");
+        }
         // Replication reads all metadata first, and damage found here costs no further restart.
         let has_metadata = store.get_node_metadata()?.is_some() | !store.list_replica_metadata()?.is_empty();
         let condition = if !has_metadata && log.get_handle().get_durable_sequence() < LogSequence::FIRST {
             DiskCondition::Fresh
-        } else if is_copy {
+        } else if is_copy || log.had_corrupt_tail {
             DiskCondition::Copied
         } else {
             DiskCondition::Intact

@@ -2,7 +2,9 @@
 //!
 //! ```text
 //! segment = segment_header length_header padding frame*    the headers have the first block, and never change
-//! frame   = frame_header record* padding                   zero padding up to the next block
+//! frame   = sector* padding                                zero padding up to the next block
+//! sector  = 508 bytes of the content, checksum:u32
+//! content = frame_header record* padding
 //! record  = length:u32 bytes
 //!
 //! segment_header = "VATLNLOG" format_version:u32 log_id:u64 checksum:u32
@@ -11,7 +13,9 @@
 //!                  payload_checksum:u32 checksum:u32
 //! ```
 //!
-//! Recycling gives a segment a new number, which invalidates the frames that it holds. Version 1 has no `length_header`.
+//! Recycling gives a segment a new number, which invalidates the frames that it holds.
+//!
+//! Version 1 has no `length_header`, and a frame is its content, without sectors.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -22,6 +26,9 @@ pub(super) const FORMAT_VERSION: u32 = 2;
 pub(super) const MAGIC: [u8; 8] = *b"VATLNLOG";
 pub(super) const FIRST_FRAME_OFFSET: u64 = BLOCK_BYTES as u64;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
+/// The smallest unit that a device writes atomically.
+pub(super) const SECTOR_BYTES: usize = 512;
+const SECTOR_CONTENT_BYTES: usize = SECTOR_BYTES - CHECKSUM_BYTES;
 
 /// A fixed-size structure that is stored with a checksum.
 pub(super) trait Header: Serialize + DeserializeOwned {
@@ -93,7 +100,33 @@ impl FrameHeader {
 
 /// Returns the size of a frame with its header and padding.
 pub(super) fn compute_frame_bytes(payload_bytes: usize) -> usize {
-    (FrameHeader::ENCODED_BYTES + payload_bytes).next_multiple_of(BLOCK_BYTES)
+    (count_sectors(payload_bytes) * SECTOR_BYTES).next_multiple_of(BLOCK_BYTES)
+}
+
+fn count_sectors(payload_bytes: usize) -> usize {
+    (FrameHeader::ENCODED_BYTES + payload_bytes).div_ceil(SECTOR_CONTENT_BYTES)
+}
+
+/// Spreads the content, which is at the start of `frame` and followed by zeros, over its sectors.
+pub(super) fn encode_sectors(frame: &mut [u8], payload_bytes: usize) {
+    for index in (0..count_sectors(payload_bytes)).rev() {
+        frame.copy_within(index * SECTOR_CONTENT_BYTES..(index + 1) * SECTOR_CONTENT_BYTES, index * SECTOR_BYTES);
+        let (content, checksum) = frame[index * SECTOR_BYTES..][..SECTOR_BYTES].split_at_mut(SECTOR_CONTENT_BYTES);
+        checksum.copy_from_slice(&crc32fast::hash(content).to_le_bytes());
+    }
+}
+
+/// Replaces `content` with that of `frame`. It verifies nothing, because the frame's header covers the content.
+pub(super) fn decode_sectors(frame: &[u8], content: &mut Vec<u8>) {
+    content.clear();
+    content.reserve(frame.len());
+    frame.chunks(SECTOR_BYTES).for_each(|sector| content.extend_from_slice(&sector[..SECTOR_CONTENT_BYTES]));
+}
+
+/// Returns true if no write of the log, in this use of the segment or an earlier one, can have produced `sector`.
+pub(super) fn is_sector_corrupt(sector: &[u8]) -> bool {
+    let (content, checksum) = sector.split_at(SECTOR_CONTENT_BYTES);
+    sector != [0; SECTOR_BYTES] && crc32fast::hash(content).to_le_bytes() != checksum
 }
 
 pub(super) fn format_segment_name(number: u64) -> String {

@@ -11,8 +11,8 @@
 //!
 //! # Torn tail or damage
 //! Recovery stops at the first invalid frame. If a later frame or the state store proves that it had been synced, the
-//! log is damaged. Otherwise it counts as torn. Damage to the very last frame looks the same; peers detect that case,
-//! because they know the durable sequence that this node reported.
+//! log is damaged. Otherwise it is discarded. If each of its sectors is old or new, it was torn, and never reported as
+//! durable. Any other sector shows corruption, before or after the sync, so only peers can tell whether it mattered.
 
 mod batch;
 mod format;

@@ -46,7 +46,7 @@ pub fn open_log(disk: Arc<dyn Disk>, options: LogOptions, log_start: LogSequence
     }
     let summaries = summarize_segments(&*disk, &numbers)?;
     let end = find_end(&*disk, &summaries, log_start)?;
-    check_tail(&*disk, &summaries[end.segment_index..], &end, log_start)?;
+    let had_corrupt_tail = check_tail(&*disk, &summaries[end.segment_index..], &end, log_start)?;
     // The writer of version 1 did not keep a spare after its segment.
     if let Some(last) = summaries.last().filter(|last| last.first_sequence.is_some() && !last.is_version_1) {
         return Err(build_missing_segment_error(&*disk, last.number + 1));
@@ -62,11 +62,18 @@ pub fn open_log(disk: Arc<dyn Disk>, options: LogOptions, log_start: LogSequence
         spares.iter().map(|spare| Segment::open(&*disk, spare.number)).collect::<Result<_, _>>()?;
     // The header of a torn frame would mislead a later recovery once its sequence is reused in the previous segment.
     spares.front_mut().map_or(Ok(()), Segment::erase_first_frame)?;
-    let segment = Segment::open(&*disk, numbers[end.segment_index])?;
+    let mut segment = Segment::open(&*disk, numbers[end.segment_index])?;
+    // The writer cannot leave a segment that has no frame.
+    if segment.is_version_1() && end.offset == FIRST_FRAME_OFFSET {
+        segment = Segment::create(&*disk, segment.number, segment.log_id, min_segment_bytes)?;
+    }
     // If only the process crashed, its last frame is readable but may not be synced.
     segment.sync_data()?;
     let options = LogOptions { log_id: segment.log_id, ..options };
-    LogWriter::new(SegmentPool::new(disk, options, used, spares, end.next_sequence.previous()), segment, end.offset)
+    let pool = SegmentPool::new(disk, options, used, spares, end.next_sequence.previous());
+    let mut writer = LogWriter::new(pool, segment, end.offset)?;
+    writer.had_corrupt_tail = had_corrupt_tail;
+    Ok(writer)
 }
 
 /// Returns the segment numbers in ascending order, after making the directory durable.
@@ -99,7 +106,7 @@ fn summarize_segments(disk: &dyn Disk, numbers: &[u64]) -> Result<Vec<SegmentSum
             number,
             log_id: segment.log_id,
             length: segment.length,
-            is_version_1: segment.created_length.is_none(),
+            is_version_1: segment.is_version_1(),
             is_recyclable: segment.is_recyclable(),
             first_sequence: segment.read_first_sequence()?,
         });
@@ -132,13 +139,15 @@ fn find_end(disk: &dyn Disk, summaries: &[SegmentSummary], log_start: LogSequenc
     Ok(end)
 }
 
-/// Fails if anything proves that the record at `end` had been synced. `summaries` starts with the segment of `end`.
+/// Fails if anything proves that the record at `end` had been synced, and returns true if its frame is corrupt.
+/// `summaries` starts with the segment of `end`.
 fn check_tail(
     disk: &dyn Disk,
     summaries: &[SegmentSummary],
     end: &LogEnd,
     log_start: LogSequence,
-) -> Result<(), StorageError> {
+) -> Result<bool, StorageError> {
+    let mut is_corrupt = false;
     let LogEnd { offset, next_sequence, .. } = *end;
     let mut highest_sequence = summaries.iter().filter_map(|summary| summary.first_sequence).fold(log_start, Ord::max);
     // The invalid frame is either at `end` or at the start of the next segment.
@@ -146,12 +155,13 @@ fn check_tail(
         let segment = Segment::open(disk, summary.number)?;
         let mut reader = segment.start_reading();
         reader.offset = start_offset;
+        is_corrupt |= reader.is_frame_corrupt()?;
         if let Some(header) = reader.find_frame_after(next_sequence)? {
             highest_sequence = highest_sequence.max(LogSequence(header.first_sequence));
         }
     }
     if highest_sequence <= next_sequence {
-        return Ok(());
+        return Ok(is_corrupt);
     }
     let (number, synced_sequence) = (summaries[0].number, highest_sequence.previous());
     let reason = format!(

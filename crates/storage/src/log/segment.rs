@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use super::{
     LogSequence,
     format::{
-        FIRST_FRAME_OFFSET, FORMAT_VERSION, FrameHeader, Header, LengthHeader, MAGIC, SegmentHeader,
-        compute_frame_bytes, format_segment_name,
+        FIRST_FRAME_OFFSET, FORMAT_VERSION, FrameHeader, Header, LengthHeader, MAGIC, SECTOR_BYTES, SegmentHeader,
+        compute_frame_bytes, decode_sectors, format_segment_name, is_sector_corrupt,
     },
 };
 use crate::{BLOCK_BYTES, Disk, DiskFile, StorageError, disk::BlockBuffer};
@@ -77,6 +77,10 @@ impl Segment {
         }
     }
 
+    pub(super) fn is_version_1(&self) -> bool {
+        self.created_length.is_none()
+    }
+
     /// Returns true if the header states the present length.
     pub(super) fn is_recyclable(&self) -> bool {
         self.created_length == Some(self.length)
@@ -130,12 +134,22 @@ pub(super) struct SegmentReader<'a> {
     buffer: BlockBuffer,
     buffered_offset: u64,
     buffered_bytes: usize,
+    /// The content of the last frame that was read.
+    content: Vec<u8>,
 }
 
 impl<'a> SegmentReader<'a> {
     fn new(segment: &'a Segment, read_ahead_bytes: usize) -> Self {
         let buffer = BlockBuffer::default();
-        Self { segment, offset: FIRST_FRAME_OFFSET, read_ahead_bytes, buffer, buffered_offset: 0, buffered_bytes: 0 }
+        Self {
+            segment,
+            offset: FIRST_FRAME_OFFSET,
+            read_ahead_bytes,
+            buffer,
+            buffered_offset: 0,
+            buffered_bytes: 0,
+            content: Vec::new(),
+        }
     }
 
     /// Returns the header and the payload of the next frame, and moves past it, if it is valid and starts with
@@ -149,17 +163,40 @@ impl<'a> SegmentReader<'a> {
         if header.first_sequence != expected_sequence.0 || header.payload_bytes > self.segment.length {
             return Ok(None);
         }
-        let frame_bytes = compute_frame_bytes(header.payload_bytes as usize);
+        let (payload_bytes, is_version_1) = (header.payload_bytes as usize, self.segment.is_version_1());
+        let frame_bytes = if is_version_1 {
+            (FrameHeader::ENCODED_BYTES + payload_bytes).next_multiple_of(BLOCK_BYTES)
+        } else {
+            compute_frame_bytes(payload_bytes)
+        };
         if self.read_blocks(offset, frame_bytes)?.is_none() {
             return Ok(None);
         }
         let frame = &self.buffer.get_slice(self.buffered_bytes)[(offset - self.buffered_offset) as usize..];
-        let payload = &frame[FrameHeader::ENCODED_BYTES..][..header.payload_bytes as usize];
+        let content = if is_version_1 {
+            frame
+        } else {
+            decode_sectors(&frame[..frame_bytes], &mut self.content);
+            &self.content
+        };
+        let payload = &content[FrameHeader::ENCODED_BYTES..][..payload_bytes];
         if crc32fast::hash(payload) != header.payload_checksum {
             return Ok(None);
         }
         self.offset += frame_bytes as u64;
         Ok(Some((header, payload)))
+    }
+
+    /// Returns true if the invalid frame at the position has a sector that a torn write does not explain.
+    pub(super) fn is_frame_corrupt(&mut self) -> Result<bool, StorageError> {
+        if self.segment.is_version_1() || self.offset >= self.segment.length {
+            return Ok(false);
+        }
+        let header = self.read_frame_header(self.offset)?;
+        let frame_bytes = header.map_or(SECTOR_BYTES, |header| compute_frame_bytes(header.payload_bytes as usize));
+        let byte_count = frame_bytes.min((self.segment.length - self.offset) as usize);
+        let blocks = self.read_blocks(self.offset, byte_count.next_multiple_of(BLOCK_BYTES))?;
+        Ok(blocks.is_some_and(|blocks| blocks[..byte_count].chunks(SECTOR_BYTES).any(is_sector_corrupt)))
     }
 
     /// Returns the header of any frame at or after the position whose records all follow `sequence`.

@@ -8,7 +8,7 @@ use std::{
 
 use super::{
     LogBatch, LogHandle, LogSequence,
-    format::{FIRST_FRAME_OFFSET, FrameHeader, Header, compute_frame_bytes},
+    format::{FIRST_FRAME_OFFSET, FrameHeader, Header, compute_frame_bytes, encode_sectors},
     pool::SegmentPool,
     segment::Segment,
 };
@@ -25,6 +25,8 @@ pub struct LogWriter {
     written_sequence: LogSequence,
     buffer: BlockBuffer,
     has_failed: bool,
+    /// Recovery discarded a last frame that was corrupt and not merely torn, so it may have been synced.
+    pub(crate) had_corrupt_tail: bool,
 }
 
 impl LogWriter {
@@ -40,7 +42,16 @@ impl LogWriter {
         let maintenance_thread = (pool.options.has_maintenance_thread.then(spawn_thread).transpose())
             .map_err(StorageError::wrap_io("start the maintenance thread of", pool.disk.get_path()))?;
         let (written_sequence, buffer) = (pool.get_durable_sequence(), BlockBuffer::default());
-        let writer = Self { pool, maintenance_thread, segment, offset, written_sequence, buffer, has_failed: false };
+        let writer = Self {
+            pool,
+            maintenance_thread,
+            segment,
+            offset,
+            written_sequence,
+            buffer,
+            has_failed: false,
+            had_corrupt_tail: false,
+        };
         drop(writer.pool.wait_for_spares(1)?);
         Ok(writer)
     }
@@ -111,6 +122,7 @@ impl LogWriter {
             payload_checksum: crc32fast::hash(payload),
         };
         header.encode_into(frame);
+        encode_sectors(frame, payload_bytes);
 
         self.segment.write_frame(frame, self.offset)?;
         self.offset += frame_bytes as u64;
