@@ -4,7 +4,7 @@
 //! durable count ahead of any message that depends on it. Each peer persists the latest announcement as a [`Witness`]
 //! and repeats it in its heartbeats. A witness that the node's own boot history cannot explain proves the disk old.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use rand::{Rng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ const MAX_REMEMBERED_BOOT_COUNT: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Boot {
     pub incarnation: Incarnation,
+    /// Increases, and is at least the wall time in milliseconds after the first, so that it also orders the boots of copies.
     pub number: u64,
     /// Random, so that a boot from an old disk differs from the lost boot with the same number.
     pub id: u64,
@@ -40,12 +41,10 @@ impl BootHistory {
         Self([Witness { boot, record_count }].into())
     }
 
-    pub fn with_next_boot(mut self, rng: &mut SmallRng, record_count: u64) -> Self {
+    pub fn with_next_boot(mut self, rng: &mut SmallRng, record_count: u64, wall_time: Duration) -> Self {
         let previous = self.get_current_boot();
-        self.0.push_back(Witness {
-            boot: Boot { number: previous.number + 1, id: rng.random(), ..previous },
-            record_count,
-        });
+        let number = (previous.number + 1).max(wall_time.as_millis() as u64);
+        self.0.push_back(Witness { boot: Boot { number, id: rng.random(), ..previous }, record_count });
         if self.0.len() > MAX_REMEMBERED_BOOT_COUNT {
             self.0.pop_front();
         }
@@ -56,14 +55,18 @@ impl BootHistory {
         self.0[self.0.len() - 1].boot
     }
 
+    /// Afterwards no witness of an earlier boot, on this disk or on a copy of it, refutes the history.
+    pub fn forget_earlier_boots(&mut self) {
+        self.0.drain(..self.0.len() - 1);
+    }
+
     /// Returns true if `witness` saw this incarnation with records that are no longer on the disk.
     pub fn is_refuted_by(&self, witness: &Witness) -> bool {
         let oldest = self.0[0].boot;
         if witness.boot.incarnation != oldest.incarnation || witness.boot.number < oldest.number {
             return false;
         }
-        let position = (witness.boot.number - oldest.number) as usize;
-        self.0.get(position).is_none_or(|start| start.boot != witness.boot)
-            || self.0.get(position + 1).is_some_and(|next_start| next_start.record_count < witness.record_count)
+        let Some(position) = self.0.iter().rposition(|start| start.boot == witness.boot) else { return true };
+        self.0.get(position + 1).is_some_and(|next_start| next_start.record_count < witness.record_count)
     }
 }

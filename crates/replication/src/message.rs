@@ -240,6 +240,10 @@ pub(crate) enum ReplicaMessage<'a> {
     FenceRejected {
         term: u64,
     },
+    /// From a copied replica that ignores its leader until all members have checked its disk.
+    MembershipRequest,
+    /// The latest membership that the sender has applied.
+    MembershipReply(Arc<Membership>),
 }
 
 impl<'a> ReplicaMessage<'a> {

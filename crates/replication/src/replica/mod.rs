@@ -86,6 +86,8 @@ pub(crate) struct Replica {
     stream: steady_state::Stream,
     election: ElectionTimer,
     survey: Option<Box<survey::Survey>>,
+    /// A committed membership that another replica has reported. It only decides which members are awaited.
+    reported_membership: Option<Arc<Membership>>,
 }
 
 impl Replica {
@@ -126,6 +128,7 @@ impl Replica {
             stream: Default::default(),
             election: ElectionTimer::default(),
             survey: None,
+            reported_membership: None,
         })
     }
 
@@ -197,7 +200,9 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: ReplicaId, message: ReplicaMessage) {
-        if context.peers.is_any_awaited(self.membership()) && !matches!(message, ReplicaMessage::SurveyRequest { .. }) {
+        if self.is_awaiting_member(context)
+            && !matches!(message, ReplicaMessage::SurveyRequest { .. } | ReplicaMessage::MembershipReply(_))
+        {
             return;
         }
         let is_for_raft = match &message {
@@ -244,6 +249,10 @@ impl Replica {
             }
             &ReplicaMessage::FenceRejected { term } => return self.step_down_below_term(context, term),
             ReplicaMessage::Acknowledged { .. } => false,
+            ReplicaMessage::MembershipRequest => {
+                return self.send_message(context, sender, ReplicaMessage::MembershipReply(self.membership().clone()));
+            }
+            ReplicaMessage::MembershipReply(membership) => return self.handle_membership_reply(membership),
             &ReplicaMessage::SurveyRequest { boot_id } => {
                 self.send_message(
                     context,

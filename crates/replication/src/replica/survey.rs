@@ -5,11 +5,13 @@
 //! where their logs end, and supports only a log that is at least as recent as all of those. It waits for the voters
 //! that are available or starting, and for all of them if its disk is a copy. The survey ends when it has caught up with a leader.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
 
 use super::Replica;
 use crate::{
-    GroupMember, ReplicaId,
+    GroupMember, Membership, ReplicaId,
     context::Context,
     message::{LogPosition, ReplicaMessage},
 };
@@ -24,6 +26,32 @@ impl Replica {
 
     pub fn is_surveying(&self) -> bool {
         self.survey.is_some()
+    }
+
+    fn get_latest_membership(&self) -> &Membership {
+        let reported = self.reported_membership.as_ref();
+        reported.filter(|reported| reported.version > self.membership().version).unwrap_or(self.membership())
+    }
+
+    /// Returns true if the disk is a copy to which a member could still object. One that was removed has left all that it
+    /// committed to the others.
+    pub(super) fn is_awaiting_member(&self, context: &Context) -> bool {
+        context.peers.is_any_awaited(self.get_latest_membership())
+    }
+
+    /// An awaiting replica takes no entries, so it would not learn that the awaited member has been removed.
+    pub(super) fn request_membership(&self, context: &mut Context) {
+        if self.is_awaiting_member(context) {
+            for voter in self.list_available_voters(context) {
+                self.send_message(context, voter, ReplicaMessage::MembershipRequest);
+            }
+        }
+    }
+
+    pub(super) fn handle_membership_reply(&mut self, membership: &Arc<Membership>) {
+        if membership.version > self.get_latest_membership().version && !membership.has_removed(self.member.id) {
+            self.reported_membership = Some(membership.clone());
+        }
     }
 
     /// Iterates over the voters whose answer matters, each with its answer.

@@ -9,6 +9,7 @@ use vatline_model::{NodeId, Now, TimelineId};
 
 use super::Replicator;
 use crate::{
+    ReplicaId,
     cluster_clock::ClusterClock,
     identity::BootHistory,
     message::{Heartbeat, NodeMessage},
@@ -29,6 +30,8 @@ pub(super) struct Liveness {
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
     inquiry_backlog: Vec<TimelineId>,
+    /// If the node has run on another disk since this one's last boot: the replicas from before, while any may remain.
+    inherited_replicas: Option<Vec<(TimelineId, ReplicaId)>>,
 }
 
 impl Replicator {
@@ -87,6 +90,12 @@ impl Replicator {
         if let Some(witness) = heartbeat.witnesses.iter().find(|witness| self.boot_history.is_refuted_by(witness)) {
             tracing::error!(peer = %sender, ?witness, "the disk has lost synced records; rejoining as a new incarnation");
             self.replace_incarnation();
+        } else if !self.context.is_ready
+            && self.liveness.inherited_replicas.is_none()
+            && heartbeat.witnesses.first().is_some_and(|latest| latest.boot.incarnation != self.get_incarnation())
+        {
+            let replicas = self.replicas.values().map(|replica| (replica.timeline, replica.member.id));
+            self.liveness.inherited_replicas = Some(replicas.collect());
         }
         let context = &mut self.context;
         let was_heard = context.peers.get(sender).is_none_or(|peer| context.peers.is_heard(peer));
@@ -131,6 +140,18 @@ impl Replicator {
         }
         self.log_boot();
         self.broadcast_heartbeat();
+    }
+
+    /// A disk that returns can be old although no peer remembers that. Once its replicas have all been removed, that no
+    /// longer matters, and a late objection would only discard those that it has received since.
+    fn review_inherited_replicas(&mut self) {
+        let is_hosted = |(timeline, id): &(TimelineId, ReplicaId)| {
+            self.replicas.get(timeline).is_some_and(|replica| replica.member.id == *id)
+        };
+        if self.liveness.inherited_replicas.take_if(|inherited| !inherited.iter().any(is_hosted)).is_some() {
+            self.boot_history.forget_earlier_boots();
+            self.log_boot();
+        }
     }
 
     pub(super) fn log_boot(&mut self) {
@@ -249,6 +270,7 @@ impl Replicator {
         self.visit_replicas(&mut timelines, Access::Status, Replica::handle_tick);
         if self.context.is_ready {
             self.send_inquiries();
+            self.review_inherited_replicas();
         }
         self.creations.handle_tick();
         self.tick_snapshots();

@@ -160,7 +160,7 @@ impl Replicator {
         context.queues.dirty_replicas.extend(discarded);
         let mut replicator = Self {
             boot_history: match history {
-                Some(history) => history.with_next_boot(&mut context.rng, record_count),
+                Some(history) => history.with_next_boot(&mut context.rng, record_count, now.wall),
                 None => BootHistory::new(&mut context.rng, record_count),
             },
             context,

@@ -176,3 +176,43 @@ fn current_copies_of_all_disks_are_accepted() {
     cluster.verify_replicas();
     assert_eq!(cluster.sum_counter(|report| report.membership_changes_total), 0);
 }
+
+#[test]
+fn copied_disk_stops_waiting_for_a_voter_that_was_removed() {
+    let mut cluster = start_cluster(6, 1, use_small_limits);
+    start_move(&mut cluster, 1, &[1, 2, 3, 4, 5]);
+    cluster.wait_until_settled(ms(5_000));
+    cluster.crash_node(NodeId(5));
+    cluster.crash_node(NODE_2);
+    cluster.get_machine(NODE_2).is_disk_copied = true;
+    cluster.start_node(NODE_2);
+    cluster.run_for(ms(3_000));
+    assert!(cluster.get_replicator(NODE_2).is_vote_withheld(TIMELINE));
+
+    start_move(&mut cluster, 2, &[1, 2, 3, 4, 6]);
+    cluster.wait_until_settled(ms(5_000));
+    cluster.run_for(ms(1_000));
+    [NODE_1, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.wait_for_commits(ms(3_000));
+}
+
+#[test]
+fn old_disk_does_not_refute_a_node_whose_replicas_are_all_newer() {
+    let mut cluster = start_cluster(3, 3, |_| {});
+    let old_disks = [NODE_1, NODE_2].map(|node| {
+        let disk = cluster.get_machine(node).disk.duplicate();
+        cluster.crash_node(node);
+        cluster.start_node(node);
+        cluster.run_for(ms(2_000));
+        (node, disk)
+    });
+    // After the empty disks, only the old disk of node 2 can object to that of node 1.
+    let empty_disks = [NODE_1, NODE_2, NODE_3].map(|node| (node, Disk::new(9)));
+    for (node, disk) in empty_disks.into_iter().chain(old_disks) {
+        cluster.crash_node(node);
+        cluster.get_machine(node).disk = disk;
+        cluster.start_node(node);
+        cluster.run_for(ms(3_000));
+        cluster.verify_replicas();
+    }
+}
