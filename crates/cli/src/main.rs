@@ -14,6 +14,7 @@ mod syntax;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use vatline_value::redact_tokens;
 
 #[global_allocator]
 static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
@@ -108,13 +109,25 @@ fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Resul
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
 }
 
+/// Like [`Parser::parse`], except that an error does not repeat a token.
+fn parse_arguments() -> Arguments {
+    Arguments::try_parse().unwrap_or_else(|error| {
+        let message = redact_tokens(&error.to_string());
+        if message == error.to_string() {
+            error.exit();
+        }
+        eprint!("{message}");
+        std::process::exit(error.exit_code())
+    })
+}
+
 fn main() -> ExitCode {
     vatline_server::raise_file_descriptor_limit();
-    match run_command(Arguments::parse().command) {
+    match run_command(parse_arguments().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed_output(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {}", format!("{error:#}").trim_end());
+            eprintln!("error: {}", redact_tokens(format!("{error:#}").trim_end()));
             ExitCode::FAILURE
         }
     }

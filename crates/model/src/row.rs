@@ -261,10 +261,7 @@ fn change_columns<'a>(
     let mut encoded = Vec::with_capacity(remaining.len() + 64);
     let mut previous_name = None;
     for (name, value) in changes {
-        assert!(
-            follows_name(name, previous_name),
-            "column name={name:?} does not follow previous_name={previous_name:?}"
-        );
+        assert!(follows_name(name, previous_name), "the names of changes must be in ascending order");
         previous_name = Some(name);
         // The columns before `name` are copied as one run, and the column `name` is skipped.
         let (run, mut run_length, mut cursor) = (remaining, 0, remaining);
@@ -357,10 +354,10 @@ pub fn decode_counter(cell: Option<&[u8]>) -> i64 {
     cell.and_then(|bytes| bytes.try_into().ok()).map_or(0, i64::from_le_bytes)
 }
 
+/// Omits the names and values, so that no data of an application can reach a log.
 impl fmt::Debug for Row {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let escape = |bytes: &[u8]| bytes.escape_ascii().to_string();
-        formatter.debug_map().entries(self.columns().map(|(name, value)| (escape(name), escape(value)))).finish()
+        write!(formatter, "Row(column_count={})", self.columns().count())
     }
 }
 
@@ -390,6 +387,13 @@ mod tests {
 
     fn generate_value() -> impl Strategy<Value = Vec<u8>> {
         (any::<u8>(), prop_oneof![0..200usize, 0..2 * MAX_SEGMENT_BYTES]).prop_map(|(byte, length)| vec![byte; length])
+    }
+
+    #[test]
+    fn debug_output_has_no_contents() {
+        let row = Row::default().with_changes([(&b"card"[..], Some(&b"4111"[..]))]);
+        let text = format!("{row:?} {:?} {:?}", crate::Key::from(&b"card"[..]), CellValue::copy_from_slice(b"4111"));
+        assert_eq!(text, "Row(column_count=1) SmallBytes(byte_count=4) SmallBytes(byte_count=4)");
     }
 
     #[test]

@@ -154,9 +154,10 @@ impl Hash for SmallBytes {
     }
 }
 
+/// Omits the bytes, so that no key or cell of an application can reach a log.
 impl fmt::Debug for SmallBytes {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "\"{}\"", self.escape_ascii())
+        write!(formatter, "SmallBytes(byte_count={})", self.len())
     }
 }
 

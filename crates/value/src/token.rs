@@ -56,8 +56,30 @@ fn count_token_characters(text: &[u8]) -> usize {
     text.iter().take_while(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(byte)).count()
 }
 
-/// Hides the tokens in `text`, which may be JSON: that never escapes the characters of a token.
+/// Hides the tokens in `text`, which may be compact tagged JSON. That never escapes the characters of a token, but has
+/// the code units of a string that is not valid Unicode.
 pub fn redact_tokens(text: &str) -> String {
+    const UNITS_START: &str = r#""$utf16":["#;
+    let mut parts = text.split(UNITS_START);
+    let mut redacted = redact_literal_tokens(parts.next().unwrap_or_default());
+    for part in parts {
+        let (units, rest) = part.split_at(part.find(']').unwrap_or(0));
+        let units = redact_code_units(units).unwrap_or_else(|| redact_literal_tokens(units));
+        redacted.extend([UNITS_START, &units, &redact_literal_tokens(rest)]);
+    }
+    redacted
+}
+
+/// Returns `None` unless `list` is UTF-16 code units in decimal, separated by commas.
+fn redact_code_units(list: &str) -> Option<String> {
+    // A surrogate is no `char`, so it is moved to the next plane, and the conversion to `u16` moves it back.
+    let convert_unit = |unit: u16| char::from_u32(unit.into()).or(char::from_u32(0x10000 + u32::from(unit)));
+    let text: String = list.split(',').map(|unit| convert_unit(unit.parse().ok()?)).collect::<Option<_>>()?;
+    let units: Vec<_> = redact_literal_tokens(&text).chars().map(|character| (character as u16).to_string()).collect();
+    Some(units.join(","))
+}
+
+fn redact_literal_tokens(text: &str) -> String {
     let mut redacted = String::with_capacity(text.len());
     let mut rest = text;
     while let Some((before, after)) = rest.split_once(TOKEN_PREFIX) {

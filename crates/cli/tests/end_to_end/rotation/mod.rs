@@ -1,5 +1,6 @@
 //! `vatline rotate` and `replaceRef`, on clusters under load.
 
+mod disclosure;
 mod effects;
 mod hosts;
 mod interruptions;

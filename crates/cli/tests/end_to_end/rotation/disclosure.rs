@@ -1,0 +1,28 @@
+//! Output that must not show a token.
+
+use serde_json::json;
+
+use super::start_market;
+use crate::harness::wait_until;
+
+#[test]
+fn an_error_of_the_command_line_hides_tokens() {
+    let (cluster, root) = start_market();
+    for command in ["rotate TOKEN", "timeline turns TOKEN", "call @TOKEN echo", "dead-letters retry 1 TOKEN"] {
+        let output = cluster.try_run(&command.replace("TOKEN", &root).split(' ').collect::<Vec<_>>());
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains("vt1_(hidden)") && !message.contains(&root), "{message}");
+    }
+}
+
+#[test]
+fn the_record_hides_a_token_in_a_string_with_a_lone_surrogate() {
+    let (cluster, root) = start_market();
+    let build_string =
+        |token: &str| json!({"$utf16": Vec::from_iter(format!("é {token} ").encode_utf16().chain([0xd83c]))});
+    assert_eq!(cluster.call(1, &root, "echo", json!([build_string(&root)])).0, 200);
+    let read_record = || cluster.run_json(&["record", "root"]).to_string();
+    wait_until(|| read_record().contains("$utf16"));
+    let text = read_record();
+    assert_eq!([&root, "vt1_(hidden)"].map(|token| text.contains(&build_string(token).to_string())), [false, true]);
+}
