@@ -11,9 +11,10 @@ use tokio::{
 };
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId, Token, TransactionId,
+    admin::{AdminRequest, server::ServerRequest},
     client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, RequestBody, ResponseBody},
 };
-use vatline_value::{Value, validate_transaction_id};
+use vatline_value::{ClusterKey, Value, validate_transaction_id};
 
 use crate::{
     CallOptions, ClientConfig, ConfigError, Error, Seed,
@@ -66,13 +67,23 @@ pub struct Client {
 impl Client {
     /// Creates a client. It connects to a node when a request first needs it.
     pub fn new(config: ClientConfig) -> Result<Self, ConfigError> {
+        Self::with_cluster_key(config, None)
+    }
+
+    /// Like [`Self::new`]. An operator who proves the cluster's `key` is also served by a node that reaches no timeline's
+    /// majority, and so cannot tell whether the credential has been retired.
+    pub fn with_cluster_key(config: ClientConfig, key: Option<&ClusterKey>) -> Result<Self, ConfigError> {
         if config.seeds.is_empty() {
             return Err(ConfigError::NoSeeds);
         }
         let tls = Arc::new(config.create_tls_config()?).into();
         let hello = Hello { protocol_version: PROTOCOL_VERSION, operator_credential: config.operator_credential };
         let session = Session::new();
-        let router = Router::new(Connector { tls, hello }, session.id, config.seeds);
+        let key_proof = key.map(|key| {
+            let request = AdminRequest::Server(ServerRequest::ProveClusterKey { proof: key.derive_proof() });
+            RequestBody::Admin(serde_json::json!(request).to_string())
+        });
+        let router = Router::new(Connector { tls, hello, key_proof }, session.id, config.seeds);
         let shared =
             Arc::new(Shared { router, session, retry_budget: RetryBudget::default(), acknowledger_start: Once::new() });
         Ok(Self { shared, timeout: DEFAULT_TIMEOUT })

@@ -31,7 +31,7 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use vatline_link::{ALPN_PROTOCOL, Link, LossMonitor, MAX_WRITE_BYTES, PathConfig, Side};
 use vatline_model::{
-    Failure, NodeId,
+    ErrorCode, Failure, NodeId,
     client::{
         FRAME_HEADER_BYTES, Hello, MAX_FRAME_BYTES, NOTIFICATION_REQUEST_ID, RequestBody, Response, ResponseBody,
         Topology, Welcome, append_frame, get_frame_length,
@@ -66,6 +66,8 @@ pub(crate) type PendingResponse = oneshot::Receiver<ResponseBody>;
 pub(crate) struct Connector {
     pub tls: Dialer,
     pub hello: Hello,
+    /// The first request of each connection. Its answer is ignored.
+    pub key_proof: Option<RequestBody>,
 }
 
 pub(crate) struct Dialer {
@@ -274,7 +276,7 @@ impl Connection {
 
     /// Performs the TLS handshake, and queues the hello.
     async fn open_stream(self: &Arc<Self>) -> io::Result<(TlsStream<TcpStream>, Option<Arc<DatagramSocket>>)> {
-        let Connector { tls: Dialer { tls, datagram_sockets, losses }, hello } = &*self.connector;
+        let Connector { tls: Dialer { tls, datagram_sockets, losses }, hello, .. } = &*self.connector;
         let socket = TcpStream::connect(self.get_address()).await?;
         socket.set_nodelay(true)?;
         let server_name = format!("node-{}.vatline", self.node);
@@ -341,7 +343,14 @@ impl Connection {
     fn dispatch_input(&self, state: &mut State) -> Result<(), ConnectionError> {
         if state.status == Status::Connecting {
             let Some(welcome) = take_frame::<Welcome>(&mut state.input)? else { return Ok(()) };
-            welcome.map_err(ConnectionError::Rejected)?;
+            welcome.map_err(|failure| match failure.code {
+                // The node cannot check the credential, and another may.
+                ErrorCode::TimelineUnavailable => ConnectionError::Transport(failure.message),
+                _ => ConnectionError::Rejected(failure),
+            })?;
+            if let Some(request) = &self.connector.key_proof {
+                drop(self.queue_request(state, request));
+            }
             state.last_error = None;
             self.connect_finished.notify_waiters();
         }

@@ -24,7 +24,7 @@ use crate::{
     hosting::{Hosting, Registration},
     leader::Leader,
     map::{Changes, ClusterMap, RECORD_KEY_PREFIX, RecordError, RecordKey, Version},
-    message::{Body, CheckPurpose, Command, ExchangeId},
+    message::{Body, CheckPurpose, Command, CredentialId, ExchangeId},
     operations::Operations,
     planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats},
     pool::Pool,
@@ -72,6 +72,7 @@ pub struct Directory {
     /// The nodes that a joining node knows, until it has a map.
     seed_members: Vec<Member>,
     witness_count: u32,
+    accepted_credentials: Vec<CredentialId>,
     gossip: Gossip,
     exchanges: Exchanges,
     answerer: Answerer,
@@ -121,6 +122,7 @@ impl Directory {
             context,
             seed_members,
             witness_count,
+            accepted_credentials: vec![CredentialId::default()],
             answerer: Answerer::default(),
             operations: Operations::new(seeds, root_object, sign_reference),
             hosting: Hosting::new(registration),
@@ -172,7 +174,11 @@ impl Directory {
                     }
                 }
             }
-            Body::Command { id, version, command } => {
+            // A refusal could be wrong: this node may lack a new credential, or an earlier copy may have taken effect.
+            Body::Command { credential: Some(credential), .. } if !self.accepted_credentials.contains(&credential) => {
+                return;
+            }
+            Body::Command { id, version, command, .. } => {
                 self.load_leader(replicator);
                 match &mut self.leader {
                     Some(leader) => leader.handle_command(&self.context, replicator, (sender, id), version, command),
@@ -227,16 +233,35 @@ impl Directory {
     }
 
     /// Starts an operator's request, which is answered by [`Event::Respond`].
-    pub fn handle_request(&mut self, now: Now, connection: ConnectionId, request_id: u64, request: DirectoryRequest) {
+    pub fn handle_request(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        request_id: u64,
+        credential: CredentialId,
+        request: DirectoryRequest,
+    ) {
         self.context.now = now.monotonic;
+        self.exchanges.credential = Some(credential);
         self.operations.handle_request(&mut self.context, &mut self.exchanges, (connection, request_id), request);
+        self.exchanges.credential = None;
         self.context.wake_now();
+    }
+
+    /// Sets the credentials whose commands this node executes as the directory's leader.
+    pub fn set_accepted_credentials(&mut self, credentials: Vec<CredentialId>) {
+        self.accepted_credentials = credentials;
     }
 
     /// Returns true if this node's map has `timeline`.
     #[inline]
     pub fn has_timeline(&self, timeline: TimelineId) -> bool {
         timeline.0 < self.context.map.timeline_count()
+    }
+
+    /// Returns true if `timeline` is a spare that has not started, and that nothing waits for.
+    pub fn is_abandoned(&self, timeline: TimelineId) -> bool {
+        self.context.map.get_assignment(timeline).is_some_and(|assignment| assignment.is_abandoned)
     }
 
     /// Takes a request for a vat that [`Self::has_timeline`] denies. It is answered by [`Event::Respond`].

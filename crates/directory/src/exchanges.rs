@@ -14,7 +14,7 @@ use vatline_model::{ErrorCode, Failure, LeaderStatus, NodeId, TimelineId, Timeli
 use crate::{
     context::Context,
     map::Version,
-    message::{Answer, Body, Command, ExchangeId, Question, Reply},
+    message::{Answer, Body, Command, CredentialId, ExchangeId, Question, Reply},
 };
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,6 +26,7 @@ const SUSPECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct Call {
     command: Command,
+    credential: Option<CredentialId>,
     deadline: Duration,
     next_send: Duration,
     send_count: u32,
@@ -48,6 +49,8 @@ struct Survey {
 pub type Answers = BTreeMap<NodeId, Answer>;
 
 pub struct Exchanges {
+    /// That of the operator request which is running now. Each call that starts meanwhile carries it.
+    pub credential: Option<CredentialId>,
     next_id: u64,
     /// The node that last answered as the directory's leader, or was named as such.
     leader_hint: Option<NodeId>,
@@ -58,7 +61,7 @@ pub struct Exchanges {
 impl Exchanges {
     pub fn new(context: &mut Context) -> Self {
         let next_id = context.rng.random::<u64>() >> 1;
-        Self { next_id, leader_hint: None, calls: BTreeMap::new(), surveys: BTreeMap::new() }
+        Self { credential: None, next_id, leader_hint: None, calls: BTreeMap::new(), surveys: BTreeMap::new() }
     }
 
     fn allocate_id(&mut self) -> ExchangeId {
@@ -69,8 +72,14 @@ impl Exchanges {
     /// The caller must poll [`Self::take_reply`] until it has the result.
     pub fn start_call(&mut self, context: &Context, command: Command, timeout: Duration) -> ExchangeId {
         let id = self.allocate_id();
-        let call =
-            Call { command, deadline: context.now + timeout, next_send: context.now, send_count: 0, reply: None };
+        let call = Call {
+            command,
+            credential: self.credential,
+            deadline: context.now + timeout,
+            next_send: context.now,
+            send_count: 0,
+            reply: None,
+        };
         self.calls.insert(id, call);
         id
     }
@@ -192,7 +201,10 @@ impl Exchanges {
                 // The hint is used once, so that a silent leader is replaced by another replica the next time.
                 if let Some(recipient) = choose_recipient(context, timelines, self.leader_hint.take()) {
                     let version = context.map.version();
-                    context.send(recipient, Body::Command { id, version, command: call.command.clone() });
+                    context.send(
+                        recipient,
+                        Body::Command { id, version, command: call.command.clone(), credential: call.credential },
+                    );
                 }
             }
             context.wake_at(call.next_send.min(call.deadline));

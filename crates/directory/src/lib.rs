@@ -25,7 +25,7 @@ mod unknown_vats;
 
 pub use config::{Config, MAX_NODE_ID, Settings, StartError};
 pub use directory::{Directory, DirectoryReport, Event};
-pub use message::Message;
+pub use message::{CredentialId, Message};
 pub use planning::DEFAULT_REPLICA_COUNT;
 pub use profile::NodeProfile;
 pub use restore::RestoredMap;

@@ -22,6 +22,10 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message(pub(crate) Box<Body>);
 
+/// The digest of an operator's credential. The default is that of a cluster without a server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CredentialId(pub [u8; 32]);
+
 /// Matches a reply to its request. Ids start at a random value, so that a restarted node ignores old replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ExchangeId(pub u64);
@@ -37,11 +41,12 @@ pub enum Body {
         delta: Delta,
         subtree: Vec<NodeId>,
     },
-    /// To the directory's leader. `version` is the sender's.
+    /// To the directory's leader. `version` is the sender's, and `credential` that of the operator who caused it.
     Command {
         id: ExchangeId,
         version: Version,
         command: Command,
+        credential: Option<CredentialId>,
     },
     /// Sent after the command's effect has committed. The sender uses it when its map has reached `version`.
     Reply {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use vatline_model::{Reference, Token};
-use vatline_value::{ClusterKey, TokenVerifier};
+use vatline_value::{ClusterKey, KeyRing, TokenVerifier};
 
 /// A request that outlasts this many keys is answered without a result that has references.
 const MAX_REMOVED_KEY_COUNT: usize = 64;
@@ -19,6 +19,8 @@ pub(crate) struct KeyTable {
     accepted: Vec<ClusterKey>,
     /// The id of each accepted key. Ids are never reused.
     ids: Vec<u32>,
+    /// The age of each accepted key.
+    ages: Vec<usize>,
     last_id: u32,
     /// For the requests that were running when their key was removed.
     removed: BTreeMap<u32, ClusterKey>,
@@ -33,6 +35,7 @@ impl KeyTable {
             signing_key: Arc::new(Mutex::new(key.clone())),
             accepted: vec![key],
             ids: vec![0],
+            ages: vec![0],
             last_id: 0,
             removed: BTreeMap::new(),
             earlier_key_request_count: 0,
@@ -44,7 +47,9 @@ impl KeyTable {
         Box::new(move |reference| key.lock().expect("no holder of the lock panics").issue_token(reference))
     }
 
-    pub fn set_keys(&mut self, keys: Vec<ClusterKey>) {
+    pub fn set_keys(&mut self, key_ring: &KeyRing) {
+        let keys: Vec<_> = key_ring.iter_accepted_keys().cloned().collect();
+        self.ages = key_ring.list_key_ages();
         let mut previous: Vec<_> = self.ids.drain(..).zip(self.accepted.drain(..)).collect();
         for key in &keys {
             self.last_id += 1;
@@ -62,10 +67,11 @@ impl KeyTable {
     /// Returns the result of `authorize`, and the id of the key for the request's result.
     #[inline]
     pub fn verify_request<T>(&mut self, authorize: impl FnOnce(&TokenVerifier) -> T) -> (T, u32) {
-        let verifier = TokenVerifier::new(&self.accepted);
+        let verifier = TokenVerifier::with_ages(&self.accepted, &self.ages);
         let result = authorize(&verifier);
-        self.earlier_key_request_count += u64::from(verifier.get_last_key_index() > 0);
-        (result, self.ids[verifier.get_last_key_index()])
+        let index = verifier.get_oldest_key_index();
+        self.earlier_key_request_count += u64::from(self.ages[index] > self.ages[0]);
+        (result, self.ids[index])
     }
 
     pub fn find_key(&self, id: u32) -> Option<&ClusterKey> {
@@ -93,10 +99,21 @@ mod tests {
         };
         let mut table = KeyTable::new(old_key.clone());
         let first_id = verify_tokens(&mut table, &[&old_key]).unwrap();
-        table.set_keys(vec![new_key.clone(), old_key.clone()]);
+        let mut key_ring = KeyRing::new(*old_key.secret());
+        key_ring.stage_secret(*new_key.secret());
+        table.set_keys(&key_ring);
+        for (keys, expected) in
+            [([&new_key, &old_key], &old_key), ([&old_key, &new_key], &old_key), ([&new_key; 2], &new_key)]
+        {
+            let id = verify_tokens(&mut table, &keys).unwrap();
+            assert_eq!(table.find_key(id), Some(expected));
+        }
+        key_ring.activate_staged_keys();
+        table.set_keys(&key_ring);
         let mixed_id = verify_tokens(&mut table, &[&new_key, &old_key, &new_key]).unwrap();
         let new_id = verify_tokens(&mut table, &[&new_key]).unwrap();
-        table.set_keys(vec![new_key.clone()]);
+        key_ring.retire_earlier_secrets();
+        table.set_keys(&key_ring);
         assert_eq!(verify_tokens(&mut table, &[&old_key]), None);
         assert_eq!([first_id, mixed_id, new_id].map(|id| table.find_key(id).unwrap()), [&old_key, &old_key, &new_key]);
         assert_eq!(table.earlier_key_request_count, 1);

@@ -1,19 +1,19 @@
 //! The composition of the layers.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use vatline_directory::{Directory, NodeProfile, UnknownVatRequest};
+use vatline_directory::{CredentialId, Directory, NodeProfile, UnknownVatRequest};
 use vatline_model::{
-    ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId, ProcessorScore,
-    TimelineEvent, TimelineId, Timelines, Timestamp,
+    ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId, Placement,
+    ProcessorScore, TimelineEvent, TimelineId, Timelines, Timestamp,
     admin::backup::BackupRequest,
     client::{Request, Response, ResponseBody},
 };
 use vatline_replication::{BackupReply, ExportJob, Replicator};
 use vatline_storage::{DiskCondition, LogSequence};
 use vatline_transaction::{Host, JobId, JobResult, Needs, Output, Requester, Transactions};
-use vatline_value::ClusterKey;
+use vatline_value::KeyRing;
 
 use crate::{
     Config, Effect, FrameError, NodeReport, StartError, Storage,
@@ -133,8 +133,15 @@ impl Node {
         self.call_transactions(now, |transactions, host| transactions.handle_peer_disconnect(host, peer));
     }
 
-    /// `is_operator` says that the connection presented the operator's credential.
-    pub fn handle_request(&mut self, now: Now, connection: ConnectionId, is_operator: bool, request: Request) {
+    /// `credential` is the operator's credential that the connection presented, if any.
+    pub fn handle_request(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        credential: Option<CredentialId>,
+        request: Request,
+    ) {
+        let is_operator = credential.is_some();
         let Request { request_id, body } = request;
         let claimed_vat = get_claimed_vat(&body);
         let (authorized, key_id) = self.keys.verify_request(|verifier| authorize_request(verifier, is_operator, body));
@@ -150,7 +157,8 @@ impl Node {
                 return self.transactions.queue_request(Requester { connection, request_id, key_id }, request);
             }
             Ok(AuthorizedRequest::Directory(request)) => {
-                return self.directory.handle_request(now, connection, request_id, request);
+                let credential = credential.expect("only an operator is authorized");
+                return self.directory.handle_request(now, connection, request_id, credential, request);
             }
             Ok(AuthorizedRequest::Replication(request)) => {
                 let reply = self.replicator.handle_request(&request);
@@ -189,12 +197,43 @@ impl Node {
         }
     }
 
-    /// Replaces the keys of tokens. They are tried in order, and the first is the current one.
-    pub fn set_cluster_keys(&mut self, keys: Vec<ClusterKey>) {
-        self.keys.set_keys(keys);
+    /// Withdraws the response to the last [`Self::handle_request`] if it refuses a token. A driver whose keys can be
+    /// outdated sends it when it has confirmed them.
+    #[inline]
+    pub fn take_token_refusal(&mut self) -> Option<Failure> {
+        let ResponseBody::Refused(failure) = &self.responses.last()?.1.body else { return None };
+        let failure = (failure.code == ErrorCode::InvalidReference).then(|| failure.clone())?;
+        self.responses.pop();
+        Some(failure)
     }
 
-    /// Returns the number of requests so far that have had a token of another key than the current one.
+    /// Returns the other nodes that can count for [`Self::has_timeline_majority`].
+    pub fn list_quorum_peers(&self) -> BTreeSet<NodeId> {
+        let nodes = self.directory.get_peers().iter().chain(self.directory.get_replicas(TimelineId::DIRECTORY));
+        nodes.copied().filter(|&node| node != self.id).collect()
+    }
+
+    /// Returns true if this node and `peers` are a majority of the directory, or of a timeline that this node hosts.
+    pub fn has_timeline_majority(&self, peers: &[NodeId]) -> bool {
+        let hosted_timelines = self.replicator.replicas().map(|replica| replica.timeline);
+        let live_timelines = hosted_timelines.filter(|&timeline| !self.directory.is_abandoned(timeline));
+        std::iter::once(TimelineId::DIRECTORY).chain(live_timelines).any(|timeline| {
+            let hosts = self.directory.get_replicas(timeline);
+            2 * hosts.iter().filter(|&host| *host == self.id || peers.contains(host)).count() > hosts.len()
+        })
+    }
+
+    /// Replaces the keys of tokens.
+    pub fn set_cluster_keys(&mut self, key_ring: &KeyRing) {
+        self.keys.set_keys(key_ring);
+    }
+
+    /// See [`Directory::set_accepted_credentials`].
+    pub fn set_accepted_credentials(&mut self, credentials: Vec<CredentialId>) {
+        self.directory.set_accepted_credentials(credentials);
+    }
+
+    /// Returns the number of requests so far that have had a token of an older key than the current one.
     pub fn count_earlier_token_requests(&self) -> u64 {
         self.keys.earlier_key_request_count
     }

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use vatline_node::CredentialId;
 use vatline_value::KeyRing;
 
 use crate::files::read_text_file;
@@ -33,6 +34,12 @@ pub struct CredentialDigest(blake3::Hash);
 impl CredentialDigest {
     pub fn from_credential(credential: &str) -> Self {
         Self(blake3::hash(credential.as_bytes()))
+    }
+}
+
+impl From<CredentialDigest> for CredentialId {
+    fn from(digest: CredentialDigest) -> Self {
+        Self(digest.0.into())
     }
 }
 

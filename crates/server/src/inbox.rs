@@ -25,6 +25,8 @@ pub enum Input {
     JobFinished(JobId, Box<JobResult>),
     Respond(ConnectionId, Box<Response>),
     GetReport(oneshot::Sender<serde_json::Value>),
+    /// Asks whether the node has every rotation that has succeeded so far. It fetches those that it has missed.
+    ConfirmSecrets(oneshot::Sender<bool>),
     BeginShutdown,
     /// The HTTP server has answered its last request.
     HttpStopped,

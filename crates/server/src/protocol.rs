@@ -3,6 +3,7 @@
 //! Each iteration reads everything that is ready and runs a few turns. A flush then writes each socket once, and hands
 //! one batch to the log thread. On a busy node, [`Pacer`] lets several iterations share a flush.
 
+mod access;
 mod rotation;
 
 use std::time::{Duration, Instant};
@@ -13,16 +14,20 @@ use vatline_model::{
         AdminRequest,
         server::{ServerReport, ServerRequest},
     },
-    client::{Request, RequestBody, Response, ResponseBody},
+    client::{Request, Response, ResponseBody},
 };
 use vatline_node::{Effect, Node};
 use vatline_storage::{LogBatch, LogHandle};
 
-use self::rotation::HeldRequests;
+use self::{
+    access::{Access, Waiter},
+    rotation::HeldRequests,
+};
 use crate::{
     background::BackgroundPool,
     clock::Clock,
     console_log::ConsoleLog,
+    credential::CredentialDigest,
     disk_threads::DiskThreads,
     founding_permit::FoundingPermit,
     inbox::{Inbox, Input},
@@ -41,17 +46,16 @@ use crate::{
 
 /// How long a graceful stop waits for leaderships to be handed over and for HTTP requests to finish.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-/// An operator request that the server answers is at most this long, so that it need not parse a deploy.
-const MAX_SERVER_REQUEST_BYTES: usize = 256;
-/// Each starts a request that can be longer, because it has timelines or secrets.
-const LONG_REQUEST_PREFIXES: [&str; 2] = [r#"{"record":"#, r#"{"server":"#];
 
 /// Passes the transport's events to the node.
 pub struct Dispatcher {
     node: Node,
     clock: Clock,
     secrets: InstalledSecrets,
+    /// The version that the node and the transport use.
+    applied_secrets_version: u64,
     gossip: Gossip,
+    access: Access,
     /// One for each secret that the cluster key has had.
     id_keys: Vec<IdKey>,
     /// `None` once the node has started.
@@ -64,7 +68,7 @@ pub struct Dispatcher {
 impl Handler for Dispatcher {
     fn handle_peer_frame(&mut self, now: Instant, peer: NodeId, frame: &[u8]) -> Result<(), String> {
         if Gossip::owns_frame(frame) {
-            return self.gossip.handle_frame(peer, frame, &mut self.secrets);
+            return self.gossip.handle_frame(peer, frame, &mut self.secrets, &mut self.access.confirmations);
         }
         self.node.handle_frame(self.clock.advance_to(now), peer, frame).map_err(|error| error.to_string())
     }
@@ -82,23 +86,14 @@ impl Handler for Dispatcher {
         }
     }
 
-    fn handle_request(&mut self, now: Instant, connection: ConnectionId, is_operator: bool, mut request: Request) {
-        if let RequestBody::Admin(json) = &request.body
-            && is_operator
-            && (json.len() <= MAX_SERVER_REQUEST_BYTES
-                || LONG_REQUEST_PREFIXES.iter().any(|prefix| json.starts_with(prefix)))
-            && let Ok(admin_request @ (AdminRequest::GetNodeReport | AdminRequest::Server(_) | AdminRequest::Record(_))) =
-                serde_json::from_str(json)
-            && !(self.held_requests.is_some() && matches!(admin_request, AdminRequest::Record(_)))
-        {
-            return self.server_requests.push((connection, request.request_id, admin_request));
-        }
-        if is_operator && let Some(held) = &mut self.held_requests {
-            return held.requests.push((connection, request));
-        }
-        self.id_keys.iter().for_each(|key| key.unseal_request(&mut request.body));
-        self.sampler.record_request(now, connection, &request);
-        self.node.handle_request(self.clock.advance_to(now), connection, is_operator, request);
+    fn handle_request(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        operator: Option<CredentialDigest>,
+        request: Request,
+    ) {
+        self.admit_request(now, connection, operator, request);
     }
 }
 
@@ -108,7 +103,9 @@ impl Dispatcher {
             node,
             clock,
             secrets,
+            applied_secrets_version: 0,
             gossip: Gossip::default(),
+            access: Access::new(),
             id_keys: Vec::new(),
             held_requests: Some(HeldRequests::new()),
             sampler: RequestSampler::new(),
@@ -162,6 +159,7 @@ impl ProtocolThread {
         self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
         loop {
             self.poll_secrets();
+            self.answer_server_requests();
             self.run_node(&mut pacer, &mut batches);
             if self.known_members.take_update_flag() {
                 self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
@@ -190,7 +188,6 @@ impl ProtocolThread {
                 self.handle_input(input)?;
             }
             self.transport.receive(&mut self.dispatcher);
-            self.answer_server_requests();
             for result in self.background.poll_failures() {
                 self.dispatcher.node.handle_job_result(self.dispatcher.clock.read_now(), result);
             }
@@ -268,6 +265,9 @@ impl ProtocolThread {
             Input::JobFetch(..) | Input::JobFinished(..) => {}
             Input::Respond(connection, response) => self.transport.send_response(connection, &response),
             Input::GetReport(sender) => drop(sender.send(self.build_report())),
+            Input::ConfirmSecrets(sender) => {
+                self.dispatcher.access.confirmations.add_waiter(Instant::now(), Waiter::Channel(sender))
+            }
             Input::BeginShutdown if self.shutdown.deadline.is_none() => {
                 tracing::info!("handing over leaderships");
                 self.shutdown.deadline = Some(Instant::now() + SHUTDOWN_TIMEOUT);
@@ -306,6 +306,10 @@ impl ProtocolThread {
                     serde_json::json!(self.disk.archive.get_config())
                 }
                 AdminRequest::Server(ServerRequest::GetSecretsReport) => serde_json::json!(self.build_secrets_report()),
+                AdminRequest::Server(ServerRequest::ProveClusterKey { proof }) => {
+                    self.record_key_proof(connection, &proof);
+                    serde_json::Value::Null
+                }
                 AdminRequest::Server(ServerRequest::InstallSecrets { update }) => {
                     let body = self.install_secrets(&update);
                     self.transport.send_response(connection, &Response { request_id, body });

@@ -5,11 +5,14 @@
 //! deterministic authenticated encryption (SIV, with BLAKE3 as the pseudorandom function), bound to the reference.
 //!
 //! To every client a sealed id is an idempotency key. The node that receives one turns it back into the numbered id,
-//! so it works on any node and through either protocol. A text that fails authentication stays an ordinary key.
-//! An outcome never expires, so a node also unseals with the retired cluster keys.
+//! so it works on any node and through either protocol. An outcome never expires, so a node also unseals with the retired
+//! cluster keys.
+//!
+//! An id is scoped to its reference, so with another one the text is an ordinary key. A node without the key that sealed
+//! it cannot tell the two cases apart, and refuses it.
 
 use vatline_model::{
-    Reference, SessionId, TransactionId,
+    ErrorCode, Failure, Reference, SessionId, TransactionId,
     client::{CallKind, RequestBody},
 };
 use vatline_record::CallSelector;
@@ -18,6 +21,8 @@ const PREFIX: &str = "vth1_";
 const TAG_BYTES: usize = 16;
 /// The session and the number.
 const PLAINTEXT_BYTES: usize = 24;
+/// The high bytes of a number, which are 0 for a session's first 2^40 calls to one vat. They identify the right key.
+const UNUSED_NUMBER_BYTES: usize = 3;
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct IdKey {
@@ -49,29 +54,14 @@ impl IdKey {
 
     /// Returns the tag and the plaintext, without authenticating them.
     fn decrypt_text(&self, text: &str) -> Option<([u8; TAG_BYTES], [u8; PLAINTEXT_BYTES])> {
-        let sealed = hex::decode(text.strip_prefix(PREFIX)?).ok()?;
-        let (tag, ciphertext) = sealed.split_first_chunk::<TAG_BYTES>()?;
-        let mut bytes: [u8; PLAINTEXT_BYTES] = ciphertext.try_into().ok()?;
-        self.apply_keystream(tag, &mut bytes);
-        Some((*tag, bytes))
+        let (tag, mut bytes) = parse_sealed_id(text)?;
+        self.apply_keystream(&tag, &mut bytes);
+        Some((tag, bytes))
     }
 
-    /// Replaces a sealed id in `request` with the numbered id.
-    pub fn unseal_request(&self, request: &mut RequestBody) {
-        let (target, id) = match request {
-            RequestBody::Call(call) | RequestBody::TimedCall { call, .. } => (&call.target, &mut call.id),
-            RequestBody::Outcome { target, id } => (&*target, id),
-            _ => return,
-        };
-        if let TransactionId::Keyed(text) = id
-            && let Some(numbered_id) = self.unseal_id(&target.reference, text)
-        {
-            *id = numbered_id;
-            // As with any key, the result stays available to whoever repeats the call.
-            if let RequestBody::Call(call) | RequestBody::TimedCall { call, .. } = request {
-                call.kind = CallKind::Retained;
-            }
-        }
+    /// Returns whether this key has sealed `text`, for any reference.
+    fn has_sealed(&self, text: &str) -> bool {
+        self.decrypt_text(text).is_some_and(|(_, bytes)| bytes.ends_with(&[0; UNUSED_NUMBER_BYTES]))
     }
 
     fn compute_tag(&self, target: &Reference, plaintext: &[u8]) -> [u8; TAG_BYTES] {
@@ -84,6 +74,35 @@ impl IdKey {
         let keystream = blake3::keyed_hash(&self.encryption_key, tag);
         bytes.iter_mut().zip(keystream.as_bytes()).for_each(|(byte, key_byte)| *byte ^= key_byte);
     }
+}
+
+/// Returns the tag and the ciphertext.
+fn parse_sealed_id(text: &str) -> Option<([u8; TAG_BYTES], [u8; PLAINTEXT_BYTES])> {
+    let sealed = hex::decode(text.strip_prefix(PREFIX)?).ok()?;
+    let (tag, ciphertext) = sealed.split_first_chunk()?;
+    Some((*tag, ciphertext.try_into().ok()?))
+}
+
+/// Replaces a sealed id in `request` with the numbered id. Fails if none of `keys` has sealed it.
+pub fn unseal_request(keys: &[IdKey], request: &mut RequestBody) -> Result<(), Failure> {
+    let (target, id) = match request {
+        RequestBody::Call(call) | RequestBody::TimedCall { call, .. } => (&call.target, &mut call.id),
+        RequestBody::Outcome { target, id } => (&*target, id),
+        _ => return Ok(()),
+    };
+    let TransactionId::Keyed(text) = id else { return Ok(()) };
+    if let Some(numbered_id) = keys.iter().find_map(|key| key.unseal_id(&target.reference, text)) {
+        *id = numbered_id;
+        // As with any key, the result stays available to whoever repeats the call.
+        if let RequestBody::Call(call) | RequestBody::TimedCall { call, .. } = request {
+            call.kind = CallKind::Retained;
+        }
+    } else if parse_sealed_id(text).is_some() && !keys.iter().any(|key| key.has_sealed(text)) {
+        let message = "the id was assigned under a cluster key that this cluster does not have, so its outcome is unknown \
+                       here. To keep such ids, restore with --cluster-key, and then run `vatline rotate cluster-key`";
+        return Err(Failure::new(ErrorCode::InvalidRequest, message));
+    }
+    Ok(())
 }
 
 /// An id that a reader of the record searches for, without the reference that would unseal it.
@@ -131,6 +150,16 @@ mod tests {
         assert_eq!(key.seal_id(&TARGET, SessionId([2; 16]), 7), FIXTURE);
         let expected = TransactionId::Numbered { session: SessionId([2; 16]), number: 7 };
         assert_eq!(key.unseal_id(&TARGET, FIXTURE), Some(expected));
+    }
+
+    #[test]
+    fn an_id_is_never_an_ordinary_key_before_its_cluster_key_arrives() {
+        let keys = [IdKey::new(&[9; 32]), IdKey::new(&[1; 32])];
+        let target = vatline_model::Token { reference: TARGET, mac: [0; 16] };
+        let mut request = RequestBody::Outcome { target, id: TransactionId::Keyed(FIXTURE.into()) };
+        assert_eq!(unseal_request(&keys[..1], &mut request).unwrap_err().code, ErrorCode::InvalidRequest);
+        unseal_request(&keys, &mut request).unwrap();
+        assert!(matches!(request, RequestBody::Outcome { id: TransactionId::Numbered { number: 7, .. }, .. }));
     }
 
     #[test]

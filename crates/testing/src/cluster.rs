@@ -196,7 +196,7 @@ impl Process {
             match input {
                 Input::Frame { sender, frame } => node.handle_frame(now, sender, &frame)?,
                 Input::PeerDisconnect(peer) => node.handle_peer_disconnect(now, peer),
-                Input::Request(request) => node.handle_request(now, ConnectionId(1), true, request),
+                Input::Request(request) => node.handle_request(now, ConnectionId(1), Some(Default::default()), request),
                 // A batch is synced one step after it was written, so that a crash can lose it.
                 Input::LogSync => node.handle_log_sync(now, log.sync_writes()?),
                 Input::CheckpointDone => node.handle_checkpoint_done(now),

@@ -48,6 +48,15 @@ impl KeyRing {
         std::iter::once(&self.current).chain(&self.earlier).chain(&self.staged)
     }
 
+    /// Returns the rank of each accepted key, with 0 for the newest. A staged key is tried last, and is not the oldest.
+    pub fn list_key_ages(&self) -> Vec<usize> {
+        let mut activated = self.clone();
+        activated.activate_staged_keys();
+        let find_age =
+            |key| activated.iter_accepted_keys().position(|other| other == key).expect("activation keeps every key");
+        self.iter_accepted_keys().map(find_age).collect()
+    }
+
     pub fn iter_all_keys(&self) -> impl Iterator<Item = &ClusterKey> {
         self.iter_accepted_keys().chain(&self.retired)
     }

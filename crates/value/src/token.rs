@@ -110,6 +110,11 @@ impl ClusterKey {
         &self.secret
     }
 
+    /// Returns a text that only a holder of the secret can compute, and that does not reveal the secret.
+    pub fn derive_proof(&self) -> String {
+        hex::encode(blake3::derive_key("vatline cluster key proof 1", &self.secret))
+    }
+
     pub fn count_salts(&self) -> usize {
         self.salts.len()
     }
@@ -163,22 +168,30 @@ impl ClusterKey {
 /// Verifies the tokens of one request with all keys that the cluster accepts.
 pub struct TokenVerifier<'a> {
     keys: &'a [ClusterKey],
-    last_key_index: Cell<usize>,
+    /// See [`crate::KeyRing::list_key_ages`].
+    ages: &'a [usize],
+    oldest_key_index: Cell<Option<usize>>,
 }
 
 impl<'a> TokenVerifier<'a> {
     pub fn new(keys: &'a [ClusterKey]) -> Self {
-        Self { keys, last_key_index: Cell::new(0) }
+        Self::with_ages(keys, &[])
     }
 
-    /// Returns the highest index of a key that a token has needed.
-    pub fn get_last_key_index(&self) -> usize {
-        self.last_key_index.get()
+    pub fn with_ages(keys: &'a [ClusterKey], ages: &'a [usize]) -> Self {
+        Self { keys, ages, oldest_key_index: Cell::new(None) }
+    }
+
+    /// Returns the index of the oldest key that a token has needed, or 0 without a token.
+    pub fn get_oldest_key_index(&self) -> usize {
+        self.oldest_key_index.get().unwrap_or(0)
     }
 
     pub fn verify_token(&self, token: &Token) -> Result<Reference, ValueError> {
         let index = self.keys.iter().position(|key| key.verify_token(token).is_ok()).ok_or(ValueError::ForgedToken)?;
-        self.last_key_index.update(|last_index| last_index.max(index));
+        if self.oldest_key_index.get().is_none_or(|oldest| self.ages.get(index) > self.ages.get(oldest)) {
+            self.oldest_key_index.set(Some(index));
+        }
         Ok(token.reference)
     }
 

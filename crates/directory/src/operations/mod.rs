@@ -20,7 +20,7 @@ use crate::{
     Event,
     context::Context,
     exchanges::{CALL_TIMEOUT, Exchanges},
-    message::{Command, ExchangeId, Question, Reply},
+    message::{Command, CredentialId, ExchangeId, Question, Reply},
     restore::build_catalog,
 };
 
@@ -43,7 +43,7 @@ enum Operation {
 }
 
 pub struct Operations {
-    running: Vec<(ConnectionId, u64, Operation)>,
+    running: Vec<(ConnectionId, u64, Option<CredentialId>, Operation)>,
     /// The nodes to ask while this node has no map.
     seeds: Vec<NodeId>,
     root_object: ObjectId,
@@ -117,11 +117,12 @@ impl Operations {
                 return respond(context, connection, request_id, Ok(encode_json(&description)));
             }
         };
-        self.running.push((connection, request_id, operation));
+        self.running.push((connection, request_id, exchanges.credential, operation));
     }
 
     pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, timelines: &impl Timelines) {
-        self.running.retain_mut(|(connection, request_id, operation)| {
+        self.running.retain_mut(|(connection, request_id, credential, operation)| {
+            exchanges.credential = *credential;
             let outcome = match operation {
                 Operation::Status(id) => exchanges
                     .take_answers(context, timelines, *id)
@@ -141,6 +142,7 @@ impl Operations {
                     reply => refuse_request(format!("the directory sent an unexpected reply={reply:?}")),
                 }),
             };
+            exchanges.credential = None;
             outcome.map(|outcome| respond(context, *connection, *request_id, outcome)).is_none()
         });
     }

@@ -265,3 +265,22 @@ fn a_deploy_searches_again_if_a_vat_was_added_after_its_search() {
     }
     assert!((1..delays.len()).contains(&stored_count), "the sweep missed the end of the search");
 }
+
+#[test]
+fn the_leader_ignores_the_commands_of_a_credential_that_it_has_retired() {
+    let mut cluster = Cluster::start(3, 1);
+    deploy(&mut cluster, "one", &["Root"]).unwrap();
+    cluster.run_for(10 * SECOND);
+    let leader = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
+    let outdated_node = NodeId(leader.0 % 3 + 1);
+    for node in cluster.get_running_nodes().into_iter().filter(|&node| node != outdated_node) {
+        cluster.get_process(node).directory.set_accepted_credentials(vec![vatline_directory::CredentialId([1; 32])]);
+    }
+    for request in [build_request(2, "two", &["Root"]), DirectoryRequest::AddNode(crate::harness::build_member(4))] {
+        let request_id = cluster.send_request(outdated_node, request);
+        let failure = cluster.wait_for_reply::<serde_json::Value>(request_id).unwrap_err();
+        assert_eq!(failure.code, ErrorCode::TimelineUnavailable);
+    }
+    assert_installed(&mut cluster, 1, "one");
+    assert_eq!(cluster.get_status().nodes.len(), 3);
+}

@@ -261,7 +261,7 @@ impl Cluster {
         self.next_serial += 1;
         let (now, request_id) = (self.now(), self.next_serial);
         let request = serde_json::from_str(&serde_json::to_string(&request).unwrap()).unwrap();
-        self.get_process(node).directory.handle_request(now, ConnectionId(1), request_id, request);
+        self.get_process(node).directory.handle_request(now, ConnectionId(1), request_id, Default::default(), request);
         request_id
     }
 

@@ -17,6 +17,9 @@ pub enum ServerRequest {
     GetSecretsReport,
     /// Installs a version of the secrets that the cluster's authority has signed. Answered with a [`SecretsReport`].
     InstallSecrets { update: String },
+    /// Shows that the connection's operator also has the cluster key, which a node requires while it reaches no
+    /// timeline's majority. Answered with `null`, whether or not the `proof` is right.
+    ProveClusterKey { proof: String },
 }
 
 /// How far a node is in the rotation of the cluster's secrets.

@@ -5,6 +5,7 @@
 
 mod api;
 mod body;
+mod credential;
 mod json;
 mod listener;
 mod monitoring;
@@ -55,15 +56,17 @@ impl Gateway {
     }
 }
 
-pub fn build_router(gateway: Gateway) -> Router {
+pub fn build_router(gateway: Gateway, web_console: Router) -> Router {
     let gateway = Arc::new(gateway);
+    let confirm_credential =
+        axum::middleware::map_request_with_state(gateway.clone(), credential::confirm_unknown_credential);
     let openapi_document = ([(header::CONTENT_TYPE, "application/json")], include_str!("openapi.json"));
     let refuse = |status, message: &str| ApiError::new(status, Failure::new(ErrorCode::InvalidRequest, message));
     Router::new()
         .route("/v1/call", post(api::handle_call))
         .route("/v1/query", post(api::handle_query))
         .route("/v1/outcome", post(api::handle_outcome))
-        .route("/v1/record", post(record::handle_read))
+        .route("/v1/record", post(record::handle_read).route_layer(confirm_credential.clone()))
         .layer(axum::middleware::map_response_with_state(gateway.clone(), monitoring::count_response))
         .route("/openapi.json", get(openapi_document))
         .route("/health", get(monitoring::handle_health))
@@ -74,4 +77,5 @@ pub fn build_router(gateway: Gateway) -> Router {
             refuse(StatusCode::METHOD_NOT_ALLOWED, "wrong HTTP method: the Allow header names the right one")
         })
         .with_state(gateway)
+        .merge(web_console.route_layer(confirm_credential))
 }

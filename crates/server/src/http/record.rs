@@ -9,7 +9,7 @@ use axum::{
     Json,
     body::Body,
     extract::State,
-    http::{HeaderMap, header},
+    http::HeaderMap,
     response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,7 @@ use super::{
     Gateway,
     api::ApiError,
     body::{read_body, refuse_request},
+    credential::get_credential,
 };
 use crate::secrets::HttpSecrets;
 
@@ -50,10 +51,8 @@ pub struct OperatorClients(Mutex<Vec<(ClientConfig, Client)>>);
 
 impl OperatorClients {
     fn authenticate_request(&self, secrets: &HttpSecrets, headers: &HeaderMap) -> Result<Client, Failure> {
-        let credential =
-            headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
         let authorize_operator = |credential: Option<&str>| secrets.authorize_operator(credential?);
-        let config = authorize_operator(credential).ok_or_else(|| {
+        let config = authorize_operator(get_credential(headers)).ok_or_else(|| {
             let message = "the Authorization header must be \"Bearer\" and the contents of operator.credential";
             Failure::new(ErrorCode::PermissionDenied, message)
         })?;

@@ -11,7 +11,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vatline_model::NodeId;
 
-use super::{InstalledSecrets, SignedSecrets};
+use super::{Confirmations, InstalledSecrets, SignedSecrets};
 
 /// The first byte of these frames. That of the node's frames is its format version.
 const FRAME_TAG: u8 = u8::MAX;
@@ -19,9 +19,19 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
-    Announcement { version: u64 },
+    Announcement {
+        version: u64,
+    },
     Request,
     Document(SignedSecrets),
+    /// Asks for the receiver's version, on behalf of [`Confirmations`].
+    Probe {
+        round_id: u64,
+    },
+    ProbeAnswer {
+        round_id: u64,
+        version: u64,
+    },
 }
 
 #[derive(Default)]
@@ -56,12 +66,22 @@ impl Gossip {
     }
 
     #[cold]
-    pub fn handle_frame(&mut self, peer: NodeId, frame: &[u8], installed: &mut InstalledSecrets) -> Result<(), String> {
+    pub fn handle_frame<Waiter>(
+        &mut self,
+        peer: NodeId,
+        frame: &[u8],
+        installed: &mut InstalledSecrets,
+        confirmations: &mut Confirmations<Waiter>,
+    ) -> Result<(), String> {
         match postcard::from_bytes(&frame[1..]).map_err(|error| format!("malformed frame of secrets: {error}"))? {
-            Message::Announcement { version } if version > installed.secrets().version => {
-                self.newer_versions.insert(peer, version);
+            Message::Announcement { version } => self.handle_version(peer, version, installed),
+            Message::Probe { round_id } => {
+                self.outbox.push((peer, Message::ProbeAnswer { round_id, version: installed.secrets().version }));
             }
-            Message::Announcement { .. } => {}
+            Message::ProbeAnswer { round_id, version } => {
+                self.handle_version(peer, version, installed);
+                confirmations.handle_answer(peer, round_id, version);
+            }
             Message::Request => {
                 self.outbox
                     .extend(installed.get_signed_secrets().map(|signed| (peer, Message::Document(signed.clone()))));
@@ -73,6 +93,16 @@ impl Gossip {
             }
         }
         Ok(())
+    }
+
+    fn handle_version(&mut self, peer: NodeId, version: u64, installed: &InstalledSecrets) {
+        if version > installed.secrets().version {
+            self.newer_versions.insert(peer, version);
+        }
+    }
+
+    pub fn send_probes(&mut self, peers: impl IntoIterator<Item = NodeId>, round_id: u64) {
+        self.outbox.extend(peers.into_iter().map(|peer| (peer, Message::Probe { round_id })));
     }
 
     pub fn is_behind(&self) -> bool {

@@ -7,9 +7,11 @@
 //! # Invariants
 //! - A node installs only a higher version, and only if an authority that it trusts has signed it. So neither a node's
 //!   files nor the operator's credential suffice to change the secrets.
+//! - A node confirms that it has missed no version before it serves an operator or finally refuses a secret.
 //! - A node's private key never passes through another node.
 //! - The operator stores a version before any node gets it, so an interrupted rotation can always continue.
 
+mod confirmation;
 mod gossip;
 mod installed;
 mod rotation;
@@ -23,6 +25,7 @@ use vatline_value::KeyRing;
 
 pub use self::rotation::Rotation;
 pub(crate) use self::{
+    confirmation::{Confirmations, build_unconfirmed_failure},
     gossip::Gossip,
     installed::{HttpSecrets, InstalledSecrets},
 };

@@ -74,13 +74,42 @@ impl Transport {
             Err(error) => Err(Failure::new(ErrorCode::InvalidRequest, format!("malformed hello: {error}"))),
         };
         let connection = &mut self.connections[get_index(id)];
+        if connection.operator_digest.is_some() {
+            // The frame follows a hello that waits for its rejection.
+            connection.stream.consume_frame();
+            return Ok(());
+        }
+        if let Ok((_, Some(digest))) = result
+            && !self.operator_digests.contains(&digest)
+        {
+            connection.operator_digest = Some(digest);
+            connection.stream.consume_frame();
+            self.unknown_operators.push(id);
+            return Ok(());
+        }
         connection.stream.output.push_message::<Welcome>(&result.clone().map(|_| self.node));
         (connection.role, connection.operator_digest) =
             result.map_err(|failure| StreamError::Protocol(failure.message))?;
         connection.stream.consume_frame();
         self.report.client_connection_count += 1;
         self.report.connections_established_total += 1;
+        self.offer_datagrams(id);
         Ok(())
+    }
+
+    /// Returns a connection whose hello had an unknown credential. The caller answers it with [`Self::reject_hello`].
+    pub fn take_unknown_operator(&mut self) -> Option<ConnectionId> {
+        self.unknown_operators.pop()
+    }
+
+    /// Closes the connection. If its credential has become valid, it omits `failure`, so that the client connects again.
+    pub fn reject_hello(&mut self, id: ConnectionId, failure: Failure) {
+        let Some(digest) = self.find_connection(id).and_then(|connection| connection.operator_digest) else { return };
+        if self.operator_digests.contains(&digest) {
+            return self.close_connection(id, &StreamError::Closed);
+        }
+        self.connections[get_index(id)].stream.output.push_message::<Welcome>(&Err(failure.clone()));
+        self.close_connection(id, &StreamError::Protocol(failure.message));
     }
 
     fn check_hello(&self, frame: &[u8]) -> Result<(Role, Option<CredentialDigest>), Failure> {
@@ -97,24 +126,20 @@ impl Transport {
         let hello: Hello = decode_message(frame).map_err(build_failure)?;
         let max_count = self.config.max_client_connections;
         match hello.operator_credential.as_deref().map(CredentialDigest::from_credential) {
-            Some(digest) if self.operator_digests.contains(&digest) => {
-                Ok((Role::Client { is_operator: true, protocol_version }, Some(digest)))
-            }
-            Some(_) => Err(Failure::new(ErrorCode::PermissionDenied, "operator_credential is not this cluster's")),
+            Some(digest) => Ok((Role::Client { protocol_version }, Some(digest))),
             None if self.report.client_connection_count >= max_count => {
                 Err(Failure::new(ErrorCode::Overloaded, format!("the node has max_client_connections={max_count}")))
             }
-            None => Ok((Role::Client { is_operator: false, protocol_version }, None)),
+            None => Ok((Role::Client { protocol_version }, None)),
         }
     }
 
     pub(super) fn dispatch_requests(
         &mut self,
         id: ConnectionId,
-        is_operator: bool,
         handler: &mut impl Handler,
     ) -> Result<(), StreamError> {
-        let stream = &mut self.connections[get_index(id)].stream;
+        let Connection { stream, operator_digest, .. } = &mut self.connections[get_index(id)];
         let deadline = self.now + CLIENT_TIME_BUDGET;
         for _ in 0..REQUEST_QUANTUM {
             let (request_id, code, error) = match stream.peek_frame(MAX_FRAME_BYTES) {
@@ -124,7 +149,7 @@ impl Transport {
                         let is_quick = frame.len() <= MAX_QUICK_CALL_BYTES && request.body.get_call().is_some();
                         stream.consume_frame();
                         self.report.client_requests_total += 1;
-                        handler.handle_request(self.now, id, is_operator, request);
+                        handler.handle_request(self.now, id, *operator_digest, request);
                         if is_quick {
                             continue;
                         }

@@ -71,7 +71,13 @@ pub trait Handler {
     /// An error closes the connection.
     fn handle_peer_frame(&mut self, now: Instant, peer: NodeId, frame: &[u8]) -> Result<(), String>;
     fn handle_peer_event(&mut self, now: Instant, peer: NodeId, event: PeerEvent);
-    fn handle_request(&mut self, now: Instant, connection: ConnectionId, is_operator: bool, request: Request);
+    fn handle_request(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        operator: Option<CredentialDigest>,
+        request: Request,
+    );
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +97,6 @@ enum Role {
     Dialing(NodeId),
     Peer(NodeId),
     Client {
-        is_operator: bool,
         protocol_version: u32,
     },
 }
@@ -118,6 +123,8 @@ pub struct Transport {
     config: NetworkConfig,
     tls: NodeTls,
     operator_digests: Vec<CredentialDigest>,
+    /// See [`Self::take_unknown_operator`].
+    unknown_operators: Vec<ConnectionId>,
     renewal: Renewal,
     poll: Poll,
     events: Events,
@@ -175,6 +182,7 @@ impl Transport {
             config,
             tls,
             operator_digests,
+            unknown_operators: Vec::new(),
             renewal: Renewal::default(),
             datagrams: Datagrams::bind(listener.local_addr()?, poll.registry()),
             poll,
@@ -458,11 +466,9 @@ impl Transport {
         }
         match connection.role {
             Role::Peer(peer) => self.dispatch_peer_frames(id, peer, is_reading_socket, handler),
-            Role::Client { is_operator, .. } => self.dispatch_requests(id, is_operator, handler),
+            Role::Client { .. } => self.dispatch_requests(id, handler),
             Role::Accepted | Role::Dialing(_) if connection.stream.tls.is_handshaking() => Ok(()),
-            Role::Accepted if connection.stream.tls.peer_certificates().is_none() => {
-                self.receive_client_hello(id).map(|()| self.offer_datagrams(id))
-            }
+            Role::Accepted if connection.stream.tls.peer_certificates().is_none() => self.receive_client_hello(id),
             Role::Accepted | Role::Dialing(_) => self.receive_peer_hello(id).map(|()| self.offer_datagrams(id)),
         }
     }

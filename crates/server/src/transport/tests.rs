@@ -11,7 +11,7 @@ use rustls::{
     pki_types::{CertificateDer, pem::PemObject},
 };
 use vatline_model::{
-    ErrorCode,
+    ErrorCode, Failure,
     client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, RequestBody, Response, ResponseBody, Welcome},
 };
 
@@ -37,7 +37,14 @@ impl Handler for Recorder {
         self.peer_events.push((peer, event));
     }
 
-    fn handle_request(&mut self, _now: Instant, connection: ConnectionId, is_operator: bool, request: Request) {
+    fn handle_request(
+        &mut self,
+        _now: Instant,
+        connection: ConnectionId,
+        operator: Option<CredentialDigest>,
+        request: Request,
+    ) {
+        let is_operator = operator.is_some();
         self.requests.push((connection, is_operator, request));
     }
 }
@@ -69,6 +76,9 @@ impl Endpoint {
     fn run_iteration(&mut self) {
         self.transport.wait(Duration::from_millis(1)).unwrap();
         self.transport.receive(&mut self.recorder);
+        while let Some(connection) = self.transport.take_unknown_operator() {
+            self.transport.reject_hello(connection, Failure::new(ErrorCode::PermissionDenied, "unknown credential"));
+        }
         self.transport.flush_paced(Instant::now(), Duration::from_micros(500));
     }
 

@@ -127,7 +127,12 @@ impl Process {
                 }
                 Input::PeerDisconnect(peer) => self.node.handle_peer_disconnect(now, peer),
                 Input::Request { is_operator, request } => {
-                    self.node.handle_request(now, ConnectionId(request.request_id), is_operator, *request);
+                    self.node.handle_request(
+                        now,
+                        ConnectionId(request.request_id),
+                        is_operator.then(Default::default),
+                        *request,
+                    );
                 }
                 Input::LogSync(sequence) => self.node.handle_log_sync(now, sequence),
                 Input::CheckpointDone => self.node.handle_checkpoint_done(now),

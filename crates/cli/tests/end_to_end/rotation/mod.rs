@@ -5,6 +5,7 @@ mod effects;
 mod hosts;
 mod interruptions;
 mod load;
+mod missed;
 
 use std::{
     fs,

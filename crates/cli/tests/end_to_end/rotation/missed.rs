@@ -1,0 +1,110 @@
+//! Nodes that lack a secret, because they have missed a rotation or were restored without it.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use rustix::process::Signal;
+use serde_json::{Value as Json, json};
+use vatline_client::{Client, ClientConfig, Destination, ErrorCode, NodeId};
+
+use super::{create_runtime, restore_backup, send_operator_request, start_market, take_backup};
+use crate::harness::{TestCluster, wait_until};
+
+/// Runs a rotation while node 1 is paused, and then pauses the others too. Returns the command's output.
+fn rotate_without_first_node(cluster: &TestCluster, arguments: &[&str]) -> String {
+    cluster.pause_node(1);
+    let output = cluster.run(&[&["rotate"], arguments].concat());
+    [2, 3].into_iter().for_each(|node| cluster.pause_node(node));
+    output
+}
+
+fn resume_nodes(cluster: &TestCluster, nodes: &[u64]) {
+    nodes.iter().for_each(|&node| cluster.signal_node(node, Signal::CONT));
+}
+
+/// Returns the error code of a request to node 1.
+fn send_admin_request(config: &ClientConfig, request: &Json) -> Option<ErrorCode> {
+    let client = Client::new(config.clone()).unwrap();
+    let reply = create_runtime().block_on(client.send_admin_json(Destination::Node(NodeId(1)), request.to_string()));
+    reply.err().map(|error| error.code())
+}
+
+#[test]
+fn an_isolated_node_neither_serves_the_old_credential_nor_denies_the_new_one() {
+    let (cluster, _) = start_market();
+    cluster.run(&["call", "root", "echo", "confidential"]);
+    let old_config = ClientConfig::load(&cluster.path).unwrap();
+    rotate_without_first_node(&cluster, &["operator-credential"]);
+    resume_nodes(&cluster, &[1]);
+
+    let configs = [old_config, ClientConfig::load(&cluster.path).unwrap()];
+    let requests = [
+        json!({"record": {"find_call": {"id": "any"}}}),
+        json!({"backup": {"read_rows": {"id": 1, "timeline": 1, "start": "", "is_salvage": true}}}),
+        json!({"server": {"read_console": {"first_sequence": 0}}}),
+    ];
+    let get_status = |line, config: &ClientConfig| {
+        send_operator_request(&cluster, line, config.operator_credential.as_ref().unwrap())
+    };
+    for request in &requests {
+        assert_eq!(send_admin_request(&configs[0], request), Some(ErrorCode::TimelineUnavailable), "{request}");
+    }
+    assert_eq!(send_admin_request(&configs[1], &requests[0]), Some(ErrorCode::TimelineUnavailable));
+    assert_eq!(["GET /console/api/overview", "POST /v1/record"].map(|line| get_status(line, &configs[1])), [503; 2]);
+
+    resume_nodes(&cluster, &[2, 3]);
+    wait_until(|| send_admin_request(&configs[1], &requests[0]).is_none());
+    wait_until(|| send_admin_request(&configs[0], &requests[0]) == Some(ErrorCode::PermissionDenied));
+}
+
+#[test]
+fn an_isolated_node_serves_an_operator_who_has_the_cluster_key() {
+    let (cluster, _) = start_market();
+    [2, 3].into_iter().for_each(|node| cluster.signal_node(node, Signal::KILL));
+    let (key_path, backup_path) = (cluster.path.join("cluster.key"), cluster.temporary_directory.path().join("backup"));
+    let (key, arguments) = (fs::read(&key_path).unwrap(), ["backup", backup_path.to_str().unwrap(), "--salvage"]);
+    fs::write(&key_path, "1".repeat(64)).unwrap();
+    cluster.assert_failure(&arguments, "no timeline's majority");
+    fs::write(&key_path, key).unwrap();
+    cluster.run(&arguments);
+}
+
+#[test]
+fn a_leader_that_was_paused_gives_no_final_refusal_of_a_new_token() {
+    let (cluster, old_root) = start_market();
+    cluster.run(&["timeline", "move", "1", "--to", "1,2,3"]);
+    wait_until(|| cluster.find_leader(&old_root) == 1);
+    assert_eq!(cluster.call(1, &old_root, "recordSale", json!([])).0, 200);
+    let root = rotate_without_first_node(&cluster, &["token", "root"]);
+
+    // The request waits in the socket, so the node reads it before it notices its isolation.
+    let mut stream = TcpStream::connect(cluster.read_node(1)["http_address"].as_str().unwrap()).unwrap();
+    let body = json!({"ref": root, "method": "recordSale"}).to_string();
+    write!(stream, "POST /v1/call HTTP/1.1\r\nHost: test\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+    resume_nodes(&cluster, &[1]);
+    let mut head = [0; 12];
+    stream.read_exact(&mut head).unwrap();
+    resume_nodes(&cluster, &[2, 3]);
+    assert!(head.starts_with(b"HTTP/1.1 50"), "head={}", head.escape_ascii());
+    wait_until(|| cluster.call(1, &root, "recordSale", json!([])).0 == 200);
+    wait_until(|| cluster.call(1, &old_root, "recordSale", json!([])).0 == 403);
+}
+
+#[test]
+fn an_assigned_id_is_refused_without_its_key_and_is_an_ordinary_id_for_another_reference() {
+    let (cluster, root) = start_market();
+    let id = cluster.call(1, &root, "recordSale", json!([])).1["id"].as_str().unwrap().to_owned();
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    for _ in 0..2 {
+        cluster.run(&["call", &account, "deposit", "1", "--id", &id]);
+    }
+    assert_eq!(cluster.run(&["query", &account, "getBalance"]), "1");
+
+    let restored = restore_backup(&take_backup(&cluster, "backup"), &["--new-cluster-key"]);
+    restored.assert_failure(&["outcome", "root", &id], "its outcome is unknown");
+    restored.assert_failure(&["call", "root", "recordSale", "--id", &id], "its outcome is unknown");
+    assert_eq!(restored.run(&["query", "root", "getSaleCount"]), "1");
+}

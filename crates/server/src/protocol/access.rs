@@ -1,0 +1,252 @@
+//! Decides which answers to clients depend on the latest secrets, and holds them until those are confirmed.
+//!
+//! A node that has been cut off or paused may have missed a rotation. So it confirms its secrets before it serves an
+//! operator, and before it finally refuses a token, an assigned id or a credential. Calls with valid tokens never wait.
+//!
+//! Without a confirmation it answers `timeline_unavailable`, with two exceptions for the diagnosis and the salvage of a
+//! cluster without majorities: requests that show no application data, and operators who also prove the cluster key.
+
+use std::{collections::BTreeMap, time::Instant};
+
+use tokio::sync::oneshot;
+use vatline_model::{
+    ConnectionId, ErrorCode, Failure,
+    admin::{
+        AdminRequest, directory::DirectoryRequest, record::RecordRequest, replication::ReplicationRequest,
+        server::ServerRequest, transaction::TransactionRequest,
+    },
+    client::{CallKind, Request, RequestBody, Response, ResponseBody},
+};
+use vatline_node::CredentialId;
+
+use super::{Dispatcher, ProtocolThread};
+use crate::{
+    credential::{CredentialDigest, generate_random_bytes},
+    sealed_id::unseal_request,
+    secrets::{Confirmations, build_unconfirmed_failure},
+};
+
+/// An operator request that the server parses is at most this long, so that it need not parse a deploy.
+const MAX_SERVER_REQUEST_BYTES: usize = 256;
+/// Each starts a request that can be longer, because it has timelines or secrets.
+const LONG_REQUEST_PREFIXES: [&str; 2] = [r#"{"record":"#, r#"{"server":"#];
+/// Beyond this many waiters, an invalid token is answered with `overloaded`.
+const MAX_WAITER_COUNT: usize = 16_384;
+
+pub struct OperatorRequest {
+    pub connection: ConnectionId,
+    credential: CredentialDigest,
+    request: Request,
+}
+
+pub enum Waiter {
+    OperatorRequest(Box<OperatorRequest>),
+    /// The secrets with `version` have refused a token or an id.
+    Refusal {
+        connection: ConnectionId,
+        request_id: u64,
+        failure: Failure,
+        version: u64,
+    },
+    /// A hello with an unknown credential.
+    Hello(ConnectionId),
+    /// Gets whether the secrets are confirmed.
+    Channel(oneshot::Sender<bool>),
+}
+
+pub struct Access {
+    pub confirmations: Confirmations<Waiter>,
+    /// The digest of the proof of the cluster key that each operator connection has presented.
+    key_proofs: BTreeMap<ConnectionId, CredentialDigest>,
+    /// The requests that found [`MAX_WAITER_COUNT`] waiters.
+    excess_requests: Vec<(ConnectionId, u64)>,
+}
+
+impl Access {
+    pub fn new() -> Self {
+        let confirmations = Confirmations::new(u64::from_le_bytes(generate_random_bytes()));
+        Self { confirmations, key_proofs: BTreeMap::new(), excess_requests: Vec::new() }
+    }
+}
+
+/// Returns `None` also for a long request that only the node answers.
+fn parse_admin_request(body: &RequestBody) -> Option<AdminRequest> {
+    let RequestBody::Admin(json) = body else { return None };
+    let is_parsed =
+        json.len() <= MAX_SERVER_REQUEST_BYTES || LONG_REQUEST_PREFIXES.iter().any(|prefix| json.starts_with(prefix));
+    is_parsed.then(|| serde_json::from_str(json).ok())?
+}
+
+fn needs_credential(body: &RequestBody) -> bool {
+    let is_operator_call = |kind| matches!(kind, CallKind::CreateRoot | CallKind::ReplaceReference { .. });
+    matches!(body, RequestBody::Admin(_)) || body.get_call().is_some_and(|call| is_operator_call(call.kind))
+}
+
+/// Returns true if `request` shows no application data, and changes nothing without the authority's signature.
+fn is_diagnostic(request: &AdminRequest) -> bool {
+    matches!(
+        request,
+        AdminRequest::GetNodeReport
+            | AdminRequest::Server(
+                ServerRequest::GetSecretsReport
+                    | ServerRequest::InstallSecrets { .. }
+                    | ServerRequest::ProveClusterKey { .. }
+            )
+            | AdminRequest::Directory(
+                DirectoryRequest::GetStatus
+                    | DirectoryRequest::Locate { .. }
+                    | DirectoryRequest::ListMembers
+                    | DirectoryRequest::DescribeDeploy
+            )
+            | AdminRequest::Record(RecordRequest::CountTurns { .. })
+            | AdminRequest::Replication(ReplicationRequest::DescribeReplica { .. })
+            | AdminRequest::Transaction(TransactionRequest::ListPrepared { .. } | TransactionRequest::CountDeadLetters)
+    )
+}
+
+impl Dispatcher {
+    #[inline]
+    pub(super) fn admit_request(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        operator: Option<CredentialDigest>,
+        request: Request,
+    ) {
+        match operator.filter(|_| needs_credential(&request.body)) {
+            Some(credential) => self.admit_operator_request(now, OperatorRequest { connection, credential, request }),
+            None => self.pass_request_to_node(now, connection, None, request),
+        }
+    }
+
+    #[cold]
+    pub(super) fn admit_operator_request(&mut self, now: Instant, request: OperatorRequest) {
+        let (connection, request_id) = (request.connection, request.request.request_id);
+        let diagnostic = parse_admin_request(&request.request.body).filter(is_diagnostic);
+        let skips_wait = self.access.confirmations.is_isolated(now) && self.has_cluster_key(connection);
+        match (diagnostic, &mut self.held_requests) {
+            (Some(diagnostic @ (AdminRequest::GetNodeReport | AdminRequest::Server(_))), _) => {
+                self.server_requests.push((connection, request_id, diagnostic));
+            }
+            (_, Some(held)) => held.requests.push(request),
+            (Some(_), None) => self.serve_operator_request(now, request),
+            (None, None) if skips_wait => {
+                // Keeps `is_isolated` current, so that a salvage waits for one timeout and not for one per page.
+                self.access.confirmations.add_waiter(now, Waiter::Channel(oneshot::channel().0));
+                self.serve_operator_request(now, request);
+            }
+            (None, None) => self.access.confirmations.add_waiter(now, Waiter::OperatorRequest(request.into())),
+        }
+    }
+
+    fn has_cluster_key(&self, connection: ConnectionId) -> bool {
+        let mut keys = self.secrets.secrets().key_ring.iter_accepted_keys();
+        let digest = self.access.key_proofs.get(&connection);
+        digest.is_some_and(|&digest| keys.any(|key| CredentialDigest::from_credential(&key.derive_proof()) == digest))
+    }
+
+    fn serve_operator_request(
+        &mut self,
+        now: Instant,
+        OperatorRequest { connection, credential, request }: OperatorRequest,
+    ) {
+        match parse_admin_request(&request.body) {
+            Some(admin_request @ (AdminRequest::Server(_) | AdminRequest::Record(_))) => {
+                self.server_requests.push((connection, request.request_id, admin_request));
+            }
+            _ => self.pass_request_to_node(now, connection, Some(credential.into()), request),
+        }
+    }
+
+    #[inline]
+    fn pass_request_to_node(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        credential: Option<CredentialId>,
+        mut request: Request,
+    ) {
+        let request_id = request.request_id;
+        let refusal = unseal_request(&self.id_keys, &mut request.body).err().or_else(|| {
+            self.sampler.record_request(now, connection, &request);
+            self.node.handle_request(self.clock.advance_to(now), connection, credential, request);
+            self.node.take_token_refusal()
+        });
+        let Some(failure) = refusal else { return };
+        if self.access.confirmations.count_waiters() >= MAX_WAITER_COUNT {
+            return self.access.excess_requests.push((connection, request_id));
+        }
+        let version = self.applied_secrets_version;
+        self.access.confirmations.add_waiter(now, Waiter::Refusal { connection, request_id, failure, version });
+    }
+}
+
+impl ProtocolThread {
+    pub(super) fn record_key_proof(&mut self, connection: ConnectionId, proof: &str) {
+        let proofs = &mut self.dispatcher.access.key_proofs;
+        proofs.retain(|&other, _| self.transport.is_connection_open(other));
+        proofs.insert(connection, CredentialDigest::from_credential(proof));
+    }
+
+    /// Queues the probes that are due, and ends the waits that are over.
+    pub(super) fn poll_confirmations(&mut self) {
+        while let Some(connection) = self.transport.take_unknown_operator() {
+            self.dispatcher.access.confirmations.add_waiter(Instant::now(), Waiter::Hello(connection));
+        }
+        while let Some((connection, request_id)) = self.dispatcher.access.excess_requests.pop() {
+            let message = format!("the node is checking max_waiter_count={MAX_WAITER_COUNT} unknown secrets");
+            self.send_body(connection, request_id, ResponseBody::Refused(Failure::new(ErrorCode::Overloaded, message)));
+        }
+        while self.dispatcher.access.confirmations.count_waiters() > 0 {
+            let (Dispatcher { node, gossip, access, applied_secrets_version, .. }, now) =
+                (&mut self.dispatcher, Instant::now());
+            if let Some(round_id) = access.confirmations.poll_probe(now) {
+                gossip.send_probes(node.list_quorum_peers(), round_id);
+            }
+            let results = access
+                .confirmations
+                .take_results(now, *applied_secrets_version, |nodes| node.has_timeline_majority(nodes));
+            if results.is_empty() {
+                return;
+            }
+            results.into_iter().for_each(|(waiter, is_confirmed)| self.finish_wait(now, waiter, is_confirmed));
+        }
+    }
+
+    fn finish_wait(&mut self, now: Instant, waiter: Waiter, is_confirmed: bool) {
+        match waiter {
+            // New secrets have closed the connections of a retired credential.
+            Waiter::OperatorRequest(request) if !self.transport.is_connection_open(request.connection) => {}
+            Waiter::OperatorRequest(request) if is_confirmed || self.dispatcher.has_cluster_key(request.connection) => {
+                self.dispatcher.serve_operator_request(now, *request);
+            }
+            Waiter::OperatorRequest(request) => {
+                let OperatorRequest { connection, request, .. } = *request;
+                let mut failure = build_unconfirmed_failure();
+                failure.message += "; until then it serves only commands whose cluster directory has cluster.key";
+                self.send_body(connection, request.request_id, ResponseBody::Refused(failure));
+            }
+            Waiter::Refusal { connection, request_id, failure, version } => {
+                let body = if version < self.dispatcher.applied_secrets_version {
+                    // The client sends the request again.
+                    ResponseBody::NotLeader { leader: None }
+                } else {
+                    ResponseBody::Refused(if is_confirmed { failure } else { build_unconfirmed_failure() })
+                };
+                self.send_body(connection, request_id, body);
+            }
+            Waiter::Hello(connection) => {
+                let denial = Failure::new(ErrorCode::PermissionDenied, "operator_credential is not this cluster's");
+                self.transport
+                    .reject_hello(connection, if is_confirmed { denial } else { build_unconfirmed_failure() });
+            }
+            Waiter::Channel(sender) => drop(sender.send(is_confirmed)),
+        }
+    }
+
+    fn send_body(&mut self, connection: ConnectionId, request_id: u64, body: ResponseBody) {
+        let response = Response { request_id, body };
+        self.dispatcher.sampler.record_response(connection, &response);
+        self.transport.send_response(connection, &response);
+    }
+}
