@@ -39,6 +39,11 @@ pub(crate) fn replace_json_file(path: &Path, document: &impl Serialize) -> anyho
     replace_file(path, &(serde_json::to_string_pretty(document)? + "\n"), PUBLIC_MODE)
 }
 
+/// Replaces a file that only its owner may read, atomically and durably.
+pub fn replace_secret_file(path: &Path, contents: &str) -> anyhow::Result<()> {
+    replace_file(path, contents, SECRET_MODE)
+}
+
 pub(crate) fn replace_file(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
     let temporary_path = path.with_added_extension("new");
     write_file(&temporary_path, contents, mode)?;

@@ -1,14 +1,11 @@
 //! `vatline deploy`.
 
 use std::{
-    fs::OpenOptions,
-    io::Write,
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
 use serde_json::json;
 use vatline_client::{Client, Token, format_token};
 use vatline_compiler::Bundle;
@@ -17,7 +14,7 @@ use vatline_model::{
     admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
 };
 use vatline_script::ScriptEngine;
-use vatline_server::ClusterDirectory;
+use vatline_server::{ClusterDirectory, replace_secret_file};
 
 use crate::{
     options::{ClusterOptions, ROOT_TOKEN_FILE, explain_error},
@@ -119,8 +116,5 @@ pub async fn deploy_application(
 }
 
 pub fn write_root_token(cluster_directory: &Path, root: &Token) -> anyhow::Result<()> {
-    let path = cluster_directory.join(ROOT_TOKEN_FILE);
-    (OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path))
-        .and_then(|mut file| writeln!(file, "{}", format_token(root)))
-        .with_context(|| format!("cannot write {}", path.display()))
+    replace_secret_file(&cluster_directory.join(ROOT_TOKEN_FILE), &(format_token(root) + "\n"))
 }

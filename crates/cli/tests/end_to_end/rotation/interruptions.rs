@@ -58,3 +58,13 @@ fn repeating_an_interrupted_replacement_stages_no_further_token() {
     cluster.run(&["rotate", "token", "root", "--finish"]);
     assert_refused(&cluster, &old_root);
 }
+
+#[test]
+fn the_root_token_is_replaced_atomically() {
+    let (cluster, old_root) = start_market();
+    let link_path = cluster.path.join("link");
+    fs::hard_link(cluster.path.join("root.token"), &link_path).unwrap();
+    let root = cluster.run(&["rotate", "token", "root"]);
+    let contents = [link_path, cluster.path.join("root.token")].map(|path| fs::read_to_string(path).unwrap());
+    assert_eq!(contents, [old_root + "\n", root + "\n"]);
+}
