@@ -49,6 +49,11 @@ pub(crate) fn describe_migration<'a>(graph: &Graph<'a>, class: &PersistentClass<
         assigned_names: BTreeSet::new(),
     };
     collector.visit_pending_code();
+    let mut finder = ConditionFinder { collector: &collector, is_in_step: false, has_unevaluated_condition: false };
+    function.body.iter().for_each(|body| finder.visit_function_body(body));
+    if finder.has_unevaluated_condition || function.params.rest.is_some() {
+        collector.assigned_names.insert(Migration::UNEVALUATED_CONDITION.into());
+    }
     let source = function.span.source_text(graph.modules[module_index].file.text);
     Some(Migration::new(source, collector.used_names, collector.assigned_names))
 }
@@ -186,6 +191,50 @@ impl<'a> Visit<'a> for NameCollector<'a, '_> {
             _ => {}
         }
         walk::walk_expression(self, expression);
+    }
+}
+
+/// Searches a `migrate` for any dependence on its parameter other than steps of the form `if (fromVersion < N) { ... }`.
+struct ConditionFinder<'a, 'b> {
+    collector: &'b NameCollector<'a, 'b>,
+    /// Whether a jump would skip the following steps for some versions.
+    is_in_step: bool,
+    has_unevaluated_condition: bool,
+}
+
+impl<'a> Visit<'a> for ConditionFinder<'a, '_> {
+    fn visit_if_statement(&mut self, statement: &IfStatement<'a>) {
+        let is_bound = matches!(&statement.test, Expression::BinaryExpression(test) if test.operator.is_compare());
+        if !is_bound || statement.alternate.is_some() || self.collector.find_max_version(&statement.test).is_none() {
+            return walk::walk_if_statement(self, statement);
+        }
+        let was_in_step = std::mem::replace(&mut self.is_in_step, true);
+        self.visit_statement(&statement.consequent);
+        self.is_in_step = was_in_step;
+    }
+
+    fn visit_function_body(&mut self, body: &FunctionBody<'a>) {
+        let was_in_step = std::mem::take(&mut self.is_in_step);
+        walk::walk_function_body(self, body);
+        self.is_in_step = was_in_step;
+    }
+
+    fn visit_statement(&mut self, statement: &Statement<'a>) {
+        let is_jump = matches!(statement, Statement::ReturnStatement(_))
+            || matches!(statement, Statement::BreakStatement(jump) if jump.label.is_some());
+        self.has_unevaluated_condition |= self.is_in_step && is_jump;
+        walk::walk_statement(self, statement);
+    }
+
+    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
+        if !find_repeated_migrations(self.collector.class).contains(&call.span) {
+            walk::walk_call_expression(self, call);
+        }
+    }
+
+    fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
+        self.has_unevaluated_condition |=
+            [self.collector.version_parameter, "arguments"].contains(&identifier.name.as_str());
     }
 }
 

@@ -17,6 +17,8 @@ pub struct Generations {
     keeps_base_calls: bool,
     /// By [`Header::initializer_hash`]: the fields that such an object lacks only if its own code has left them so.
     retained_absences: FxHashMap<[u8; 4], BTreeSet<String>>,
+    /// The collections that may have entries of an earlier type.
+    pub retyped_collections: Vec<FieldShape>,
 }
 
 /// What turns an outdated object into one that the deployed code can use.
@@ -26,7 +28,10 @@ pub struct Upgrade<'a> {
     pub steps: Vec<(ClassId, u32)>,
     /// Set if the object has missed a migration of format 1.
     pub pending_migration: Option<PendingMigration>,
+    /// See [`vatline_bundle::Migration::has_unevaluated_condition`].
+    pub has_unevaluated_condition: bool,
     stored_generation: &'a Generation,
+    deployed_shape: Option<&'a Shape>,
 }
 
 impl Generations {
@@ -48,8 +53,14 @@ impl Generations {
                 generations: vec![generation],
             }
         });
+        let classes: Vec<_> = bundle.classes.iter().map(|class| class.id).collect();
         let retained_absences = list_retained_absences(&history);
-        Self { history, keeps_base_calls, retained_absences }
+        Self {
+            retyped_collections: history.list_retyped_collections(&classes),
+            history,
+            keeps_base_calls,
+            retained_absences,
+        }
     }
 
     pub fn get_current(&self) -> &Generation {
@@ -62,20 +73,38 @@ impl Generations {
         let is_readable = |generation: &&Generation| generation.state != GenerationState::Empty { is_readable: false };
         let (stored_generation, target) =
             (self.history.get_generation(stored.generation).filter(is_readable)?, self.get_current());
+        let deployed_shape = target.shapes.last();
         if stored_generation.is_ahead_of(target) {
             // A rollback leaves the object in its generation, so that no migration runs twice.
             let header = Header { version: stored.version, generation: stored.generation, ..*current };
-            return Some(Upgrade { header, steps: Vec::new(), pending_migration: None, stored_generation });
+            return Some(Upgrade {
+                header,
+                steps: Vec::new(),
+                pending_migration: None,
+                has_unevaluated_condition: false,
+                stored_generation,
+                deployed_shape,
+            });
         }
         let steps = stored_generation.iter_steps(stored.version, target);
         let steps = steps.map(|step| (compute_class_id(step.class_name), step.from_version)).collect();
-        let pending_migration = match target.shapes.last() {
+        let pending_migration = match deployed_shape {
             Some(shape) => {
                 stored_generation.find_pending_migration(stored.version, (target, shape), self.keeps_base_calls)
             }
             None => (stored.version < current.version).then_some(PendingMigration::SingleCall),
         };
-        Some(Upgrade { header: *current, steps, pending_migration, stored_generation })
+        let has_unevaluated_condition = (stored_generation.iter_steps(u32::MAX, target))
+            .filter_map(|step| deployed_shape?.get_migration(step.class_name))
+            .any(|migration| migration.has_unevaluated_condition());
+        Some(Upgrade {
+            header: *current,
+            steps,
+            pending_migration,
+            has_unevaluated_condition,
+            stored_generation,
+            deployed_shape,
+        })
     }
 
     /// Returns whether an object with `stored` gets the initializer's value if it lacks the field `name`.
@@ -89,12 +118,6 @@ impl Generations {
             |shape: &Shape| shape.migrations.iter().any(|(_, migration)| migration.assigned_names.contains(name));
         self.get_current().shapes.last().is_none_or(is_assigned)
     }
-
-    /// After a rollback, returns a field of the generation `stored` that the deployed code lacks, and that a rolled-back
-    /// migration uses together with the field `source_name`.
-    pub fn find_derived_field(&self, stored: GenerationId, source_name: &str) -> Option<&FieldShape> {
-        self.history.get_generation(stored)?.iter_derived_fields(self.get_current(), source_name).next()
-    }
 }
 
 pub fn hash_initializers<'a>(field_names: impl Iterator<Item = &'a str>) -> [u8; 4] {
@@ -106,7 +129,7 @@ pub fn hash_initializers<'a>(field_names: impl Iterator<Item = &'a str>) -> [u8;
 
 /// A field stays absent if its initializer has run on the object, or if it was `undefined` and its type still names that.
 fn list_retained_absences(history: &ClassHistory) -> FxHashMap<[u8; 4], BTreeSet<String>> {
-    let deployed = history.get_current_generation().and_then(|current| current.shapes.last());
+    let deployed = history.get_deployed_shape();
     let is_optional = |name: &str| {
         let content = deployed.and_then(|deployed| Some(&deployed.get_field(name)?.content));
         matches!(content, Some(Content::Value(value)) if value.has_member(ValueType::ROOT, &Guard::Undefined))
@@ -122,6 +145,11 @@ fn list_retained_absences(history: &ClassHistory) -> FxHashMap<[u8; 4], BTreeSet
 }
 
 impl Upgrade<'_> {
+    /// Iterates over the shapes that the object can have, each with the deployed one.
+    pub fn iter_shape_pairs(&self) -> impl Iterator<Item = (&Shape, &Shape)> {
+        self.stored_generation.shapes.iter().filter_map(|stored| Some((stored, self.deployed_shape?)))
+    }
+
     /// Returns whether the deploy was accepted on the condition that a migration converts `field`.
     pub fn converts_field(&self, field: &FieldShape) -> bool {
         self.stored_generation.converted_fields.contains(&field.name)

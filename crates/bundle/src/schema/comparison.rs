@@ -10,6 +10,7 @@ use super::{
     assignability::{can_read_field, find_changed_enum_member},
     format_field_name,
     ownership::AmbiguousMove,
+    paths::list_extra_properties,
 };
 use crate::describe_guard;
 
@@ -35,7 +36,34 @@ pub(super) struct Differences {
 }
 
 impl Reader<'_> {
-    pub fn compare_generation(&self, stored: &Generation) -> Differences {
+    /// Returns the differences of each generation, in the order of the history.
+    pub fn compare_generations(&self) -> Vec<Differences> {
+        let comparisons: Vec<_> =
+            self.history.generations.iter().map(|stored| self.compare_generation(stored)).collect();
+        let add_later_differences = |comparison: &Comparison| {
+            // On their way, the objects get the fields of each later generation, even if that has no objects now.
+            let (stored, mut differences) = (comparison.stored, comparison.differences.clone());
+            for later in comparisons
+                .iter()
+                .filter(|other| other.stored.is_ahead_of(stored) && !other.stored.is_ahead_of(self.target))
+            {
+                let fields = later.stored.shapes.iter().flat_map(|shape| &shape.fields);
+                for field in fields.filter(|field| comparison.is_migrated(field) && !later.is_migrated(field)) {
+                    if self.shape.get_field(&field.name).is_some() {
+                        differences
+                            .converted_fields
+                            .extend(later.differences.converted_fields.get(&field.name).cloned());
+                    } else if differences.conflicts.is_empty() {
+                        differences.conflicts.clone_from(&later.differences.conflicts);
+                    }
+                }
+            }
+            differences
+        };
+        comparisons.iter().map(add_later_differences).collect()
+    }
+
+    fn compare_generation<'a>(&'a self, stored: &'a Generation) -> Comparison<'a> {
         let steps = stored.iter_steps(u32::MAX, self.target);
         let migrations = steps.filter_map(|step| Some((self.shape.get_migration(step.class_name)?, step.from_version)));
         let mut comparison =
@@ -46,8 +74,9 @@ impl Reader<'_> {
         comparison.compare_pending_migration();
         comparison.compare_contents();
         stored.shapes.iter().for_each(|shape| comparison.compare_field_names(shape));
+        comparison.compare_moved_values();
         comparison.compare_restored_fields();
-        comparison.differences
+        comparison
     }
 }
 
@@ -161,7 +190,8 @@ impl Comparison<'_> {
             if migration.is_some()
                 && *version > 1
                 && target_version == Some(*version)
-                && history.iter_shapes(owner).all(|(_, other)| other.get_migration(owner).is_none())
+                && history.get_deployed_shape().is_none_or(|deployed| deployed.get_migration(owner).is_none())
+                && !history.iter_shapes(owner).any(|(_, other)| shape.has_same_migration(other, owner))
             {
                 self.differences.conflicts.push(format!(
                     "{owner}.migrate is new, and would not run on the objects that have version {version}; set \
@@ -253,16 +283,55 @@ impl Comparison<'_> {
             let has_name = |other: &FieldShape| other.name == field.name;
             let is_stored =
                 stored.shapes.iter().flat_map(|shape| &shape.fields).chain(&stored.undeclared_fields).any(has_name);
-            // The engine has refused each change of the sources of such a field.
-            let is_guarded =
-                deployed.fields.iter().any(|source| stored.iter_derived_fields(current, &source.name).any(has_name));
-            if is_stored && !is_maintained && !is_guarded && !self.is_migrated(field) {
+            if is_stored && !is_maintained && !self.is_migrated(field) {
                 let problem = format!(
                     "{} may be stale, because objects kept it while code without it was deployed",
                     self.describe_field(field)
                 );
                 self.require_migration(problem, "recompute it, or assign it to itself,");
             }
+        }
+    }
+
+    /// Returns the fields and the nested properties of `shape` that `other` lacks, and that no migration uses.
+    fn list_extra_paths(&self, shape: &Shape, other: &Shape) -> BTreeSet<String> {
+        let list_paths = |field: &FieldShape| match (self.describe_field(field), other.get_field(&field.name)) {
+            (name, None) => vec![name],
+            (name, Some(other)) => {
+                let properties = list_extra_properties(&field.content, &other.content);
+                properties.into_iter().map(|property| format!("{name}.{property}")).collect()
+            }
+        };
+        shape.fields.iter().filter(|field| !self.is_migrated(field)).flat_map(list_paths).collect()
+    }
+
+    /// Finds the renames that this deploy completes, and that involve a nested property or an earlier generation.
+    fn compare_moved_values(&mut self) {
+        let (generation, shape) = (self.stored, self.reader.shape);
+        let deployed = self.reader.history.get_deployed_shape();
+        let Some(deployed) = deployed.filter(|_| self.differences.conflicts.is_empty()) else { return };
+        let (removed_now, added_now) = (self.list_extra_paths(deployed, shape), self.list_extra_paths(shape, deployed));
+        let is_abandoned = |field: &&FieldShape| {
+            let mut passed_migrations = generation.shapes.iter().flat_map(|shape| &shape.migrations);
+            shape.get_field(&field.name).is_none()
+                && !self.is_migrated(field)
+                && !passed_migrations.any(|(owner, migration)| {
+                    generation
+                        .get_version(owner)
+                        .is_some_and(|version| migration.uses_name(&field.name, version.saturating_sub(1)))
+                })
+        };
+        let abandoned: Vec<_> =
+            generation.undeclared_fields.iter().filter(is_abandoned).map(|field| self.describe_field(field)).collect();
+        let find_move = |stored: &Shape| {
+            let (mut removed, added) = (self.list_extra_paths(stored, shape), self.list_extra_paths(shape, stored));
+            removed.extend(abandoned.iter().cloned());
+            let pair = removed.first().zip(added.intersection(&added_now).next());
+            let (removed, added) = pair.or_else(|| removed.intersection(&removed_now).next().zip(added.first()))?;
+            Some(format!("the deploy removes {removed} and adds {added}, which loses a renamed value"))
+        };
+        if let Some(problem) = generation.shapes.iter().find_map(find_move) {
+            self.require_migration(problem, "assign the new field or delete the removed one");
         }
     }
 

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use vatline_model::ClassId;
 
-use super::{FieldShape, Migration};
+use super::{Content, FieldShape, Migration, assignability::can_read_field};
 
 /// The number of the deploy that started a generation, or 0 for the first generation of a class.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +82,27 @@ impl ClassHistory {
         self.get_generation(self.current?)
     }
 
+    pub fn get_deployed_shape(&self) -> Option<&Shape> {
+        self.get_current_generation()?.shapes.last()
+    }
+
+    /// Returns the deployed collections whose type excludes entries of an earlier one with the same or a dropped name.
+    pub fn list_retyped_collections(&self, classes: &[ClassId]) -> Vec<FieldShape> {
+        let Some(deployed) = self.get_deployed_shape() else {
+            return Vec::new();
+        };
+        let is_retyped = |field: &&FieldShape| {
+            self.iter_shapes(&self.class_name).flat_map(|(_, shape)| &shape.fields).any(|earlier| {
+                (earlier.name == field.name || deployed.get_field(&earlier.name).is_none())
+                    && std::mem::discriminant(&earlier.content) == std::mem::discriminant(&field.content)
+                    && !can_read_field(earlier, field, classes)
+            })
+        };
+        let collections =
+            deployed.fields.iter().filter(|field| matches!(field.content, Content::Map { .. } | Content::List(_)));
+        collections.filter(is_retyped).cloned().collect()
+    }
+
     /// Iterates over the shapes of all generations, each with the version that `class_name` has in it.
     pub(super) fn iter_shapes(&self, class_name: &str) -> impl DoubleEndedIterator<Item = (u32, &Shape)> {
         let generations = self.generations.iter();
@@ -116,25 +138,6 @@ impl Generation {
     /// Returns whether its objects have passed a migration that those of `other` have not, as after a rollback.
     pub fn is_ahead_of(&self, other: &Self) -> bool {
         other.versions.iter().any(|(name, version)| self.get_version(name) > Some(*version))
-    }
-
-    /// Iterates over the fields that the code of `older` lacks, and that a migration which it also lacks uses together
-    /// with the field `source_name`.
-    pub fn iter_derived_fields<'a>(
-        &'a self,
-        older: &'a Self,
-        source_name: &str,
-    ) -> impl Iterator<Item = &'a FieldShape> {
-        let is_derived = move |field: &FieldShape, (owner, migration): &(String, Migration)| {
-            let version = older.get_version(owner).filter(|&version| self.get_version(owner) > Some(version));
-            version.is_some_and(|version| {
-                migration.uses_name(source_name, version) && migration.uses_name(&field.name, version)
-            })
-        };
-        self.shapes.iter().flat_map(move |shape| {
-            let extra_fields = older.shapes.last().into_iter().flat_map(|deployed| shape.iter_extra_fields(deployed));
-            extra_fields.filter(move |field| shape.migrations.iter().any(|migration| is_derived(field, migration)))
-        })
     }
 
     /// Iterates over the classes whose version in `target` is above that of an object of this generation, the base

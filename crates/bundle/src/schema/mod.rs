@@ -10,6 +10,7 @@ pub(crate) mod format_1;
 mod history;
 mod messages;
 mod ownership;
+mod paths;
 mod pending_migrations;
 mod plan;
 
@@ -89,15 +90,23 @@ pub struct Migration {
     pub hash: [u8; 8],
     /// The property names and strings in it, each with the highest `fromVersion` that the conditions around it allow.
     pub used_names: BTreeMap<String, u32>,
-    /// The property names that it assigns or deletes.
+    /// The property names that it assigns or deletes, and possibly [`Self::UNEVALUATED_CONDITION`].
     pub assigned_names: BTreeSet<String>,
 }
 
 impl Migration {
+    /// See [`Self::has_unevaluated_condition`].
+    pub const UNEVALUATED_CONDITION: &str = "#unevaluated condition";
+
     pub fn new(source: &str, used_names: BTreeMap<String, u32>, assigned_names: BTreeSet<String>) -> Self {
         let words = source.split_whitespace().chain(used_names.keys().map(String::as_str));
         let hash = blake3::hash(words.collect::<String>().as_bytes());
         Self { hash: std::array::from_fn(|index| hash.as_bytes()[index]), used_names, assigned_names }
+    }
+
+    /// Returns whether `fromVersion` decides more than `used_names` shows, so that a name may be unreachable.
+    pub fn has_unevaluated_condition(&self) -> bool {
+        self.assigned_names.contains(Self::UNEVALUATED_CONDITION)
     }
 
     /// Returns whether it contains `super.migrate`.

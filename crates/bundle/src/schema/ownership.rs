@@ -72,7 +72,7 @@ pub(super) fn transfer_versions(
         } else {
             let moves_migration = relation.is_some() && shape.get_migration(previous_owner).is_none();
             for generation in &mut history.generations {
-                transfer_version(generation, previous_owner, owner, target.get_version(previous_owner) == Some(1));
+                transfer_version(generation, previous_owner, owner);
                 for shape in generation.shapes.iter_mut().filter(|_| moves_migration) {
                     transfer_migration(shape, previous_owner, owner);
                 }
@@ -112,15 +112,13 @@ fn find_relation(
     history.iter_shapes(other).any(|(version, shape)| version > 1 && has_copy(shape)).then_some(Relation::Copied)
 }
 
-fn transfer_version(generation: &mut Generation, previous_owner: &str, owner: &str, resets_previous_owner: bool) {
+fn transfer_version(generation: &mut Generation, previous_owner: &str, owner: &str) {
     let (Some(transferred), Some(_)) = (generation.get_version(previous_owner), generation.get_version(owner)) else {
         return;
     };
     for (name, version) in &mut generation.versions {
         if name == owner {
             *version = transferred;
-        } else if name == previous_owner && resets_previous_owner {
-            *version = 1;
         }
     }
 }

@@ -184,13 +184,15 @@ impl Class<'_> {
             let (class_name, deployed_version) = (self.name.to_owned(), history.declared_version);
             return Err(PlanError::LoweredVersion { class_name, deployed_version, version: self.static_version });
         }
+        // A class that starts to inherit its version keeps the one that its objects have.
+        let version = self.version.max(history.declared_version);
         let has_same_migration = |other: &Shape| shape.has_same_migration(other, self.name);
         let current_version = current.get_version(self.name).unwrap_or(1);
-        if current.shapes.last().is_some_and(has_same_migration) && self.version == history.declared_version {
+        if current.shapes.last().is_some_and(has_same_migration) && version == history.declared_version {
             return Ok(current_version);
         }
-        if self.version > history.declared_version {
-            return Ok(self.version);
+        if version > history.declared_version {
+            return Ok(version);
         }
         let mut shapes = history.iter_shapes(self.name);
         let earlier = shapes.rfind(|(_, other)| has_same_migration(other) && shape.has_same_field_names(other));
@@ -200,7 +202,7 @@ impl Class<'_> {
             // With the fields of both versions, this could also be the later code without its migration.
             later_shapes.peek().is_some() && later_shapes.all(|(_, later)| !shape.has_same_field_names(later))
         });
-        Ok(rollback_version.unwrap_or(self.version))
+        Ok(rollback_version.unwrap_or(version))
     }
 }
 
@@ -230,6 +232,9 @@ fn extend_histories(
             Some(index) => &mut histories[index],
             None => histories.push_mut(class.build_empty_history()),
         };
+        if history.current.is_none() {
+            history.declared_version = class.version;
+        }
         let shape = class.build_shape(classes);
         versions.push(class.resolve_version(&shape, history)?);
         let id = GenerationId(if history.generations.is_empty() { 0 } else { number.0 });
@@ -238,9 +243,9 @@ fn extend_histories(
         let ambiguous_moves = transfer_versions(history, &target, &shape, &origins);
         let reader =
             Reader { history, target: &target, shape: &shape, classes: class_ids, ambiguous_moves, keeps_base_calls };
-        let differences: Vec<_> = history.generations.iter().map(|stored| reader.compare_generation(stored)).collect();
+        let differences = reader.compare_generations();
         unreadable_generations.extend(close_generations(history, differences));
-        history.declared_version = class.version;
+        history.declared_version = class.version.max(history.declared_version);
         add_shape(history, target, shape);
     }
     Ok(unreadable_generations)

@@ -276,6 +276,7 @@ impl Runner<'_> {
 
     fn decode_entry(&self, collection: &Rc<Attachment>, key: &Key, cell: &[u8]) -> JsResult<Value> {
         let value = self.decode_value(cell)?;
+        self.verify_entry(collection, key, &value)?;
         self.track_entry_copy(collection, key, &value, cell).map(|()| value)
     }
 

@@ -27,7 +27,7 @@ pub struct Attachment {
     /// The position in [`super::Tables::attachments`].
     pub index: usize,
     /// The field whose counter cell holds the count.
-    field: RefCell<Option<Rc<FieldName>>>,
+    pub field: RefCell<Option<Rc<FieldName>>>,
     /// The count while `field` is `None`.
     unbound_count: Cell<i64>,
     /// For a collection that this execution created: the entry rows that it has declared absent to the turn.
@@ -196,10 +196,7 @@ impl Runner<'_> {
     pub(super) fn require_changeable(&self, attachment: &Attachment) -> JsResult<()> {
         self.require_writable(|| format!("change {}", self.describe_attachment(attachment)))?;
         let Some(name) = &*attachment.field.borrow() else { return Ok(()) };
-        if self.is_within_upgrade() {
-            self.check_observed_attachment(&attachment.owner, name)?;
-        }
-        self.check_derived_fields(&attachment.owner, name)
+        if self.is_within_upgrade() { self.check_observed_attachment(&attachment.owner, name) } else { Ok(()) }
     }
 
     pub(super) fn describe_attachment(&self, attachment: &Attachment) -> String {

@@ -398,7 +398,6 @@ impl Runner<'_> {
             return Ok(false);
         }
         self.require_writable(|| format!("change {}", self.describe_field(instance, name)))?;
-        self.check_derived_fields(instance, name)?;
         let (old_bytes, new_bytes) = (stored.as_ref().map_or(0, |cell| cell.len()), cell.map_or(0, <[u8]>::len));
         *stored = cell.map(CellValue::copy_from_slice);
         self.write_cell(&instance.row, &name.column, stored.clone())?;

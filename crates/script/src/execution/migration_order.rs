@@ -59,6 +59,9 @@ impl Runner<'_> {
         let Some(((observer, _), state)) = frame.iter_upgrades().next().zip(frame.find_upgrade(instance)) else {
             return Ok(());
         };
+        if state.is_migrating.get() {
+            state.used_columns.borrow_mut().insert(name.column.clone());
+        }
         if observer.reference == instance.reference {
             return Ok(());
         }

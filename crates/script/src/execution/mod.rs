@@ -11,6 +11,7 @@ mod calls;
 mod codec;
 mod collections;
 mod constants;
+mod conversions;
 mod counters;
 mod entry_copies;
 mod facets;

@@ -16,7 +16,7 @@ use super::{
     tables::Handle,
 };
 use crate::{
-    layout::{self, Descriptor, HEADER_COLUMN, Header},
+    layout::{self, Descriptor, HEADER_COLUMN, Header, ROOT_DESTRUCTION_COLUMN},
     quickjs::{JsResult, Kind, Thrown, Value},
 };
 
@@ -147,7 +147,7 @@ impl Runner<'_> {
         Ok(if self.is_query() || self.is_speculative() { Placement::Timeline(own_timeline) } else { placement })
     }
 
-    /// Returns the reference to the new object, or `undefined` if the object is the root and exists.
+    /// Returns the reference to the new object, or `undefined` if the object is the root and has been created before.
     pub(super) fn create_object(&self, class_index: usize, arguments: &[Value], placement: Placement) -> Step<Value> {
         let Some(instance) = self.allocate_object(class_index, placement)? else {
             return Ok(self.context.new_undefined());
@@ -157,7 +157,7 @@ impl Runner<'_> {
         })
     }
 
-    /// Writes the header of a new object. Returns `None` if the object is the root and exists.
+    /// Writes the header of a new object. Returns `None` if the object is the root and has been created before.
     fn allocate_object(&self, class_index: usize, placement: Placement) -> Step<Option<Rc<Instance>>> {
         let timeline = match placement {
             Placement::Timeline(timeline) => timeline,
@@ -174,6 +174,10 @@ impl Runner<'_> {
                 if root.get_revision() != Some(revisions.current) {
                     self.set_reference_result(root.with_revision(revisions.current));
                 }
+                return Ok(None);
+            }
+            // No other object of its class can exist before the root does.
+            if self.turn().read_cell(&get_class_count_row(timeline), ROOT_DESTRUCTION_COLUMN)?.is_some() {
                 return Ok(None);
             }
         } else {
@@ -260,12 +264,23 @@ impl Runner<'_> {
         self.purge_rows(&layout::get_owned_rows(&instance.reference, KeySpace::Facet));
         self.turn().delete_row(&instance.row);
         self.add_to_class_count(instance, -1);
+        if instance.reference.class == self.application.bundle.root_class {
+            self.add_to_count_column(instance, ROOT_DESTRUCTION_COLUMN, 1);
+        }
         self.charge_write(3 * instance.row.key.len())
     }
 
     pub(super) fn add_to_class_count(&self, instance: &Instance, delta: i64) {
-        let row = RowAddress { timeline: instance.row.timeline, key: Key::new(KeySpace::ClassCount) };
         let column = instance.header.get().generation.format_count_column(&self.get_class(instance).name);
-        self.turn().add_to_cell(&row, column.as_bytes(), delta, None).expect("an addition without bounds cannot fail");
+        self.add_to_count_column(instance, column.as_bytes(), delta);
     }
+
+    fn add_to_count_column(&self, instance: &Instance, column: &[u8], delta: i64) {
+        let row = get_class_count_row(instance.row.timeline);
+        self.turn().add_to_cell(&row, column, delta, None).expect("an addition without bounds cannot fail");
+    }
+}
+
+fn get_class_count_row(timeline: TimelineId) -> RowAddress {
+    RowAddress { timeline, key: Key::new(KeySpace::ClassCount) }
 }

@@ -5,18 +5,18 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
 
 use bytes::Bytes;
-use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, PendingMigration, format_field_name};
+use vatline_bundle::PendingMigration;
 use vatline_model::{ErrorCode, Execution, Key, Reference};
 
 use super::{Runner, Step, migration_order::ObservedField, objects::Instance, scheduler::Purpose};
 use crate::{
-    application::{Class, FieldName},
-    layout::{self, Descriptor, HEADER_COLUMN, Header},
+    application::Class,
+    layout::{self, HEADER_COLUMN, Header},
     migrations::Upgrade,
     quickjs::{JsResult, Value},
 };
@@ -28,6 +28,8 @@ pub struct UpgradeState {
     pub is_migrating: Cell<bool>,
     /// See [`PendingMigration::SingleCall`].
     is_single_call: bool,
+    /// The fields that have been read or written since `is_migrating` was set.
+    pub used_columns: RefCell<BTreeSet<Key>>,
     /// By column.
     pub observed_fields: RefCell<BTreeMap<Key, ObservedField>>,
 }
@@ -80,9 +82,8 @@ impl<'a> Runner<'a> {
         self.run_frame(instance.clone(), Purpose::Upgrade(state.clone()), start)?;
         self.verify_hidden_fields(instance)?;
         self.finish_observations(instance, &state)?;
-        let fields = &self.application.bundle.schema.declarations[instance.class_index].fields;
-        for field in fields.iter().filter(|field| upgrade.converts_field(field) && !instance.is_destroyed.get()) {
-            self.verify_conversion(instance, field, stored.version)?;
+        if !instance.is_destroyed.get() {
+            self.verify_migration(instance, &upgrade, &state, stored.version)?;
         }
         if self.is_query() && !self.is_within_upgrade() {
             self.upgraded_objects.borrow_mut().push(instance.reference);
@@ -149,57 +150,6 @@ impl<'a> Runner<'a> {
         let run_migrations = &self.application.helpers.run_migrations;
         self.races.starting_method.set(run_migrations.get_identity());
         run_migrations.apply(&[instance.value.clone(), steps])
-    }
-
-    /// The deploy only saw that a migration uses `field`. This fails unless the field now matches its declaration.
-    fn verify_conversion(&self, instance: &Rc<Instance>, field: &FieldShape, stored_version: u32) -> JsResult<()> {
-        let value = self.get_field(instance, self.get_field_key(instance, field.name.as_bytes())?.as_atom())?;
-        let value = value.unwrap_or_else(|| self.context.new_undefined());
-        let name = format!("{}.{}", self.get_class(instance).name, format_field_name(&field.name));
-        let matches_bound = |declared: &Bound, stored: Option<i64>| match *declared {
-            Bound::Absent => stored.is_none(),
-            Bound::Constant(bound) => stored == Some(bound as i64),
-            Bound::Computed | Bound::Unknown => true,
-        };
-        let is_converted =
-            match (&field.content, self.tables.get_attachment(&value).map(|attachment| attachment.descriptor)) {
-                (Content::Value(expected), None) => {
-                    self.has_type(&self.copy_value(&value, &|| name.clone())?, expected)?
-                }
-                (Content::Counter { min, max }, Some(Descriptor::Counter { min: stored_min, max: stored_max })) => {
-                    matches_bound(min, stored_min) && matches_bound(max, stored_max)
-                }
-                (Content::Map { .. }, Some(Descriptor::Map(_))) | (Content::List(_), Some(Descriptor::List(_))) => true,
-                _ => value.is_undefined() && field.origin == FieldOrigin::None,
-            };
-        if is_converted {
-            return Ok(());
-        }
-        let message = format!(
-            "{name} does not have the type {} after the migration from version {stored_version}; convert it in `migrate`",
-            field.content
-        );
-        Err(self.fail(ErrorCode::InvalidValue, message))
-    }
-
-    /// Fails if the code has been rolled back, and changing the field `name` would leave a newer field stale.
-    #[inline]
-    pub(super) fn check_derived_fields(&self, instance: &Instance, name: &FieldName) -> JsResult<()> {
-        let (class, stored) = (self.get_class(instance), instance.header.get());
-        if stored.generation != class.header.generation
-            && let Some(derived) =
-                class.generations.find_derived_field(stored.generation, &String::from_utf8_lossy(&name.column))
-        {
-            let (source, derived) = (self.describe_field(instance, name), format_field_name(&derived.name));
-            let message = format!(
-                "a change of {source} would leave {derived} stale, because the object has migrated to version {} and the \
-                 code has been rolled back; deploy code that maintains {derived}, or a higher version whose `migrate` \
-                 deletes it",
-                stored.version
-            );
-            return Err(self.fail_unless_outdated(ErrorCode::InvalidValue, message));
-        }
-        Ok(())
     }
 
     /// Implements [`vatline_model::InvocationKind::Upgrade`].

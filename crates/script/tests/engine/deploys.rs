@@ -117,7 +117,8 @@ fn each_object_migrates_once_through_rollbacks() {
     let first = "cents = 5;";
     let second = "cents = 5; mills = 0; migrate(from: number) { if (from < 2) this.mills += this.cents * 10; }";
     let third = "cents = 5; mills = 0; fee = 0;
-        migrate(from: number) { if (from < 2) this.mills += this.cents * 10; if (from < 3) this.fee += this.cents / 5; }";
+        migrate(from: number) { if (from < 2) this.mills += this.cents * 10; if (from < 3) this.fee += this.cents / 5;
+                                this.mills = this.mills; }";
     let format_version = |version, members| format_item(&format!("static version = {version}; {members}"));
     let (mut cluster, migrated) = store_item(first);
     let [called, untouched] = [(); 2].map(|()| cluster.create_item());
@@ -131,13 +132,12 @@ fn each_object_migrates_once_through_rollbacks() {
     cluster.expect_fields(migrated, r#"{"cents": 5, "mills": 50}"#);
     let created = cluster.create_item();
 
-    cluster.deploy(&format_version(2, second));
-    cluster.expect_fields(called, r#"{"cents": 5, "mills": 50}"#);
+    cluster.expect_refusal(&format_version(2, second), "Item.mills may be stale");
     cluster.deploy(&format_version(3, third));
     cluster.expect_fields(migrated, r#"{"cents": 5, "mills": 50, "fee": 1}"#);
     cluster.deploy(&format_version(3, second));
     cluster.expect_fields(created, r#"{"cents": 5, "mills": 50}"#);
-    cluster.deploy(&format_version(3, third));
+    cluster.deploy(&format_version(4, &third.replace("this.mills = this.mills", "this.fee = this.fee")));
     for item in [migrated, called, untouched, created] {
         cluster.expect_fields(item, r#"{"cents": 5, "mills": 50, "fee": 1}"#);
     }
@@ -162,15 +162,11 @@ fn rolled_back_code_cannot_leave_a_derived_field_stale() {
         expect_json(cluster.harness.call_on(migrated, "getMills", &[]), "0");
 
         cluster.deploy(&format_version(2, &first));
-        let result = cluster.harness.call_on(migrated, "pay", &[]);
-        expect_failure(result, ErrorCode::InvalidValue, "a change of Item.cents would leave mills stale");
-        cluster.harness.call_on(migrated, "rename", &[]).unwrap();
-        cluster.harness.call_on(unmigrated, "pay", &[]).unwrap();
-
-        cluster.deploy(&format_version(3, &format!("{first} migrate() {{ delete this.mills; }}")));
-        cluster.harness.call_on(migrated, "pay", &[]).unwrap();
-        cluster.harness.call_on(unmigrated, "rename", &[]).unwrap();
-        cluster.deploy(&format_version(4, &second));
+        for item in [migrated, unmigrated] {
+            cluster.harness.call_on(item, "pay", &[]).unwrap();
+        }
+        cluster.expect_refusal(&format_version(2, &second), "Item.mills may be stale");
+        cluster.deploy(&format_version(3, &second));
         for item in [migrated, unmigrated] {
             expect_json(cluster.harness.call_on(item, "getMills", &[]), "10");
         }
@@ -179,10 +175,14 @@ fn rolled_back_code_cannot_leave_a_derived_field_stale() {
 
 #[test]
 fn a_field_that_methods_maintain_returns_after_a_rollback_only_with_a_migration() {
-    let first = "sales: number[] = []; sell() { this.sales.push(5); }";
-    let second = "sales: number[] = []; total = 0; sell() { this.sales.push(5); this.total += 5; }";
-    for (version, migration) in [(1, ""), (2, "migrate() { this.sales.sort(); }"), (2, "migrate() { this.total = 0; }")]
-    {
+    let first = "title = ''; sales: number[] = []; sell() { this.sales.push(5); }";
+    let second = "title = ''; sales: number[] = []; total = 0; sell() { this.sales.push(5); this.total += 5; }";
+    for (version, migration) in [
+        (1, ""),
+        (2, "migrate() { this.sales.sort(); }"),
+        (2, "migrate() { this.total = 0; }"),
+        (2, "migrate() { this.total = 0; this.title = this.title; }"),
+    ] {
         let format_version = |version, members: &str| format_item(&format!("static version = {version}; {members}"));
         let newer = format_version(version, &format!("{second} {migration}"));
         let (mut cluster, item) = store_item(first);
@@ -195,7 +195,7 @@ fn a_field_that_methods_maintain_returns_after_a_rollback_only_with_a_migration(
             version + 1,
             &format!("{second} migrate() {{ this.total = 5 * this.sales.length; }}"),
         ));
-        cluster.expect_fields(item, r#"{"sales": [5, 5], "total": 10}"#);
+        cluster.expect_fields(item, r#"{"title": "", "sales": [5, 5], "total": 10}"#);
     }
 }
 
@@ -311,6 +311,14 @@ fn an_object_that_escaped_the_search_is_refused_until_the_code_can_read_it() {
     expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::MethodNotAllowed, "another deploy changed");
     cluster.deploy(&format_item("sold = false;"));
     cluster.expect_fields(item, r#"{"sold": true}"#);
+}
+
+#[test]
+fn a_deploy_leaves_a_destroyed_root_destroyed() {
+    let mut harness = Harness::new("export default class Root extends Persistent { reset() { destroy(this); } }");
+    harness.expect_success("reset");
+    decode_execution(harness.execute(vatline_model::InvocationKind::CreateRoot, harness.root, "", &[])).unwrap();
+    harness.expect_failure("reset", ErrorCode::ObjectDestroyed, "destroyed");
 }
 
 #[test]

@@ -5,6 +5,8 @@ mod calls;
 mod cluster;
 mod collections;
 mod conformance;
+mod conversions;
+mod deploy_histories;
 mod deploys;
 mod differential;
 mod facets;

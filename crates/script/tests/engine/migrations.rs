@@ -107,6 +107,19 @@ fn a_step_that_only_the_version_of_a_subclass_would_run_is_refused() {
     cluster.expect_fields(item, r#"{"price": 50}"#);
 }
 
+#[test]
+fn a_class_that_stops_declaring_its_version_keeps_it() {
+    let (version, both) = (&format_version(2, ""), &format_version(2, TO_CENTS));
+    let mut cluster = Cluster::new(&format_hierarchy("", both));
+    let item = cluster.create_item();
+    cluster.deploy(&format_hierarchy(version, ""));
+    let format_source =
+        |item_version| format_hierarchy(version, &format_version(item_version, "migrate() { this.price++; }"));
+    cluster.expect_refusal(&format_source(2), "Item.migrate is new");
+    cluster.deploy(&format_source(3));
+    cluster.expect_fields(item, r#"{"price": 6}"#);
+}
+
 const DELEGATING: &str = "static version = 3; async migrate(from: number) { if (from < 3) await super.migrate(1); }";
 
 #[test]
