@@ -5,7 +5,7 @@ use std::{fmt, path::PathBuf, str::FromStr, sync::Arc};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{
-    ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem, path::Path, prefix::PrefixStore,
+    ObjectStore, ObjectStoreExt, PutMode, aws::AmazonS3Builder, local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,22 @@ impl Location {
     /// Fails if the environment lacks what the location needs. Does no I/O on the location itself.
     pub fn check_settings(&self) -> Result<()> {
         self.open_store().map(drop)
+    }
+
+    /// Writes an object to `store`, which is of this location, unless one exists. Returns false if that has other content.
+    pub(crate) async fn create_object(&self, store: &dyn ObjectStore, path: &Path, content: Bytes) -> Result<bool> {
+        let Err(error) = store.put_opts(path, content.clone().into(), PutMode::Create.into()).await else {
+            return Ok(true);
+        };
+        // If a response is lost, the repeated request finds the object of the first.
+        match async { store.get(path).await?.bytes().await }.await {
+            Ok(existing) => Ok(existing == content),
+            // In a directory, an exclusive creation needs a hard link, which some network and removable file systems lack.
+            Err(object_store::Error::NotFound { .. }) if matches!(self, Self::Directory(_)) => {
+                store.put(path, content.into()).await.map(|_| true).map_err(convert_error)
+            }
+            Err(_) => Err(convert_error(error)),
+        }
     }
 
     /// Does no I/O on the location itself. A write to the result is atomic, and durable when it returns.
@@ -118,6 +134,21 @@ impl fmt::Display for Location {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn creating_an_object_again_succeeds_and_never_replaces_it() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let (local, remote) =
+            (Location::Directory(directory.path().into()), "s3://bucket".parse::<Location>().unwrap());
+        let bucket: Arc<dyn ObjectStore> = Arc::new(object_store::memory::InMemory::new());
+        for (location, store) in [(&local, local.open_store().unwrap()), (&remote, bucket)] {
+            let path = Path::from("object");
+            for (content, expected) in [("first", true), ("first", true), ("second", false)] {
+                assert_eq!(location.create_object(&*store, &path, content.into()).await.unwrap(), expected);
+                assert_eq!(read_object(&*store, &path).await.unwrap(), "first");
+            }
+        }
+    }
 
     #[test]
     fn parses_directories_and_s3_urls() {

@@ -3,9 +3,9 @@
 use std::{
     cell::RefCell,
     collections::BTreeSet,
-    fs::{DirBuilder, OpenOptions},
+    fs::{self, DirBuilder, OpenOptions, Permissions},
     io::Write,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     pin::pin,
     time::{Duration, SystemTime},
 };
@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
 use vatline_client::{Client, Destination};
 use vatline_model::{
@@ -66,7 +66,7 @@ pub async fn take_backup(
     let store = &*location.open_store()?;
     check_unused(store).await.with_context(|| format!("cannot use {location}"))?;
     if let Location::Directory(path) = location {
-        prepare_directory(path, options).with_context(|| format!("cannot write to {location}"))?;
+        prepare_directory(path).with_context(|| format!("cannot write to {location}"))?;
     }
     let mut attempt_count = 0;
     let manifest = loop {
@@ -81,18 +81,14 @@ pub async fn take_backup(
         }
         sleep(RETRY_DELAY).await;
     };
-    // In a directory, an exclusive creation needs a hard link, which many network and removable file systems lack. If two
-    // backups pass the check at once, the manifest of either names a complete set of chunks.
-    let mode = match location {
-        Location::Directory(_) => {
-            ensure!(store.head(&MANIFEST_NAME.into()).await.is_err(), "another backup has finished in {location}");
-            PutMode::Overwrite
-        }
-        Location::S3 { .. } => PutMode::Create,
-    };
-    let file = ManifestFile::new(manifest, &options.cluster_key);
-    (store.put_opts(&MANIFEST_NAME.into(), file.encode().into(), mode.into()).await.map_err(convert_error))
+    let (file, manifest_path) = (ManifestFile::new(manifest, &options.cluster_key), &MANIFEST_NAME.into());
+    if let Location::Directory(path) = location {
+        ensure!(store.head(manifest_path).await.is_err(), "another backup has finished in {location}");
+        replace_key_file(path, options).with_context(|| format!("cannot write to {location}"))?;
+    }
+    let is_created = (location.create_object(store, manifest_path, file.encode().into()).await)
         .with_context(|| format!("cannot write {}", location.join(MANIFEST_NAME)))?;
+    ensure!(is_created, "another backup has finished in {location}");
     Ok(file.manifest)
 }
 
@@ -110,17 +106,26 @@ async fn check_unused(store: &dyn ObjectStore) -> Result<()> {
 }
 
 /// Writing the manifest later syncs the directory.
-fn prepare_directory(path: &std::path::Path, options: &BackupOptions) -> Result<()> {
+fn prepare_directory(path: &std::path::Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    // The mode of an existing directory cannot be changed if another user owns it, or its file system has no modes.
+    let _ = fs::set_permissions(path, Permissions::from_mode(0o700));
     DirBuilder::new().recursive(true).mode(0o700).create(path.join(CHUNK_DIRECTORY))?;
-    path.canonicalize()?.ancestors().take(2).try_for_each(vatline_storage::sync_directory)?;
+    Ok(path.canonicalize()?.ancestors().take(2).try_for_each(vatline_storage::sync_directory)?)
+}
+
+/// Also deletes the key that an interrupted backup has left.
+fn replace_key_file(path: &std::path::Path, options: &BackupOptions) -> Result<()> {
     let key_path = path.join(CLUSTER_KEY_FILE);
+    if key_path.try_exists()? {
+        fs::remove_file(&key_path)?;
+    }
     if let Some(text) = &options.stored_key_file {
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(key_path)?;
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(key_path)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
     }
-    Ok(())
+    Ok(vatline_storage::sync_directory(path)?)
 }
 
 async fn attempt_backup(

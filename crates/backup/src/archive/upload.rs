@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{ObjectStore, path::Path};
 use tokio::time::{sleep, timeout};
 use vatline_model::{TimelineId, Timestamp, TurnView};
 
@@ -122,7 +122,8 @@ async fn upload_timeline(
     let archived = list_objects(store, timeline, blocks[0].record.extent.first_entry_index).await?;
     let put_object = async |(name, object): (ObjectName, Vec<u8>)| {
         let byte_count = object.len() as u64;
-        store.put(&name.to_path(timeline), object.into()).await.map_err(convert_error)?;
+        // Another replica's object of the same name has the same entries, in other blocks.
+        shared.options.location.create_object(store, &name.to_path(timeline), object.into()).await?;
         shared.lock_state().report.uploaded_bytes_total += byte_count;
         anyhow::Ok(())
     };

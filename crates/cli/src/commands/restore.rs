@@ -2,6 +2,8 @@
 //!
 //! The cluster is written in a subdirectory and moved up when it is complete, so that no node can start on a part of it.
 
+mod staging;
+
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
@@ -22,8 +24,6 @@ use crate::{
     local_cluster::{self, LocalCluster},
     options::ClusterOptions,
 };
-
-const STAGING_DIRECTORY: &str = "restore.partial";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -113,20 +113,9 @@ async fn write_cluster(
     fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
     let lock = File::open(path)?;
     lock.try_lock().with_context(|| format!("another command is using {}", path.display()))?;
-    for entry in fs::read_dir(path)? {
-        let name = entry?.file_name();
-        ensure!(
-            name == STAGING_DIRECTORY,
-            "{} has {name:?}: a restore needs an empty --cluster directory",
-            path.display()
-        );
-    }
-    let staging_path = path.join(STAGING_DIRECTORY);
-    if staging_path.exists() {
-        fs::remove_dir_all(&staging_path)?;
-    }
+    let staging_path = staging::prepare_staging(path)?;
     match write_staged_cluster(arguments, backup, key_ring, &staging_path, report_progress).await {
-        Ok(staged) => staged.move_into(path),
+        Ok(staged) => staging::publish_cluster(staged, path),
         Err(error) => {
             // The next restore removes whatever remains.
             let _ = fs::remove_dir_all(&staging_path);

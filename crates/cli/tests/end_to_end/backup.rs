@@ -270,7 +270,12 @@ fn damaged_backups_and_wrong_keys_are_refused() {
     restored.run(&["restore", &path, "--verify-only"]);
 
     let keyless_path = get_backup_path(&cluster, "keyless");
+    // This is what an interrupted backup with the key leaves.
+    fs::create_dir_all(Path::new(&keyless_path).join("chunks")).unwrap();
+    fs::copy(directory.join("cluster.key"), Path::new(&keyless_path).join("cluster.key")).unwrap();
     cluster.run(&["backup", &keyless_path, "--omit-cluster-key"]);
+    assert!(!Path::new(&keyless_path).join("cluster.key").exists());
+    assert_eq!(fs::metadata(&keyless_path).unwrap().permissions().mode() & 0o777, 0o700);
     restored.assert_failure(&["restore", &keyless_path], "pass that of the backed-up cluster with --cluster-key");
     let key_path = cluster.path.join("cluster.key");
     let with_old_key = restore_cluster(&keyless_path, 1, &["--cluster-key", key_path.to_str().unwrap()]);
