@@ -157,3 +157,24 @@ fn the_oldest_segments_are_deleted_and_the_report_names_a_time_after_which_none_
     RecordWriter::open(directory.path().into(), 0).unwrap();
     assert_eq!(list_files(&directory).len(), 0);
 }
+
+#[test]
+fn adopted_segments_are_read_after_a_restart_and_expire_in_order_of_age() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let [mut source, mut recipient] = directories.each_ref().map(open_writer);
+    append_turns(&mut recipient, 7..=8);
+    for indexes in [1..=3, 4..=6] {
+        append_turns(&mut source, indexes);
+        let mut part = source.get_store().read_segment(source.get_store().list_segments()[0].0, 0).unwrap();
+        part.name.origin = Some(vatline_model::NodeId(4));
+        recipient.get_store().adopt_segment(part).unwrap();
+    }
+    assert_eq!(read_page(&recipient, 1, TurnFilter::default()), ((1..=8).collect(), None));
+    let mut recipient = open_writer(&directories[1]);
+    append_turns(&mut recipient, 9..=9);
+    assert_eq!(read_page(&recipient, 1, TurnFilter::default()), ((1..=9).collect(), None));
+
+    let max_bytes = recipient.get_store().get_report().stored_bytes - 1;
+    let recipient = RecordWriter::open(directories[1].path().into(), max_bytes).unwrap();
+    assert_eq!(read_page(&recipient, 1, TurnFilter::default()), (vec![], Some(7)));
+}

@@ -134,6 +134,19 @@ impl RecordService {
                     build_reply(read_archive(archiver, &mut lookup, &request, reader))
                 });
             }
+            RecordRequest::ListSegments => {
+                self.node_thread
+                    .start_job(&self.inbox, connection, request_id, move || build_reply(Ok(store.list_segments())));
+            }
+            RecordRequest::ReadSegment { name, offset } => {
+                self.node_thread.start_job(&self.inbox, connection, request_id, move || {
+                    build_reply(store.read_segment(name, offset))
+                });
+            }
+            RecordRequest::AdoptSegment(part) => {
+                self.node_thread
+                    .start_job(&self.inbox, connection, request_id, move || build_reply(store.adopt_segment(part)));
+            }
             RecordRequest::FindCall { id, start } => {
                 let (calls, (runs, next)) =
                     (resolve_id(&id), copy_unstored_runs(replicator, start.unwrap_or_default()));

@@ -1,5 +1,7 @@
 //! `vatline node add`, `drain` and `set-address`.
 
+mod record_transfer;
+
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -191,6 +193,8 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     other_nodes.retain(|&other| other != node);
     ensure!(!other_nodes.is_empty(), "node={node} is the only member: add a node first");
     let client = client.with_timeout(DRAIN_REQUEST_TIMEOUT);
+    // Readers ignore a removed node, and the drain continues if this command is interrupted. A failure shows again below.
+    let _ = record_transfer::copy_missing_segments(&client, node, &other_nodes).await;
     let request = AdminRequest::Directory(DirectoryRequest::DrainNode { node });
     wait_for_moves(&format!("draining node {node}"), async || {
         let reply = client.send_admin_request::<Progress>(Destination::Node(other_nodes[0]), &request).await;
@@ -198,7 +202,14 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     })
     .await?;
 
-    let is_spool_empty = empty_archive_spool(&client, node, other_nodes[0]).await?;
+    // A full spool stops checkpoints, and the last checkpoint fills it again.
+    let is_reachable = empty_archive_spool(&client, node, other_nodes[0]).await?;
+    let copy_record = async {
+        record_transfer::wait_for_checkpoint(&client, node).await?;
+        record_transfer::copy_missing_segments(&client, node, &other_nodes).await
+    };
+    let copy_error = copy_record.await.err();
+    let is_spool_empty = is_reachable && empty_archive_spool(&client, node, other_nodes[0]).await?;
     let mut is_stopped = false;
     if ClusterDirectory::exists(&cluster.directory) {
         let directory = ClusterDirectory::open(&cluster.directory)?;
@@ -210,22 +221,21 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     }
     if cluster.is_json {
         let state = MemberState::Removed;
-        print_json(&json!({"id": node, "state": state, "is_stopped": is_stopped, "is_spool_empty": is_spool_empty}))
+        print_json(&json!({"id": node, "state": state, "is_stopped": is_stopped, "is_spool_empty": is_spool_empty,
+            "is_record_copied": copy_error.is_none()}))
     } else if !is_spool_empty {
         print_line(format!(
-            "Node {node} is drained and removed. It did not answer, so keep the archive-spool in its data directory."
+            "Node {node} is drained and removed. It did not answer, so keep its data directory for its record and archive-spool."
+        ))
+    } else if let Some(error) = copy_error {
+        print_line(format!(
+            "Node {node} is drained and removed. Its record was not copied, so keep its data directory: {error:#}"
         ))
     } else if is_stopped {
         print_line(format!("Node {node} is drained, removed and stopped. Its data directory can be deleted."))
     } else {
         print_line(format!("Node {node} is drained and removed. Stop it; its data directory can be deleted."))
     }
-}
-
-/// Returns `None` if `node` does not answer.
-async fn count_uncheckpointed_turns(client: &Client, node: NodeId) -> Option<u64> {
-    let (_, report) = ask_nodes::<serde_json::Value>(client, [(node, AdminRequest::GetNodeReport)]).await.pop()?;
-    report.ok()?["replication"]["uncheckpointed_turn_count"].as_u64()
 }
 
 /// Has the drained `node` upload its turns. Returns false if it does not answer, and `other_node` may have an archive.
@@ -236,14 +246,10 @@ async fn empty_archive_spool(client: &Client, node: NodeId, other_node: NodeId) 
     };
     let (mut previous_bytes, mut deadline) = (u64::MAX, Instant::now());
     loop {
-        // A checkpoint moves turns to the spool, so they are counted first.
-        let (Some(turn_count), Some(report)) =
-            (count_uncheckpointed_turns(client, node).await, request_upload(node).await)
-        else {
+        let Some(report) = request_upload(node).await else {
             return Ok(request_upload(other_node).await == Some(None));
         };
-        let report = report.filter(|report| report.spooled_bytes > 0 || turn_count > 0);
-        let Some(ArchiveReport { spooled_bytes, is_failing, location, .. }) = report else {
+        let Some(ArchiveReport { spooled_bytes: spooled_bytes @ 1.., is_failing, location, .. }) = report else {
             return Ok(true);
         };
         if spooled_bytes < previous_bytes || !is_failing {

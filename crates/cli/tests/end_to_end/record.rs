@@ -405,3 +405,24 @@ fn a_follower_sees_what_clients_were_told_through_kills_moves_and_restarts() {
         assert!(stored.eq(turns.iter().filter(|turn| turn["timeline"] == timeline).cloned()), "timeline={timeline}");
     }
 }
+
+#[test]
+fn turns_outlast_the_drains_of_all_nodes_that_committed_them() {
+    let cluster = start_cluster(6, "");
+    let [payer, payee] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
+    for token in [&payer, &payee] {
+        cluster.run(&["timeline", "move", &get_timeline(token), "--to", "4,5,6"]);
+    }
+    cluster.run(&["call", &payer, "transfer", &payee, "5", "--id", "order"]);
+    let expected = cluster.run_json(&["record", "--id", "order"]);
+    assert_eq!(expected[0]["method"], "transfer");
+    // A restart empties the logs in memory, from which new replicas would get the turns.
+    wait_until(|| cluster.run(&["status"]).contains("no turn has expired"));
+    std::thread::sleep(Duration::from_secs(1));
+    restart_cluster(&cluster);
+    for node in ["4", "5", "6"] {
+        let output = cluster.run(&["node", "drain", node]);
+        assert!(output.contains("can be deleted"), "{output}");
+    }
+    assert_eq!(cluster.run_json(&["record", "--id", "order"]), expected);
+}

@@ -1,10 +1,10 @@
-//! The operator requests that read one node's part of the record, and their replies. No reply contains a token.
+//! The operator requests that read one node's part of the record, and their replies. No turn in one has a token.
 
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 
 use super::replication::ChainPosition;
-use crate::{ErrorCode, ObjectId, TimelineId, Timestamp};
+use crate::{ErrorCode, NodeId, ObjectId, TimelineId, Timestamp};
 
 /// An application's value in tagged JSON. It stays text, because it can be nested deeper than a parser allows.
 pub type JsonText = Box<RawValue>;
@@ -20,6 +20,33 @@ pub enum RecordRequest {
     ReadArchive(PageRequest),
     /// Answered with a [`CallSearch`]. `start` is `None`, or the `next` of the previous reply.
     FindCall { id: String, start: Option<TurnPosition> },
+    /// Answered with each [`SegmentName`] of the node, and the size of that file.
+    ListSegments,
+    /// Answered with a [`SegmentPart`].
+    ReadSegment { name: SegmentName, offset: u64 },
+    /// Stores a part of another node's segment. The parts must arrive in order, and take effect with the last.
+    AdoptSegment(SegmentPart),
+}
+
+/// Identifies one file of turns. Names sort by age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SegmentName {
+    /// The time of the latest turn of the previous segment, or else of the first turn.
+    pub start_time_ms: u64,
+    /// The drained node that wrote it. `None` on the node that did.
+    pub origin: Option<NodeId>,
+    /// Counts from 1 on each node.
+    pub number: u64,
+}
+
+/// Its strings are as the application stored them, so it can contain tokens.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentPart {
+    pub name: SegmentName,
+    pub offset: u64,
+    #[serde(with = "super::base64_encoding")]
+    pub data: bytes::Bytes,
+    pub is_last: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

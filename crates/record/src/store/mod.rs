@@ -3,17 +3,19 @@
 //! ```text
 //! <number>-<start time in ms>.turns = block*      each block is a sequence of `TurnRun`s, in the archive's block format
 //! <number>-<start time in ms>.index               written when the segment is full; see `index`
+//! <number>-<start time in ms>-<node>.*            the same, of a drained node; see `adoption`
 //! ```
 //!
 //! # Invariants
 //! - Only the last segment grows, and its index is in memory. So a start reads one segment, however many there are.
 //! - The runs of a timeline overlap after a restart, and have a gap after a snapshot. Damage is one more gap.
 
+mod adoption;
 mod index;
 mod writer;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     fs::File,
     ops::ControlFlow,
     os::unix::fs::FileExt,
@@ -26,8 +28,8 @@ use index::{Bucket, SegmentIndex, hash_caller};
 use parking_lot::Mutex;
 use vatline_backup::archive::{BLOCK_HEADER_BYTES, decompress_payload, get_block_bytes, split_block};
 use vatline_model::{
-    TimelineId, Timestamp,
-    admin::record::{RecordReport, TurnPosition},
+    NodeId, TimelineId, Timestamp,
+    admin::record::{RecordReport, SegmentName, TurnPosition},
     decode_sequence,
 };
 pub use writer::RecordWriter;
@@ -37,25 +39,17 @@ use crate::run::{CallSelector, TurnRun};
 const SEGMENT_EXTENSION: &str = "turns";
 const INDEX_EXTENSION: &str = "index";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SegmentName {
-    /// Counts from 1.
-    number: u64,
-    /// The time of the latest turn of the previous segment, or else of the first turn.
-    start_time_ms: u64,
+fn format_path(name: SegmentName, directory: &Path, extension: &str) -> PathBuf {
+    let origin = name.origin.map(|node| format!("-{node}")).unwrap_or_default();
+    directory.join(format!("{:012}-{}{origin}.{extension}", name.number, name.start_time_ms))
 }
 
-impl SegmentName {
-    fn to_path(self, directory: &Path, extension: &str) -> PathBuf {
-        directory.join(format!("{:012}-{}.{extension}", self.number, self.start_time_ms))
-    }
-
-    /// Returns `None` for an index, and for a file of another program.
-    fn from_path(path: &Path) -> Option<Self> {
-        let (number, start_time_ms) = path.file_stem()?.to_str()?.split_once('-')?;
-        let name = Self { number: number.parse().ok()?, start_time_ms: start_time_ms.parse().ok()? };
-        (name.to_path(path.parent()?, SEGMENT_EXTENSION) == path).then_some(name)
-    }
+/// Returns `None` for another extension, and for a file of another program.
+fn parse_path(path: &Path, extension: &str) -> Option<SegmentName> {
+    let mut parts = path.file_stem()?.to_str()?.split('-');
+    let (number, start_time_ms) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+    let name = SegmentName { start_time_ms, origin: parts.next().and_then(|id| id.parse().ok()).map(NodeId), number };
+    (format_path(name, path.parent()?, extension) == path).then_some(name)
 }
 
 #[derive(Default)]
@@ -63,11 +57,15 @@ struct Segments {
     /// Oldest first, each with the size of its two files.
     full: VecDeque<(SegmentName, u64)>,
     growing: Option<(SegmentName, SegmentIndex)>,
+    growing_bytes: u64,
+    /// Those of drained nodes, each with the size of its two files.
+    adopted: BTreeMap<SegmentName, u64>,
 }
 
 /// The reading side of the files. Its methods wait for the disk, except [`Self::get_report`].
 pub struct RecordStore {
     directory: PathBuf,
+    max_bytes: u64,
     segments: Mutex<Segments>,
     report: Mutex<RecordReport>,
 }
@@ -125,13 +123,13 @@ impl RecordStore {
         decode_sequence(&content.unwrap_or_default()).collect()
     }
 
-    /// Visits one bucket of each segment, newest first.
+    /// Visits one bucket of each segment, newest first, and the adopted ones last.
     fn visit_buckets(&self, selector: u32, mut visit: impl FnMut(SegmentName, Bucket) -> ControlFlow<()>) {
         let segments = self.segments.lock();
         let growing = segments.growing.as_ref().map(|(name, index)| (*name, index.get_bucket(selector).clone()));
-        let full = segments.full.clone();
+        let full: Vec<_> = segments.adopted.keys().chain(segments.full.iter().map(|(name, _)| name)).copied().collect();
         drop(segments);
-        let read_bucket = |(name, _)| {
+        let read_bucket = |name| {
             Some((name, self.read_file(name, INDEX_EXTENSION, |file| SegmentIndex::read_bucket(file, selector))?))
         };
         let mut buckets = growing.into_iter().chain(full.into_iter().rev().filter_map(read_bucket));
@@ -139,7 +137,7 @@ impl RecordStore {
     }
 
     fn read_file<T>(&self, name: SegmentName, extension: &str, read: impl FnOnce(&File) -> Result<T>) -> Option<T> {
-        let path = name.to_path(&self.directory, extension);
+        let path = format_path(name, &self.directory, extension);
         let result = match File::open(&path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return None,
             opened => opened.map_err(Into::into).and_then(|file| read(&file)),

@@ -14,7 +14,10 @@ use vatline_model::{TimelineId, Timestamp, admin::record::RecordReport, append_e
 use vatline_replication::HistoryRun;
 use vatline_storage::sync_directory;
 
-use super::{INDEX_EXTENSION, RecordStore, SEGMENT_EXTENSION, SegmentIndex, SegmentName, Segments};
+use super::{
+    INDEX_EXTENSION, RecordStore, SEGMENT_EXTENSION, SegmentIndex, SegmentName, Segments, adoption::PARTIAL_EXTENSION,
+    format_path, parse_path,
+};
 use crate::run::{RUN_BYTES, TurnRun};
 
 /// One deletion drops this fraction of the record.
@@ -25,7 +28,6 @@ const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 /// The writing side of the files, for the checkpoint thread.
 pub struct RecordWriter {
     store: Arc<RecordStore>,
-    max_bytes: u64,
     /// The growing segment and its size.
     file: Option<(File, u64)>,
 }
@@ -33,8 +35,9 @@ pub struct RecordWriter {
 impl RecordWriter {
     /// Recovers the files in `directory`. With a `max_bytes` of 0 it deletes them, and stores nothing.
     pub fn open(directory: PathBuf, max_bytes: u64) -> Result<Self> {
-        let store = Arc::new(RecordStore { directory, segments: Mutex::default(), report: Mutex::default() });
-        let mut writer = Self { store, max_bytes, file: None };
+        let store =
+            Arc::new(RecordStore { directory, max_bytes, segments: Mutex::default(), report: Mutex::default() });
+        let mut writer = Self { store, file: None };
         writer.recover_segments().with_context(|| format!("cannot open {}", writer.store.directory.display()))?;
         Ok(writer)
     }
@@ -46,7 +49,7 @@ impl RecordWriter {
     /// Makes the turns of `runs` durable, so that the log can drop them.
     pub fn append_history(&mut self, runs: impl Iterator<Item = (TimelineId, HistoryRun)>) -> Result<()> {
         let (mut block, mut block_bytes, mut has_turns) = (Vec::new(), 0, false);
-        let is_enabled = self.max_bytes > 0;
+        let is_enabled = self.store.max_bytes > 0;
         for (timeline, history) in runs.filter(|_| is_enabled) {
             for run in TurnRun::split_history(timeline, &history) {
                 (block_bytes, has_turns) = (block_bytes + run.get_byte_count(), true);
@@ -68,11 +71,12 @@ impl RecordWriter {
         let directory = &self.store.directory;
         fs::create_dir_all(directory)?;
         let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-        let mut names: Vec<_> = paths.iter().filter_map(|path| SegmentName::from_path(path)).collect();
-        names.sort_unstable();
+        let mut names: Vec<_> = paths.iter().filter_map(|path| parse_path(path, SEGMENT_EXTENSION)).collect();
+        names.sort_unstable_by_key(|name| (name.origin.is_none(), name.number));
+        paths.iter().filter(|path| parse_path(path, PARTIAL_EXTENSION).is_some()).try_for_each(fs::remove_file)?;
         let mut segments = Segments::default();
-        if let Some(name) = names.pop_if(|_| self.max_bytes > 0) {
-            let path = name.to_path(directory, SEGMENT_EXTENSION);
+        if let Some(name) = names.pop_if(|name| name.origin.is_none() && self.store.max_bytes > 0) {
+            let path = format_path(name, directory, SEGMENT_EXTENSION);
             let (index, byte_count) = index_segment(&path)?;
             let file = File::options().append(true).open(path)?;
             // The log still has the turns of a torn write.
@@ -83,11 +87,15 @@ impl RecordWriter {
         }
         for name in names {
             let [path, index_path] =
-                [SEGMENT_EXTENSION, INDEX_EXTENSION].map(|extension| name.to_path(directory, extension));
+                [SEGMENT_EXTENSION, INDEX_EXTENSION].map(|extension| format_path(name, directory, extension));
             if !index_path.exists() {
                 write_index(&index_path, &index_segment(&path)?.0)?;
             }
-            segments.full.push_back((name, path.metadata()?.len() + index_path.metadata()?.len()));
+            let byte_count = path.metadata()?.len() + index_path.metadata()?.len();
+            match name.origin {
+                Some(_) => drop(segments.adopted.insert(name, byte_count)),
+                None => segments.full.push_back((name, byte_count)),
+            }
         }
         *self.store.segments.lock() = segments;
         self.delete_old_segments()
@@ -109,7 +117,7 @@ impl RecordWriter {
             runs.iter().for_each(|run| index.add_run(run, *byte_count as u32));
         }
         *byte_count += block.len() as u64;
-        if *byte_count >= (self.max_bytes / SEGMENT_COUNT).min(MAX_SEGMENT_BYTES) {
+        if *byte_count >= (self.store.max_bytes / SEGMENT_COUNT).min(MAX_SEGMENT_BYTES) {
             file.sync_data()?;
             self.start_next_segment()?;
         }
@@ -119,7 +127,7 @@ impl RecordWriter {
     /// A segment counts as full only when the next one exists, so a torn index is never read.
     fn start_next_segment(&mut self) -> Result<()> {
         let (name, index) = self.store.segments.lock().growing.clone().expect("a segment is growing");
-        let index_bytes = write_index(&name.to_path(&self.store.directory, INDEX_EXTENSION), &index)?;
+        let index_bytes = write_index(&format_path(name, &self.store.directory, INDEX_EXTENSION), &index)?;
         let byte_count = self.get_growing_bytes() + index_bytes;
         let next = self.create_segment(name.number + 1, index.get_latest_timestamp().unwrap_or_default())?;
         let mut segments = self.store.segments.lock();
@@ -129,8 +137,8 @@ impl RecordWriter {
     }
 
     fn create_segment(&mut self, number: u64, start: Timestamp) -> Result<(SegmentName, SegmentIndex)> {
-        let name = SegmentName { number, start_time_ms: start.0 / 1_000_000 };
-        self.file = Some((File::create(name.to_path(&self.store.directory, SEGMENT_EXTENSION))?, 0));
+        let name = SegmentName { number, origin: None, start_time_ms: start.0 / 1_000_000 };
+        self.file = Some((File::create(format_path(name, &self.store.directory, SEGMENT_EXTENSION))?, 0));
         sync_directory(&self.store.directory)?;
         Ok((name, SegmentIndex::default()))
     }
@@ -139,18 +147,36 @@ impl RecordWriter {
         self.file.as_ref().map_or(0, |(_, byte_count)| *byte_count)
     }
 
-    /// Also updates the report.
     fn delete_old_segments(&self) -> Result<()> {
-        let mut segments = self.store.segments.lock();
-        let mut stored_bytes = self.get_growing_bytes() + segments.full.iter().map(|segment| segment.1).sum::<u64>();
+        self.store.segments.lock().growing_bytes = self.get_growing_bytes();
+        self.store.delete_old_segments()
+    }
+}
+
+impl Segments {
+    fn pop_oldest(&mut self) -> Option<(SegmentName, u64)> {
+        let oldest_adopted = self.adopted.keys().next();
+        let own = self.full.pop_front_if(|(name, _)| oldest_adopted.is_none_or(|adopted| *name < *adopted));
+        own.or_else(|| self.adopted.pop_first())
+    }
+}
+
+impl RecordStore {
+    /// Also updates the report.
+    pub(super) fn delete_old_segments(&self) -> Result<()> {
+        let mut segments = self.segments.lock();
+        let byte_counts = segments.full.iter().map(|(_, byte_count)| byte_count).chain(segments.adopted.values());
+        let mut stored_bytes = segments.growing_bytes + byte_counts.sum::<u64>();
         let mut expired = Vec::new();
-        while let Some((name, byte_count)) = segments.full.pop_front_if(|_| stored_bytes > self.max_bytes) {
+        while stored_bytes > self.max_bytes
+            && let Some((name, byte_count)) = segments.pop_oldest()
+        {
             stored_bytes -= byte_count;
             expired.push(name);
         }
         let oldest = segments.full.front().map(|full| full.0).or(segments.growing.as_ref().map(|growing| growing.0));
         drop(segments);
-        *self.store.report.lock() = RecordReport {
+        *self.report.lock() = RecordReport {
             stored_bytes,
             max_bytes: self.max_bytes,
             start_time_ms: oldest.map(|name| name.start_time_ms),
@@ -158,7 +184,7 @@ impl RecordWriter {
         };
         for name in expired {
             for extension in [INDEX_EXTENSION, SEGMENT_EXTENSION] {
-                match fs::remove_file(name.to_path(&self.store.directory, extension)) {
+                match fs::remove_file(format_path(name, &self.directory, extension)) {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                     result => result?,
                 }
@@ -169,7 +195,7 @@ impl RecordWriter {
 }
 
 /// Returns the size of the file.
-fn write_index(path: &Path, index: &SegmentIndex) -> io::Result<u64> {
+pub(super) fn write_index(path: &Path, index: &SegmentIndex) -> io::Result<u64> {
     let (mut file, encoded) = (File::create(path)?, index.encode());
     file.write_all(&encoded)?;
     file.sync_data()?;
@@ -177,7 +203,7 @@ fn write_index(path: &Path, index: &SegmentIndex) -> io::Result<u64> {
 }
 
 /// Indexes the intact blocks, and also returns the offset at which the last one ends.
-fn index_segment(path: &Path) -> Result<(SegmentIndex, u64)> {
+pub(super) fn index_segment(path: &Path) -> Result<(SegmentIndex, u64)> {
     let (bytes, mut index) = (fs::read(path)?, SegmentIndex::default());
     let (mut offset, mut intact_bytes) = (0, 0);
     while let Some(block) = get_block_bytes(&bytes[offset..]).ok().and_then(|length| bytes[offset..].get(..length)) {
