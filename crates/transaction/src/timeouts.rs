@@ -38,6 +38,8 @@ pub(crate) struct Timeouts {
     pub witness_interval: Duration,
     /// The latency of a streamed attempt at which the windows stop growing.
     pub stream_latency: Duration,
+    /// The same for a transaction outside a stream, with its fetches and retries.
+    pub attempt_latency: Duration,
     pub reservation: Duration,
     /// Until a prepared participant recovers its attempt.
     pub recovery: Duration,
@@ -69,6 +71,7 @@ impl Timeouts {
             delivery_interval: probe_delay * 3,
             submission_interval: repeat_interval.max(recovery / 2),
             stream_latency: probe_delay * 7 / 4,
+            attempt_latency: recovery / 2,
             witness_interval: recovery / 2,
             reservation: cover(settings.reservation_timeout, 8),
             recovery,

@@ -8,7 +8,7 @@
 //! | Turns for the protocol thread | Execution time, shared fairly between vats | [`FairQueue`] |
 //! | Turns for the background threads | The same | [`FairQueue`] |
 //! | Messages for one vat | Undelivered messages | [`Backpressure`] |
-//! | Transactions for a stream | Those that wait for its window | `stream::window` |
+//! | Transactions over several timelines | Those that wait for the same window | [`CongestionWindow`] |
 //! | Calls that wait for locks | Older calls of the vat | `executor::backlog` |
 //!
 //! A shortage of anything else, such as replication bandwidth or memory, pauses a queue and so becomes delay. Work that
@@ -19,7 +19,9 @@ mod fair_queue;
 mod rule;
 #[cfg(test)]
 mod tests;
+mod window;
 
 pub(crate) use backpressure::{Backpressure, PROGRESS_INTERVAL};
 pub(crate) use fair_queue::{FairQueue, FlowId, REVIEW_INTERVAL};
 pub(crate) use rule::{AdmissionRule, Overload};
+pub(crate) use window::CongestionWindow;

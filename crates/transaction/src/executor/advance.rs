@@ -164,6 +164,11 @@ impl Executor {
                 self.submit(context, transaction, workspace, Err(failure), freshness);
             }
             Execution::Incomplete => {
+                // A call that its windows would refuse must not cost a round of fetches first. One with hot rows will join a stream.
+                let is_streamed = !transaction.pinned_rows.is_empty();
+                let timelines = workspace.needs.rows.keys().map(|address| address.timeline);
+                let timelines = timelines.chain(workspace.list_timelines()).filter(|_| !is_streamed);
+                let Some(mut transaction) = self.enter_attempt_windows(context, transaction, timelines) else { return };
                 transaction.incomplete_count += 1;
                 // Repeating the execution after each round costs the square of the number of rounds.
                 if transaction.incomplete_count > context.services.settings.max_inline_rounds {
@@ -257,7 +262,7 @@ impl Executor {
     pub(super) fn submit_footprints(
         &mut self,
         context: &mut Context,
-        mut transaction: Box<Transaction>,
+        transaction: Box<Transaction>,
         verdict: Verdict,
         footprints: Footprints,
         inputs: Vec<(RowAddress, Row)>,
@@ -275,6 +280,8 @@ impl Executor {
         match self.find_stream(context, &transaction, &footprints) {
             Some(destination) => self.join_stream(context, transaction, destination, footprints, inputs),
             None => {
+                let timelines = footprints.keys().copied();
+                let Some(mut transaction) = self.enter_attempt_windows(context, transaction, timelines) else { return };
                 transaction.last_submission = None;
                 match self.start_attempt(context, &transaction, &footprints) {
                     Ok(()) => self.suspend(context, transaction, Phase::Committing { verdict, footprints }),

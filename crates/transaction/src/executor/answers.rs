@@ -92,6 +92,9 @@ impl Executor {
         durability: Durability,
     ) {
         self.release_reservations(context, &mut transaction);
+        let is_decided =
+            matches!(body, ResponseBody::Committed { .. } | ResponseBody::Aborted { .. } | ResponseBody::Done);
+        self.leave_attempt_windows(context, &mut transaction, is_decided);
         if self.is_message_unconsumed(context, &transaction) {
             transaction.invalidate_cache();
             return self.resume(context, transaction);

@@ -7,6 +7,7 @@
 mod acceptors;
 mod advance;
 mod answers;
+mod attempt_windows;
 mod attempts;
 mod background;
 mod backlog;
@@ -55,11 +56,11 @@ use self::{
 };
 use crate::{
     Requester, Settings,
-    admission::FairQueue,
+    admission::{CongestionWindow, FairQueue},
     cells::{Fetched, Footprints},
     claim::Claim,
     outcomes::{OutcomeId, Verdict},
-    stream::{HotHints, StreamWindow},
+    stream::HotHints,
     wire::{Priority, TaskId},
 };
 
@@ -103,7 +104,7 @@ enum Phase {
         footprints: Footprints,
     },
     Streaming(Box<streaming::StreamedAttempt>),
-    /// Until the window of its stream has room.
+    /// Until a congestion window has room.
     AwaitingWindow,
     CheckingDeploy,
     /// A query waits for the upgrades of outdated objects.
@@ -154,6 +155,7 @@ struct Transaction {
     /// Its latest attempt, if that was streamed and has ended.
     last_submission: Option<std::sync::Arc<crate::stream::Submission>>,
     window: Option<windows::WindowShare>,
+    attempt_share: Option<attempt_windows::AttemptShare>,
     /// The timelines where it may hold a reservation.
     reserved: Vec<TimelineId>,
     /// Rows whose counters it reserves exclusively, because an addition was refused.
@@ -228,7 +230,8 @@ pub(crate) struct Executor {
     pub hot_hints: HotHints,
     guesses: Guesses,
     /// By sequencer.
-    windows: BTreeMap<TimelineId, StreamWindow>,
+    windows: BTreeMap<TimelineId, CongestionWindow>,
+    attempt_windows: attempt_windows::AttemptWindows,
     large_commits: LargeCommits,
     backlog: Backlog,
     slow_calls: slow_calls::SlowCallLog,
@@ -253,6 +256,7 @@ impl Executor {
             hot_hints: HotHints::default(),
             guesses: Guesses::default(),
             windows: BTreeMap::new(),
+            attempt_windows: attempt_windows::AttemptWindows::new(),
             large_commits: LargeCommits::default(),
             backlog: Backlog::default(),
         }
@@ -272,9 +276,13 @@ impl Executor {
         self.turns.has_ready_entry() || !self.resumed.is_empty()
     }
 
-    /// Returns when the turns and jobs that cannot start must be looked at again.
+    /// Returns when the turns and jobs that cannot start, or else the transactions in flight, must be looked at again.
     pub fn get_review_deadline(&self) -> Duration {
-        if self.turns.len() > 0 || self.jobs.has_queued_job() { self.next_review_at } else { Duration::MAX }
+        if self.turns.len() > 0 || self.jobs.has_queued_job() {
+            self.next_review_at
+        } else {
+            self.attempt_windows.timers.get_deadline().unwrap_or(Duration::MAX)
+        }
     }
 
     /// Iterates over the target and the claim of the new transactions that are likely to run next.

@@ -183,6 +183,7 @@ impl Executor {
             guessing: super::Guessing::Allowed,
             refusal_score: 0,
             window: None,
+            attempt_share: None,
             pinned_rows: Default::default(),
             is_uncovered: false,
             range_row_count: None,

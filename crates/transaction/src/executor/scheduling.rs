@@ -71,6 +71,7 @@ impl Executor {
             self.refuse_turn(context, turn, overload);
         }
         self.review_jobs(context);
+        self.review_attempt_windows(context);
     }
 
     fn refuse_turn(&mut self, context: &mut Context, turn: QueuedTurn, overload: Overload) {

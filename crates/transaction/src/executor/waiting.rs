@@ -24,6 +24,10 @@ impl Executor {
         {
             self.leave_window(context, &mut transaction, false);
         }
+        let is_waiting_for_vat = matches!(&phase, Phase::Fetching(round) if !round.missing_vats.is_empty());
+        if is_waiting_for_vat || matches!(phase, Phase::InBackground | Phase::Sleeping | Phase::CheckingDeploy) {
+            self.leave_attempt_windows(context, &mut transaction, false);
+        }
         if !matches!(phase, Phase::Fetching(_)) {
             self.abandon_job(context, &mut transaction);
         }

@@ -1,9 +1,16 @@
-//! Counts each transaction on hot rows against the [`StreamWindow`] of its sequencer, from its first message to its answer.
+//! Counts each transaction on hot rows against the [`CongestionWindow`] of its sequencer, from its first message to its answer.
+
+use std::time::Duration;
 
 use vatline_model::TimelineId;
 
 use super::{Executor, Phase, Transaction};
-use crate::{context::Context, stream::StreamWindow};
+use crate::{admission::CongestionWindow, context::Context};
+
+/// The sum of the initial windows of all nodes. Small machines commit about this much within the target latency.
+const INITIAL_TOTAL_SIZE: f64 = 2400.0;
+/// On a large cluster a root sees few transactions of a stream, and should still remember its window for the next.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A transaction's part of a window.
 #[derive(Clone, Copy, Debug)]
@@ -21,22 +28,26 @@ impl Executor {
         share @ WindowShare { sequencer, width }: WindowShare,
     ) -> Option<Box<Transaction>> {
         let now = context.host.now.monotonic;
+        self.leave_attempt_windows(context, &mut transaction, true);
         if transaction.window.is_some_and(|held| held.sequencer != sequencer) {
             self.leave_window(context, &mut transaction, false);
         }
         if !self.windows.contains_key(&sequencer) {
-            self.windows.retain(|_, window| !window.is_obsolete(now));
+            self.windows.retain(|_, window| !window.is_idle(now, IDLE_TIMEOUT));
         }
-        let create_window = || StreamWindow::new(&context.services.settings, context.host.placement.get_node_count());
+        let initial_size = INITIAL_TOTAL_SIZE / context.host.placement.get_node_count().max(1) as f64;
+        let create_window = || CongestionWindow::new(&context.services.settings, initial_size, 1.0);
         let window = self.windows.entry(sequencer).or_insert_with(create_window);
         // One that has reservations would delay others while it waits.
         let can_wait = transaction.reserved.is_empty();
         let held = transaction.window.take();
         let admission = match held {
             Some(held) => Ok(!(can_wait && window.defer_retry(now, transaction.id, held.width))),
-            None if can_wait && transaction.refusal_score == 0 => window.admit_transaction(now, transaction.id, width),
+            None if can_wait && transaction.refusal_score == 0 && !window.has_room() => {
+                window.queue_transaction(now, transaction.id, width, true).map(|()| false)
+            }
             None => {
-                window.force_transaction(width);
+                window.start_transaction(now, width);
                 Ok(true)
             }
         };
@@ -63,8 +74,9 @@ impl Executor {
     ) {
         let Some(WindowShare { sequencer, width }) = transaction.window.take() else { return };
         let window = self.windows.get_mut(&sequencer).expect("a window with transactions is kept");
-        window.record_end(width, is_timely_commit);
+        window.record_end(width, if is_timely_commit { window.get_timely_growth() } else { 0.0 });
         while let Some((task, width)) = window.pop_transaction(context.host.now.monotonic) {
+            window.start_transaction(context.host.now.monotonic, width);
             let next = self.waiting.get_mut(&task).expect("a queued transaction waits until it is resumed");
             (next.phase, next.window) = (Phase::Ready, Some(WindowShare { sequencer, width }));
             self.resumed.push_back(task);

@@ -9,33 +9,31 @@
 //! The branches, pending batches and reservations of one stream share their locks on application rows. A streamed
 //! request may wait for a prepared grant, if that one is older or waits for no lock itself.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+mod row_locks;
 
-use smallvec::SmallVec;
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+
 use vatline_commit::{
     AttemptId,
     stream::{Stream, StreamId},
 };
 use vatline_model::{Key, KeyRange, KeySpace, NodeId, Scan, TimelineId, Timestamp};
 
+use self::row_locks::{GroupView, RowLock, RowLockView, RowLocks};
 use crate::{
     cells::{Footprint, RowFootprint},
     wire::{Priority, Request},
 };
 
+/// A transaction is blocked by the owners that are less than its own reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Owner {
     Prepared(AttemptId),
     Reserved(Priority),
-}
-
-impl Owner {
-    fn blocks(self, priority: Priority) -> bool {
-        match self {
-            Self::Prepared(_) => true,
-            Self::Reserved(other) => other < priority,
-        }
-    }
 }
 
 /// A request that is repeated when a grant is released.
@@ -74,6 +72,15 @@ impl LockGrant {
     pub fn get_written_ranges(&self) -> &[KeyRange] {
         self.stream.as_ref().map_or(&[], |lock| &lock.ranges)
     }
+
+    fn iter_range_locks(&self) -> impl Iterator<Item = RangeLock> {
+        let stream = self.stream.as_ref().map(|lock| lock.stream.id);
+        iter_ranges(&self.footprint, self.get_written_ranges()).map(move |(range, is_written)| RangeLock {
+            range: range.clone(),
+            is_written,
+            stream,
+        })
+    }
 }
 
 #[derive(Debug)]
@@ -100,28 +107,11 @@ impl<'a> LockRequest<'a> {
     }
 }
 
-#[derive(Debug)]
-struct RowLock {
-    owner: Owner,
-    footprint: Arc<Footprint>,
-    row_index: usize,
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct RangeLock {
+    range: KeyRange,
+    is_written: bool,
     stream: Option<StreamId>,
-    is_branch: bool,
-}
-
-impl RowLock {
-    fn to_view(&self) -> RowLockView<'_> {
-        let Self { owner, stream, is_branch, .. } = *self;
-        RowLockView { owner, row: &self.footprint.rows[self.row_index].1, stream, is_branch }
-    }
-}
-
-/// A [`RowLock`], or a row of an unindexed grant.
-struct RowLockView<'a> {
-    owner: Owner,
-    row: &'a RowFootprint,
-    stream: Option<StreamId>,
-    is_branch: bool,
 }
 
 #[derive(Debug)]
@@ -135,11 +125,10 @@ pub(super) struct Conflict<'a> {
 pub(super) struct Locks {
     max_indexed_row_count: usize,
     grants: BTreeMap<Owner, LockGrant>,
-    rows: BTreeMap<Key, SmallVec<[RowLock; 1]>>,
+    rows: BTreeMap<Key, RowLocks>,
     /// The grants that are too large for `rows`. Their own sorted rows are searched instead. None has a stream.
     unindexed_grants: Vec<(Owner, Arc<Footprint>)>,
-    /// The grants that have locked a range, each with its stream.
-    range_grants: Vec<(Owner, Option<StreamId>)>,
+    range_owners: BTreeMap<RangeLock, BTreeSet<Owner>>,
 }
 
 impl Locks {
@@ -189,7 +178,7 @@ impl Locks {
             indexed_rows = &[];
         }
         for (row_index, (key, _)) in indexed_rows.iter().enumerate() {
-            self.rows.entry(key.clone()).or_default().push(RowLock {
+            self.rows.entry(key.clone()).or_default().insert(RowLock {
                 owner,
                 footprint: grant.footprint.clone(),
                 row_index,
@@ -197,8 +186,8 @@ impl Locks {
                 is_branch,
             });
         }
-        if !(grant.footprint.scans.is_empty() && grant.get_written_ranges().is_empty()) {
-            self.range_grants.push((owner, stream));
+        for lock in grant.iter_range_locks() {
+            self.range_owners.entry(lock).or_default().insert(owner);
         }
         assert!(self.grants.insert(owner, grant).is_none(), "owner={owner:?} already holds locks");
     }
@@ -212,12 +201,19 @@ impl Locks {
         let is_indexed = self.unindexed_grants.extract_if(.., |(other, _)| *other == owner).count() == 0;
         for (key, _) in grant.footprint.rows.iter().take_while(|_| is_indexed) {
             let locks = self.rows.get_mut(key).expect("each row of a grant is indexed");
-            locks.retain(|lock| lock.owner != owner);
+            locks.remove(owner);
             if locks.is_empty() {
                 self.rows.remove(key);
             }
         }
-        self.range_grants.retain(|&(other, _)| other != owner);
+        for lock in grant.iter_range_locks() {
+            if let Entry::Occupied(mut owners) = self.range_owners.entry(lock)
+                && owners.get_mut().remove(&owner)
+                && owners.get().is_empty()
+            {
+                owners.remove();
+            }
+        }
         Some(grant)
     }
 
@@ -229,10 +225,21 @@ impl Locks {
     /// Indexed locks come oldest first.
     #[inline]
     fn iter_locks(&self, key: &Key) -> impl DoubleEndedIterator<Item = RowLockView<'_>> {
-        let unindexed = self.unindexed_grants.iter().filter_map(move |&(owner, ref footprint)| {
+        self.rows.get(key).into_iter().flat_map(RowLocks::iter_locks).chain(self.iter_unindexed_locks(key))
+    }
+
+    fn iter_groups(&self, key: &Key) -> impl Iterator<Item = GroupView<'_>> {
+        self.rows
+            .get(key)
+            .into_iter()
+            .flat_map(RowLocks::iter_groups)
+            .chain(self.iter_unindexed_locks(key).map(Into::into))
+    }
+
+    fn iter_unindexed_locks(&self, key: &Key) -> impl DoubleEndedIterator<Item = RowLockView<'_>> {
+        self.unindexed_grants.iter().filter_map(move |&(owner, ref footprint)| {
             Some(RowLockView { owner, row: footprint.get_row(key)?, stream: None, is_branch: false })
-        });
-        self.rows.get(key).map_or(&[][..], |locks| locks).iter().map(RowLock::to_view).chain(unindexed)
+        })
     }
 
     /// Iterates over the prepared locks of `stream` on `key`, oldest first.
@@ -241,18 +248,18 @@ impl Locks {
         stream: StreamId,
         key: &Key,
     ) -> impl DoubleEndedIterator<Item = &'a RowFootprint> + use<'a> {
-        self.rows
-            .get(key)
-            .into_iter()
-            .flatten()
-            .filter(move |lock| lock.stream == Some(stream) && matches!(lock.owner, Owner::Prepared(_)))
-            .map(|lock| lock.to_view().row)
+        let is_selected = move |lock: &RowLockView| lock.stream == Some(stream) && lock.is_prepared();
+        let locks = self.rows.get(key).filter(|locks| locks.iter_groups().any(|group| is_selected(&group.sample)));
+        locks.into_iter().flat_map(RowLocks::iter_locks).filter(is_selected).map(|lock| lock.row)
     }
 
-    /// Iterates over the prepared locks on `key`, apart from the pending batches of `stream`.
-    pub fn iter_unordered_row(&self, key: &Key, stream: Option<StreamId>) -> impl Iterator<Item = &RowFootprint> {
-        let prepared = self.iter_locks(key).filter(|lock| matches!(lock.owner, Owner::Prepared(_)));
-        prepared.filter(move |lock| stream.is_none() || lock.stream != stream || lock.is_branch).map(|lock| lock.row)
+    /// Returns the sums of the lowest and of the highest prepared additions to a cell, apart from the pending batches of `stream`.
+    pub fn sum_unordered_additions(&self, key: &Key, column: &[u8], stream: Option<StreamId>) -> [i128; 2] {
+        let is_unordered =
+            |lock: &RowLockView| lock.is_prepared() && (stream.is_none() || lock.stream != stream || lock.is_branch);
+        let extremes =
+            self.iter_groups(key).filter(|group| is_unordered(&group.sample)).map(|group| group.sum_extremes(column));
+        extremes.fold([0; 2], |sums, [lowest, highest]| [sums[0] + lowest, sums[1] + highest])
     }
 
     /// Includes every key that a stream has locked.
@@ -261,12 +268,20 @@ impl Locks {
     }
 
     fn iter_range(&self, range: &KeyRange) -> impl Iterator<Item = RowLockView<'_>> {
-        let unindexed = self.unindexed_grants.iter().flat_map(move |&(owner, ref footprint)| {
+        self.iter_keys(range).flat_map(|key| self.rows[key].iter_locks()).chain(self.iter_unindexed_range(range))
+    }
+
+    fn iter_range_groups(&self, range: &KeyRange) -> impl Iterator<Item = GroupView<'_>> {
+        let unindexed = self.iter_unindexed_range(range).map(Into::into);
+        self.iter_keys(range).flat_map(|key| self.rows[key].iter_groups()).chain(unindexed)
+    }
+
+    fn iter_unindexed_range(&self, range: &KeyRange) -> impl Iterator<Item = RowLockView<'_>> {
+        self.unindexed_grants.iter().flat_map(move |&(owner, ref footprint)| {
             let rows = &footprint.rows[footprint.rows.partition_point(|(key, _)| *key < range.start)..];
             let rows = rows.iter().take_while(move |(key, _)| *key < range.end);
             rows.map(move |(_, row)| RowLockView { owner, row, stream: None, is_branch: false })
-        });
-        self.iter_keys(range).flat_map(|key| &self.rows[key]).map(RowLock::to_view).chain(unindexed)
+        })
     }
 
     /// Iterates over the prepared grants that could change any of `keys` or the range of any of `scans`, with repetitions.
@@ -284,10 +299,10 @@ impl Locks {
             keys.iter().any(|key| written.contains(key)) || scans.iter().any(|scan| overlaps(&scan.range, written))
         };
         let range_writers = self
-            .range_grants
+            .range_owners
             .iter()
-            .map(|&(owner, _)| owner)
-            .filter(move |owner| self.grants[owner].get_written_ranges().iter().any(is_read));
+            .filter(move |(lock, _)| lock.is_written && is_read(&lock.range))
+            .flat_map(|(_, owners)| owners.iter().copied());
         writers.map(|lock| lock.owner).chain(range_writers).filter_map(|owner| match owner {
             Owner::Prepared(id) => Some((id, &self.grants[&owner])),
             Owner::Reserved(_) => None,
@@ -307,25 +322,19 @@ impl Locks {
     ) -> Vec<Conflict<'a>> {
         let LockRequest { footprint, ranges, priority, stream } = request;
         let is_shared = |other: Option<StreamId>| stream.is_some() && other == stream;
-        let is_blocker = |owner: Owner| owner.blocks(priority) && is_relevant(&self.grants[&owner]);
-        let range_grants: SmallVec<[Owner; 4]> = self
-            .range_grants
-            .iter()
-            .filter(|&&(owner, other)| !is_shared(other) && is_blocker(owner))
-            .map(|&(owner, _)| owner)
-            .collect();
+        let (end, is_blocker) = (Owner::Reserved(priority), |owner: &Owner| is_relevant(&self.grants[owner]));
         let find_range_grant = |is_written: bool, is_affected: &dyn Fn(&KeyRange) -> bool| {
-            range_grants.iter().copied().find(|owner| {
-                let grant = &self.grants[owner];
-                grant.get_written_ranges().iter().any(is_affected)
-                    || (is_written && grant.footprint.scans.iter().any(|scan| is_affected(&scan.range)))
-            })
+            let is_conflict = |lock: &RangeLock| {
+                (is_written || lock.is_written) && !is_shared(lock.stream) && is_affected(&lock.range)
+            };
+            let conflicts = self.range_owners.iter().filter(|(lock, _)| is_conflict(lock));
+            conflicts.filter_map(|(_, owners)| owners.range(..end).copied().find(is_blocker)).min()
         };
         let row_conflicts = footprint.rows.iter().filter_map(|(key, row)| {
-            let conflicts = self.iter_locks(key).filter_map(|lock| {
-                (!is_shared(lock.stream) || key[0] < KeySpace::Object as u8).then_some(())?;
-                let columns = row.find_conflict(lock.row)?;
-                is_blocker(lock.owner).then_some((lock.owner, columns))
+            let conflicts = self.iter_groups(key).filter_map(|group| {
+                (!is_shared(group.sample.stream) || key[0] < KeySpace::Object as u8).then_some(())?;
+                let columns = row.find_conflict(group.sample.row)?;
+                Some((group.iter_owners_before(end).rfind(is_blocker)?, columns))
             });
             // The youngest blocker is chosen, so that waiters form a chain and a release wakes few of them.
             let (owner, columns) = conflicts
@@ -333,18 +342,22 @@ impl Locks {
                 .or_else(|| Some((find_range_grant(row.is_written(), &|range| range.contains(key))?, Vec::new())))?;
             Some(Conflict { owner, row: Some((key, columns)) })
         });
-        let requested =
-            footprint.scans.iter().map(|scan| (&scan.range, false)).chain(ranges.iter().map(|range| (range, true)));
-        let range_conflicts = requested.filter_map(|(range, is_written)| {
-            let mut locks = self.iter_range(range).filter(|lock| !is_shared(lock.stream));
-            let lock = locks.find(|lock| (is_written || lock.row.is_written()) && is_blocker(lock.owner));
-            let owner = lock
-                .map(|lock| lock.owner)
+        let range_conflicts = iter_ranges(footprint, ranges).filter_map(|(range, is_written)| {
+            let is_conflict = |lock: &RowLockView| !is_shared(lock.stream) && (is_written || lock.row.is_written());
+            let groups = self.iter_range_groups(range).filter(|group| is_conflict(&group.sample));
+            let owner = groups
+                .flat_map(|group| group.iter_owners_before(end))
+                .find(is_blocker)
                 .or_else(|| find_range_grant(is_written, &|other| overlaps(range, other)))?;
             Some(Conflict { owner, row: None })
         });
         row_conflicts.chain(range_conflicts).collect()
     }
+}
+
+/// Iterates over the scanned and the written ranges, each with whether it is written.
+fn iter_ranges<'a>(footprint: &'a Footprint, written: &'a [KeyRange]) -> impl Iterator<Item = (&'a KeyRange, bool)> {
+    footprint.scans.iter().map(|scan| (&scan.range, false)).chain(written.iter().map(|range| (range, true)))
 }
 
 fn overlaps(first: &KeyRange, second: &KeyRange) -> bool {

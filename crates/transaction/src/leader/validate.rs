@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Host,
-    cells::{Addition, Digest, Footprint, RowFootprint, Write},
+    cells::{Addition, Digest, Footprint, RowFootprint},
     router::Health,
     services::Services,
     stream::is_preferred,
@@ -244,13 +244,8 @@ impl Leader {
         stream: Option<StreamId>,
     ) -> bool {
         let value = decode_counter(current.get_column(column));
-        let (mut lowest, mut highest) = (value, value);
-        for row in self.locks.iter_unordered_row(key, stream) {
-            if let Some(Write::Add(other)) = row.get_cell(column).map(|cell| &cell.write) {
-                lowest = lowest.saturating_add(other.lowest);
-                highest = highest.saturating_add(other.highest);
-            }
-        }
+        let add_to_value = |sum: i128| (sum + i128::from(value)).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+        let [lowest, highest] = self.locks.sum_unordered_additions(key, column, stream).map(add_to_value);
         addition.fits(lowest, highest)
     }
 }

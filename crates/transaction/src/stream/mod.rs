@@ -15,7 +15,6 @@ mod hints;
 mod mirror;
 mod overlay;
 mod sequencing;
-mod window;
 mod witness;
 
 use std::sync::Arc;
@@ -31,7 +30,6 @@ use vatline_commit::{
     stream::{Slot, Stream},
 };
 use vatline_model::{Invocation, Key, KeyRange, Row, TimelineId, Timestamp};
-pub(crate) use window::StreamWindow;
 pub(crate) use witness::StreamWitness;
 
 use crate::{

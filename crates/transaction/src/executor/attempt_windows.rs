@@ -1,0 +1,254 @@
+//! Bounds the cross-timeline transactions that this node has in flight outside streams.
+//!
+//! Each counts against a [`CongestionWindow`] of the node, and against one for each of its timelines, from its first fetch or
+//! prepare to its answer. If one timeline is the bottleneck, its window fills first, so transactions without it do not wait.
+//! A transaction waits for the fullest of its windows, and then enters them all. See `journal/bug-collapse-after-burst.md`.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use vatline_model::{Lane, TimelineId};
+
+use super::{Executor, Origin, Phase, Transaction};
+use crate::{admission::CongestionWindow, context::Context, router::Health, timers::Timers, wire::TaskId};
+
+/// The sum of the smallest windows of all nodes. They keep a cluster working whose disks alone exceed the target latency.
+const MIN_TOTAL_SIZE: f64 = 2400.0;
+const MIN_NODE_SIZE: f64 = 32.0;
+/// The smallest window of a timeline, as a part of the smallest window of the node.
+const MIN_TIMELINE_FRACTION: f64 = 0.25;
+/// The part of the node's window that the transactions of one timeline may take.
+const MAX_TIMELINE_FRACTION: f64 = 0.75;
+/// One very wide transaction must not close the node's window.
+const MAX_WIDTH: usize = 24;
+/// The most widths by which one transaction grows its windows. Quick commits prove that there is no queue, so they outweigh
+/// the transactions that wait for a failed node.
+const MAX_GROWTH: f64 = 4.0;
+/// After this many target latencies, a transaction that waits for a lock leaves its windows to those without a conflict.
+const MAX_LATE_COUNT: u32 = 3;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+/// `None` names the window of the node.
+type WindowKey = Option<TimelineId>;
+
+/// A transaction's part of the windows.
+#[derive(Debug)]
+pub(super) struct AttemptShare {
+    /// Sorted.
+    timelines: SmallVec<[TimelineId; 8]>,
+    /// `None` while it is queued.
+    started_at: Option<Duration>,
+    /// When it is next counted as late.
+    late_at: Duration,
+    late_count: u32,
+}
+
+impl AttemptShare {
+    fn get_width(&self) -> u32 {
+        self.timelines.len().min(MAX_WIDTH) as u32
+    }
+
+    /// The window of the node comes first.
+    fn iter_keys(&self) -> impl Iterator<Item = WindowKey> {
+        [None].into_iter().chain(self.timelines.iter().copied().map(Some))
+    }
+
+    fn contains(&self, key: WindowKey) -> bool {
+        key.is_none_or(|timeline| self.timelines.binary_search(&timeline).is_ok())
+    }
+
+    fn is_healthy(&self, context: &Context) -> bool {
+        self.timelines.iter().all(|&timeline| context.services.router.get_health(timeline) == Health::Healthy)
+    }
+
+    fn schedule_check(&mut self, context: &Context, timers: &mut Timers<TaskId>, task: TaskId) {
+        let target_latency = context.services.timeouts().attempt_latency;
+        self.late_at = context.host.now.monotonic + target_latency;
+        timers.schedule(context.host.now.monotonic, target_latency, task);
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct AttemptWindows {
+    windows: FxHashMap<WindowKey, CongestionWindow>,
+    /// The number of transactions in flight for each root that has any, and their sum.
+    counts_by_root: FxHashMap<TimelineId, usize>,
+    total_count: usize,
+    swept_at: Duration,
+    pub timers: Timers<TaskId>,
+}
+
+impl AttemptWindows {
+    pub fn new() -> Self {
+        let (windows, counts_by_root) = Default::default();
+        Self { windows, counts_by_root, total_count: 0, swept_at: Duration::ZERO, timers: Timers::new() }
+    }
+
+    fn get_window(&mut self, context: &Context, key: WindowKey) -> &mut CongestionWindow {
+        self.windows.entry(key).or_insert_with(|| {
+            let node_size = MIN_NODE_SIZE.max(MIN_TOTAL_SIZE / context.host.placement.get_node_count().max(1) as f64);
+            let size = if key.is_some() { node_size * MIN_TIMELINE_FRACTION } else { node_size };
+            CongestionWindow::new(&context.services.settings, size, size)
+        })
+    }
+
+    fn remove_idle_windows(&mut self, now: Duration) {
+        if now >= self.swept_at + SWEEP_INTERVAL {
+            self.swept_at = now;
+            self.windows.retain(|_, window| !window.is_idle(now, SWEEP_INTERVAL));
+        }
+    }
+
+    /// Returns the fullest window among `keys` that has no room. A root with less than half of an equal share of the node's
+    /// window does not wait for that.
+    fn find_bottleneck(&self, root: TimelineId, keys: impl Iterator<Item = WindowKey>) -> Option<WindowKey> {
+        let is_below_share =
+            || 2 * (self.counts_by_root.get(&root).unwrap_or(&0) + 1) * self.counts_by_root.len() <= self.total_count;
+        keys.filter_map(|key| Some((key, self.windows.get(&key)?)))
+            .filter(|(key, window)| !(window.has_room() || (key.is_none() && is_below_share())))
+            .max_by(|(_, first), (_, second)| first.get_utilization().total_cmp(&second.get_utilization()))
+            .map(|(key, _)| key)
+    }
+
+    fn start_transaction(&mut self, context: &Context, transaction: &mut Transaction) {
+        *self.counts_by_root.entry(transaction.get_root()).or_default() += 1;
+        self.total_count += 1;
+        let (share, now) = (transaction.attempt_share.as_mut().expect("it has a share"), context.host.now.monotonic);
+        share.iter_keys().for_each(|key| self.get_window(context, key).start_transaction(now, share.get_width()));
+        if share.started_at.is_none() {
+            share.started_at = Some(now);
+            share.schedule_check(context, &mut self.timers, transaction.id);
+        }
+    }
+
+    fn end_transaction(&mut self, context: &Context, root: TimelineId, share: &AttemptShare, growth: f64) {
+        let count = self.counts_by_root.remove(&root).expect("the root has a transaction in flight") - 1;
+        self.counts_by_root.extend((count > 0).then_some((root, count)));
+        self.total_count -= 1;
+        self.resize_windows(context, share, |window| window.record_end(share.get_width(), growth));
+    }
+
+    fn resize_windows(&mut self, context: &Context, share: &AttemptShare, resize: impl Fn(&mut CongestionWindow)) {
+        let mut max_size = f64::MAX;
+        for key in share.iter_keys() {
+            let window = self.get_window(context, key);
+            resize(window);
+            let size = window.limit_size(max_size);
+            if key.is_none() {
+                max_size = size * MAX_TIMELINE_FRACTION;
+            }
+        }
+    }
+}
+
+impl Executor {
+    /// Returns `transaction` if it may send requests to `timelines`. Otherwise it waits for a window, or has been refused.
+    ///
+    /// A query takes no locks, the background threads bound the rate of their lane, and a stream has a window of its own.
+    pub(super) fn enter_attempt_windows(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        timelines: impl Iterator<Item = TimelineId>,
+    ) -> Option<Box<Transaction>> {
+        let is_call = matches!(transaction.origin, Origin::Call { .. });
+        if !(is_call || transaction.get_flow().is_message)
+            || transaction.lane != Lane::Inline
+            || transaction.window.is_some()
+        {
+            return Some(transaction);
+        }
+        let (root, now) = (transaction.get_root(), context.host.now.monotonic);
+        let mut timelines: SmallVec<_> = timelines.chain([root]).collect();
+        timelines.sort_unstable();
+        timelines.dedup();
+        let mut share = AttemptShare { timelines, started_at: None, late_at: Duration::MAX, late_count: 0 };
+        let is_new = |&key: &WindowKey| !transaction.attempt_share.as_ref().is_some_and(|held| held.contains(key));
+        if share.timelines.len() == 1 || !share.iter_keys().any(|key| is_new(&key)) || !share.is_healthy(context) {
+            return Some(transaction);
+        }
+        let windows = &mut self.attempt_windows;
+        windows.remove_idle_windows(now);
+        // One that has reservations would delay others while it waits.
+        let bottleneck =
+            windows.find_bottleneck(root, share.iter_keys().filter(is_new)).filter(|_| transaction.reserved.is_empty());
+        let Some(key) = bottleneck else {
+            let held = transaction.attempt_share.take();
+            if let Some(held) = &held {
+                windows.end_transaction(context, root, held, 0.0);
+                share = AttemptShare { timelines: share.timelines, ..*held };
+            }
+            transaction.attempt_share = Some(share);
+            windows.start_transaction(context, &mut transaction);
+            held.into_iter().for_each(|held| self.start_queued_transactions(context, &held));
+            return Some(transaction);
+        };
+        let window = windows.get_window(context, key);
+        if let Err(overload) = window.queue_transaction(now, transaction.id, share.get_width(), is_call) {
+            let cause = key.map_or("commits across timelines".into(), |id| format!("commits in timeline {id}"));
+            let failure = context.describe_delay(&cause, overload);
+            self.refuse(context, transaction, failure);
+            return None;
+        }
+        let held = transaction.attempt_share.replace(share);
+        self.suspend(context, transaction, Phase::AwaitingWindow);
+        held.into_iter().for_each(|held| self.release_share(context, root, &held, 0.0));
+        None
+    }
+
+    /// Ends the transaction's use of its windows. If it `is_complete`, with an outcome or by joining a stream, they grow
+    /// towards the size that its latency allows.
+    pub(super) fn leave_attempt_windows(
+        &mut self,
+        context: &mut Context,
+        transaction: &mut Transaction,
+        is_complete: bool,
+    ) {
+        let Some(share) = transaction.attempt_share.take() else { return };
+        let Some(started_at) = share.started_at else { return };
+        let latency = context.host.now.monotonic - started_at.min(transaction.first_conflict_at.unwrap_or(started_at));
+        let headroom = context.services.timeouts().attempt_latency.div_duration_f64(latency) - 1.0;
+        let growth = if is_complete { (headroom / 2.0).clamp(0.0, MAX_GROWTH) } else { 0.0 };
+        self.release_share(context, transaction.get_root(), &share, growth);
+    }
+
+    fn release_share(&mut self, context: &mut Context, root: TimelineId, share: &AttemptShare, growth: f64) {
+        self.attempt_windows.end_transaction(context, root, share, growth);
+        self.start_queued_transactions(context, share);
+    }
+
+    /// Resumes the transactions for which the end of `released` has made room.
+    fn start_queued_transactions(&mut self, context: &mut Context, released: &AttemptShare) {
+        let now = context.host.now.monotonic;
+        for key in released.iter_keys() {
+            while let Some((task, _)) = self.attempt_windows.get_window(context, key).pop_transaction(now) {
+                let next = self.waiting.get_mut(&task).expect("a queued transaction waits until it is resumed");
+                self.attempt_windows.start_transaction(context, next);
+                next.phase = Phase::Ready;
+                self.resumed.push_back(task);
+            }
+        }
+    }
+
+    pub(super) fn review_attempt_windows(&mut self, context: &mut Context) {
+        while let Some(tasks) = self.attempt_windows.timers.pop_due(context.host.now.monotonic) {
+            tasks.into_iter().for_each(|task| self.check_attempt_latency(context, task));
+        }
+    }
+
+    /// Shrinks the windows of a transaction that is late. One that waits for a failed timeline leaves them instead.
+    fn check_attempt_latency(&mut self, context: &mut Context, task: TaskId) {
+        let Some(transaction) = self.waiting.get_mut(&task) else { return };
+        let (root, now) = (transaction.get_root(), context.host.now.monotonic);
+        let Some(mut share) = transaction.attempt_share.take_if(|share| now >= share.late_at) else { return };
+        share.late_count += 1;
+        let is_blocked = matches!(transaction.phase, Phase::Fetching(_)) && !transaction.reserved.is_empty();
+        if !share.is_healthy(context) || (is_blocked && share.late_count >= MAX_LATE_COUNT) {
+            return self.release_share(context, root, &share, 0.0);
+        }
+        self.attempt_windows.resize_windows(context, &share, |window| window.record_late_attempt(share.get_width()));
+        share.schedule_check(context, &mut self.attempt_windows.timers, task);
+        transaction.attempt_share = Some(share);
+    }
+}
