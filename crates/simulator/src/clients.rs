@@ -77,6 +77,8 @@ pub struct Clients {
     pub leader_search_interval: Duration,
     /// Keep waiting for a slow node that would answer a ping, as the real client does.
     pub are_nodes_pinged: bool,
+    /// Each transmission draws its timeout from 300 ms up to this.
+    pub max_request_timeout: Duration,
     /// The time from which the next search for each timeline's leader may start.
     next_searches: BTreeMap<TimelineId, Duration>,
     rng: SmallRng,
@@ -103,6 +105,7 @@ impl Clients {
             stale_route_probability: 0.0,
             leader_search_interval: Duration::ZERO,
             are_nodes_pinged: false,
+            max_request_timeout: Duration::from_secs(1),
             next_searches: BTreeMap::new(),
             rng,
             tasks: Vec::new(),
@@ -430,7 +433,7 @@ impl Clients {
             assert!(!state.is_abandoned, "{program:?} was sent after it was abandoned");
             state.effective_transmission_count += 1;
         }
-        let timeout = draw_duration(&mut self.rng, MIN_REQUEST_TIMEOUT, Duration::from_secs(1));
+        let timeout = draw_duration(&mut self.rng, MIN_REQUEST_TIMEOUT, self.max_request_timeout);
         self.timers.push(time + timeout, (task_id, task.latest_request_id));
     }
 

@@ -538,12 +538,14 @@ fn failed_relay_is_replaced() -> TestResult {
     {
         println!("fault={fault:?} is_contended={is_contended}");
         let (mut simulation, _) = start_relay_cluster()?;
+        // The relay can also lead a root. A client tries it again until it is deposed, so its last timeout adds to the failover.
+        simulation.clients.max_request_timeout = 500 * MILLISECOND;
         let tasks = submit_relayed_calls(&mut simulation, 2000, is_contended);
         simulation.run_for(300 * MILLISECOND)?;
         let relays = list_nodes_with(&simulation, |report| report.aggregated_requests_total);
         let relay = *relays.first().expect("a message was relayed");
         fault.inject(&mut simulation, relay);
-        expect_commits_within(&mut simulation, &tasks, 1500 * MILLISECOND)?;
+        expect_commits_within(&mut simulation, &tasks, 1400 * MILLISECOND)?;
         expect_commits_within(&mut simulation, &tasks[1800..], 100 * MILLISECOND)?;
         simulation.verify()?;
     }
