@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellValue, DeployNumber, Failure, Key, ObjectId, Reference, Row, RowAddress, Scan, TimelineId};
+use crate::{CellValue, DeployNumber, Failure, Key, Reference, Row, RowAddress, Scan, TimelineId};
 
 /// The encoding of `undefined` in the value format. Every other value is opaque below the engine.
 pub const ENCODED_UNDEFINED: &[u8] = &[0];
@@ -181,7 +181,7 @@ pub trait Turn {
     fn purge_rows(&mut self, prefix: &RowAddress);
 
     /// Queues `message` in the outbox of the sending object's timeline, or as a timer if `delay_ms` is not 0.
-    fn send_message(&mut self, timeline: TimelineId, sender: ObjectId, message: Message, delay_ms: u64);
+    fn send_message(&mut self, timeline: TimelineId, message: Message, delay_ms: u64);
 
     /// Claims an empty timeline for this transaction. Each successful call returns another.
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched>;

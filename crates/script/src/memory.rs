@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use vatline_model::{
     AddError, Bounds, CellValue, Engine, Execution, Invocation, InvocationKind, Key, KeyRange, Message, NotFetched,
-    ObjectId, Row, RowAddress, SavepointEnd, Scan, TimelineId, Turn, decode_counter, encode_counter,
+    Row, RowAddress, SavepointEnd, Scan, TimelineId, Turn, decode_counter, encode_counter,
 };
 
 /// How the rows outside the target's timeline become available.
@@ -268,7 +268,7 @@ impl Turn for MemoryTurn<'_> {
         self.purged_prefixes.push(prefix.clone());
     }
 
-    fn send_message(&mut self, _timeline: TimelineId, _sender: ObjectId, message: Message, delay_ms: u64) {
+    fn send_message(&mut self, _timeline: TimelineId, message: Message, delay_ms: u64) {
         self.messages.push((message, delay_ms));
     }
 

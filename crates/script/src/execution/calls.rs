@@ -151,7 +151,7 @@ impl<'a> Runner<'a> {
         self.charge_write(MESSAGE_HEADER_BYTES + method.len() + encoded_arguments.len())?;
         if !self.is_query() {
             let message = Message { target, method, arguments: encoded_arguments, deploy: self.application.deploy };
-            self.turn().send_message(sender.timeline, sender.object, message, delay_ms);
+            self.turn().send_message(sender.timeline, message, delay_ms);
         }
         Ok(())
     }

@@ -201,7 +201,7 @@ impl Interpreter<'_> {
                     arguments: encode_payload(handler),
                     deploy: self.engine.deploy,
                 };
-                self.turn.send_message(sender.timeline, ObjectId([sender.index; 12]), message, delay_ms);
+                self.turn.send_message(sender.timeline, message, delay_ms);
                 self.observations.push(Observation::Sent { sender, destination, delay_ms, handler: handler.id });
             }
             Step::CreateVat { replica_count } => {

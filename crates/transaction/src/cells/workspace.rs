@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    AddError, Bounds, CellValue, ClassId, Failure, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row,
-    RowAddress, SavepointEnd, Scan, TimelineId, Turn, decode_counter,
+    AddError, Bounds, CellValue, ClassId, Failure, Key, KeyRange, KeySpace, Message, NotFetched, Row, RowAddress,
+    SavepointEnd, Scan, TimelineId, Turn, decode_counter,
 };
 
 use super::{
@@ -393,12 +393,13 @@ impl Turn for WorkspaceTurn<'_> {
         self.write_cell(&RowAddress { timeline: prefix.timeline, key }, &[], Some(CellValue::new()));
     }
 
-    fn send_message(&mut self, timeline: TimelineId, sender: ObjectId, message: Message, delay_ms: u64) {
+    fn send_message(&mut self, timeline: TimelineId, message: Message, delay_ms: u64) {
         let due_ms = (delay_ms > 0).then(|| self.wall_time_ms.saturating_add(delay_ms));
         if due_ms.is_none() {
-            // The lock makes one object's send order agree with the serial order. No UTF-8 name starts with 0xff.
+            // The lock lasts from the vote to the turn, so the order of a channel is both the serial order and that of the turns.
+            // Its row is that of no object, in the key space whose locks a stream shares.
             let column = Key::from(&[0xff, 0xff][..]).with_suffix(&message.target.timeline.0.to_be_bytes());
-            self.workspace.write_cell(&RowAddress { timeline, key: Key::from_object(sender) }, &column, Write::Lock);
+            self.workspace.write_cell(&RowAddress { timeline, key: Key::new(KeySpace::Object) }, &column, Write::Lock);
         }
         self.workspace.get_footprint(timeline).sends.push(Sending { message, due_ms, is_from_call: false });
     }
