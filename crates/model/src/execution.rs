@@ -155,6 +155,12 @@ pub trait Turn {
     /// Returns a row without reading it, to find references to prefetch. It must not influence the execution.
     fn peek_row(&mut self, row: &RowAddress) -> Option<Row>;
 
+    /// Returns the size of a fetched row before this transaction's writes, possibly from a guess or a stale copy. The
+    /// transaction then commits only if that size is true, or if the row stays within [`crate::MAX_OBJECT_BYTES`].
+    fn estimate_row_size(&mut self, row: &RowAddress) -> usize {
+        self.peek_row(row).map_or(0, |row| row.get_byte_count())
+    }
+
     /// Reads a range of rows. It conflicts with every write in the part of the range that the result covers.
     fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, NotFetched>;
 

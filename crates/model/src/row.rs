@@ -17,6 +17,8 @@ use crate::{SmallBytes, prefetch::prefetch_bytes};
 
 /// The maximum encoded size of a row, in bytes.
 pub const MAX_ROW_BYTES: usize = 16 << 20;
+/// The encoded size of an object. The rest of a row is for small declared fields and counters, which are not checked.
+pub const MAX_OBJECT_BYTES: usize = MAX_ROW_BYTES / 2;
 const MAX_SEGMENT_BYTES: usize = 4096;
 const MAX_LENGTH_BYTES: usize = 5;
 const MAX_PREFETCHED_BYTES: usize = 512;

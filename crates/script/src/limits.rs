@@ -9,9 +9,6 @@ pub const REQUIRED_THREAD_STACK_BYTES: usize = 9 << 20;
 
 /// The encoded size of a field, a collection entry, a message's arguments or a call's result.
 pub(crate) const MAX_STORED_VALUE_BYTES: usize = 4 << 20;
-/// The encoded size of an object. It is half of the storage limit, because concurrent transactions can each grow
-/// another field.
-pub(crate) const MAX_OBJECT_BYTES: usize = vatline_model::MAX_ROW_BYTES / 2;
 /// The size of a map key or a field name.
 pub(crate) const MAX_KEY_BYTES: usize = 4000;
 /// The keys, values and messages that one execution writes.

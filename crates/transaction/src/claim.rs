@@ -177,6 +177,7 @@ pub(crate) fn execute_turn(
     if source.is_over_budget() {
         return (Execution::OverBudget, workspace);
     }
+    workspace.read_large_rows();
     match claim.map(|claim| (claim, workspace.check_limits())) {
         Some((claim, Err(failure))) => {
             workspace.retain_row(&RowAddress { timeline: invocation.target.timeline, key: claim.get_key() });

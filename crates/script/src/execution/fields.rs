@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use vatline_model::{CellValue, ErrorCode, Key, Row};
+use vatline_model::{CellValue, ErrorCode, Key, MAX_OBJECT_BYTES, Row};
 use vatline_value::split_annotation;
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
 use crate::{
     application::{ClassMember, FieldName},
     layout::{self, Descriptor},
-    limits::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, MAX_STORED_VALUE_BYTES},
+    limits::{MAX_KEY_BYTES, MAX_STORED_VALUE_BYTES},
     quickjs::{Atom, JsResult, Kind, OwnedAtom, Thrown, Value},
 };
 
@@ -408,7 +408,7 @@ impl Runner<'_> {
     fn check_object_size(&self, instance: &Instance) -> JsResult<()> {
         let get_size = |field: &Field| field.stored.as_ref().map_or(0, |cell| field.name.column.len() + cell.len() + 8);
         let touched_bytes: usize = instance.fields.borrow().iter().map(get_size).sum();
-        let known_bytes = self.turn().peek_row(&instance.row).map_or(0, |row| row.get_byte_count());
+        let known_bytes = self.turn().estimate_row_size(&instance.row);
         if touched_bytes + known_bytes <= MAX_OBJECT_BYTES {
             return Ok(());
         }

@@ -309,10 +309,11 @@ impl RowFootprint {
         }
     }
 
-    /// Returns the same locks without the values. If `is_exact`, counters are also locked against other additions.
+    /// Returns the same locks without the values. If `is_exact`, counters and the row's size are also locked against other additions.
     pub fn to_lock_set(&self, is_exact: bool) -> Self {
         let strip = |cell: &CellFootprint| {
             let write = match cell.write {
+                Write::None if is_exact && *cell.column == *super::SIZE_COLUMN => Write::Lock,
                 Write::None => Write::None,
                 Write::Add(_) if !is_exact => Write::Add(Addition::default()),
                 _ => Write::Lock,

@@ -3,6 +3,7 @@
 mod cost;
 mod fetched;
 mod footprint;
+mod growth;
 pub(crate) mod limits;
 mod parts;
 mod scan;
@@ -13,6 +14,7 @@ pub(crate) use cost::{PARTICIPANT_COST, SCAN_COST, StepCost, compute_timeout_ext
 pub(crate) use fetched::MAX_FETCH_COST;
 pub use fetched::{Fetched, Needs};
 pub(crate) use footprint::*;
+pub(crate) use growth::{SIZE_COLUMN, can_grow};
 pub(crate) use parts::PartCursor;
 pub(crate) use scan::overlay_scan;
 pub(crate) use workspace::{RowSource, Workspace, WorkspaceTurn};

@@ -11,7 +11,8 @@ use vatline_model::{
 };
 
 use super::{
-    Addition, Digest, Footprint, Footprints, Needs, RowBase, RowFootprint, ScanRead, Sending, StepCost, Write,
+    Addition, Digest, Footprint, Footprints, Needs, RowBase, RowFootprint, SIZE_COLUMN, ScanRead, Sending, StepCost,
+    Write, can_grow,
     cost::MAX_COMMIT_COST,
     limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
     overlay_scan,
@@ -182,6 +183,14 @@ impl Workspace {
         cells.chain(sends).map(|byte_count| byte_count + size_of::<Key>()).sum()
     }
 
+    /// Reads the whole of each row that its writes may take beyond the size limit. Its leader would refuse an estimate.
+    pub fn read_large_rows(&mut self) {
+        for RowState { original, footprint, .. } in self.rows.values_mut() {
+            let is_large = original.as_ref().is_some_and(|row| !can_grow(row, footprint.compute_max_growth(false)));
+            footprint.is_read_whole |= is_large;
+        }
+    }
+
     /// Checks the limits of a call, counting the new vats that the execution is waiting for.
     pub fn check_limits(&self) -> Result<(), Failure> {
         self.check_new_vat_count()?;
@@ -316,6 +325,12 @@ impl Turn for WorkspaceTurn<'_> {
         let original = self.source.get_row(row)?;
         self.workspace.get_state(row).original = Some(original.clone());
         Some(original)
+    }
+
+    fn estimate_row_size(&mut self, row: &RowAddress) -> usize {
+        let Ok(state) = self.load_state(row, Some(SIZE_COLUMN)) else { return 0 };
+        state.mark_read(SIZE_COLUMN);
+        state.original.as_ref().map_or(0, Row::get_byte_count)
     }
 
     fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, NotFetched> {

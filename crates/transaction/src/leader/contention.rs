@@ -13,7 +13,7 @@ use vatline_model::{Key, KeySpace, Now, Row, TimelineId, admin::transaction::Con
 
 use crate::{
     Settings,
-    cells::{Footprint, RowFootprint},
+    cells::{Footprint, RowFootprint, SIZE_COLUMN},
     stream::is_preferred,
     wire::HotRow,
 };
@@ -64,6 +64,7 @@ pub(crate) fn touches_columns(row: &RowFootprint, columns: &[Key]) -> bool {
 fn describe_column(column: &[u8]) -> String {
     match column {
         [0xff, 0xff, ..] => "(messages)".into(),
+        SIZE_COLUMN => "(size)".into(),
         _ => String::from_utf8_lossy(column.strip_suffix(&[0xff]).unwrap_or(column)).into_owned(),
     }
 }

@@ -131,6 +131,13 @@ pub(super) struct Locks {
     range_owners: BTreeMap<RangeLock, BTreeSet<Owner>>,
 }
 
+impl RowLockView<'_> {
+    /// Returns true if it is prepared, and is no pending batch of `stream`.
+    fn is_unordered(&self, stream: Option<StreamId>) -> bool {
+        self.is_prepared() && (stream.is_none() || self.stream != stream || self.is_branch)
+    }
+}
+
 impl Locks {
     pub fn new(max_indexed_row_count: usize) -> Self {
         Self { max_indexed_row_count, ..Self::default() }
@@ -255,11 +262,15 @@ impl Locks {
 
     /// Returns the sums of the lowest and of the highest prepared additions to a cell, apart from the pending batches of `stream`.
     pub fn sum_unordered_additions(&self, key: &Key, column: &[u8], stream: Option<StreamId>) -> [i128; 2] {
-        let is_unordered =
-            |lock: &RowLockView| lock.is_prepared() && (stream.is_none() || lock.stream != stream || lock.is_branch);
         let extremes =
-            self.iter_groups(key).filter(|group| is_unordered(&group.sample)).map(|group| group.sum_extremes(column));
+            self.iter_groups(key).filter(|group| group.sample.is_unordered(stream)).map(|group| group.sum_extremes(column));
         extremes.fold([0; 2], |sums, [lowest, highest]| [sums[0] + lowest, sums[1] + highest])
+    }
+
+    /// Returns by how many bytes the same footprints can grow the row.
+    pub fn sum_unordered_growth(&self, key: &Key, stream: Option<StreamId>) -> usize {
+        let locks = self.iter_locks(key).filter(|lock| lock.is_unordered(stream));
+        locks.map(|lock| lock.row.compute_max_growth(lock.is_branch)).sum()
     }
 
     /// Includes every key that a stream has locked.

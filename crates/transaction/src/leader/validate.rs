@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Host,
-    cells::{Addition, Digest, Footprint, RowFootprint},
+    cells::{Addition, Digest, Footprint, RowFootprint, can_grow},
     router::Health,
     services::Services,
     stream::is_preferred,
@@ -132,6 +132,11 @@ impl Leader {
                 return Err(Refusal::Conflict(vec![(key.clone(), false)]).into());
             }
         }
+        for (key, row) in &request.footprint.rows {
+            if !self.has_capacity(key, row, Some(stream), || read_row(self, host.timelines, key)) {
+                return Err(Refusal::TooLarge.into());
+            }
+        }
         Ok(())
     }
 
@@ -179,6 +184,9 @@ impl Leader {
         for (key, row) in &footprint.rows {
             let columns = self.find_invalid_columns(host, key, row, freshness);
             refused_rows.extend(columns.map(|columns| (key.clone(), columns)));
+            if !self.has_capacity(key, row, None, || host.timelines.read_row(self.timeline, key)) {
+                refused_rows.push((key.clone(), Vec::new()));
+            }
         }
         if freshness == Freshness::Unknown {
             for write in &footprint.outcomes {
@@ -230,6 +238,23 @@ impl Leader {
         let is_unsafe =
             |(column, addition): &(&Key, &Addition)| !self.has_escrow(key, column, addition, &current, None);
         bounded.find(is_unsafe).map(|(column, _)| vec![column.clone()])
+    }
+
+    /// Returns false if `row` relies on an estimate of its size, and may exceed the limit together with the prepared footprints.
+    fn has_capacity(
+        &self,
+        key: &Key,
+        row: &RowFootprint,
+        stream: Option<&Stream>,
+        read_row: impl FnOnce() -> Row,
+    ) -> bool {
+        let is_branch = stream.is_some_and(|stream| stream.sequencer != self.timeline);
+        let growth = row.compute_max_growth(is_branch);
+        if growth == 0 || (row.is_read_whole && !is_branch) {
+            return true;
+        }
+        let prepared_growth = self.locks.sum_unordered_growth(key, stream.map(|stream| stream.id));
+        can_grow(&read_row(), growth + prepared_growth)
     }
 
     /// Returns true if `addition` stays within its bounds, whichever prepared additions commit and in whatever order.

@@ -76,6 +76,7 @@ impl RowFootprint {
         (self.is_read_whole || !executed.is_read_whole)
             && (is_exclusive_row || executed.base == RowBase::Existing)
             && executed.cells.iter().all(covers_cell)
+            && executed.compute_max_growth(false) <= self.compute_max_growth(true)
     }
 
     /// Returns the columns of `row` that are locked.
