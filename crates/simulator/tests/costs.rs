@@ -27,6 +27,8 @@ const HOT_INTERVAL: Duration = Duration::from_micros(833);
 const CLEANUP_TIME: Duration = Duration::from_secs(3);
 /// Long enough for the directory to drop the unused spare vats and balance the rest.
 const SETUP_CLEANUP_TIME: Duration = Duration::from_secs(150);
+/// To the leaders that a query has read, to their followers, and back.
+const VALIDATION_TRIP_COUNT: f64 = 4.0;
 
 #[derive(Debug)]
 struct Cost {
@@ -165,7 +167,7 @@ fn ordinary_purchase_has_bounded_cost() {
 #[test]
 fn query_has_bounded_cost() {
     let cost = measure_isolated_cost(create_query);
-    assert_within_bounds(cost, Cost { trip_count: 6.0, frame_count: 22.0, entry_count: 0.0 });
+    assert_within_bounds(cost, Cost { trip_count: 10.0, frame_count: 37.0, entry_count: 0.0 });
 }
 
 #[test]
@@ -186,7 +188,7 @@ fn query_of_a_hot_row_has_bounded_trips() {
         [50, 99].map(|percent| latencies[latencies.len() * percent / 100].div_duration_f64(TRIP_TIME).round())
     });
     println!("median={median} p99={p99} purchase_p99={purchase_p99}");
-    assert!(median <= 9.0 && p99 <= purchase_p99);
+    assert!(median <= 9.0 + VALIDATION_TRIP_COUNT && p99 <= purchase_p99 + VALIDATION_TRIP_COUNT);
 }
 
 #[test]

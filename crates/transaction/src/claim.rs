@@ -7,6 +7,7 @@ use vatline_model::{
 };
 
 use crate::{
+    Host,
     cells::{Digest, Footprint, RowSource, Workspace, WorkspaceTurn, Write},
     codec::{decode_cell, encode_cell},
     leader::StoredDeadLetter,
@@ -14,6 +15,9 @@ use crate::{
     record::encode_origins,
     wire::Position,
 };
+
+/// The clocks of two nodes may differ by as much.
+const MAX_WALL_TIME_AGE_MS: u64 = 100;
 
 /// How long the result of a call is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,12 +182,20 @@ pub(crate) fn execute_turn(
         return (Execution::OverBudget, workspace);
     }
     workspace.read_large_rows();
-    match claim.map(|claim| (claim, workspace.check_limits())) {
-        Some((claim, Err(failure))) => {
-            workspace.retain_row(&RowAddress { timeline: invocation.target.timeline, key: claim.get_key() });
-            (Execution::Failed(failure), workspace)
-        }
+    match claim.map(|_| workspace.check_limits()) {
+        Some(Err(failure)) => (Execution::Failed(failure), Workspace::without_reads()),
         _ => (execution, workspace),
+    }
+}
+
+/// Sets the time of `invocation` for an execution that starts now.
+///
+/// One that `is_continuation` of an execution on missing or predicted rows keeps a recent time. Otherwise a key that is derived
+/// from the time would be missing again.
+pub(crate) fn update_wall_time(invocation: &mut Invocation, host: &Host, is_continuation: bool) {
+    let now_ms = host.timelines.get_wall_time(host.now).as_millis() as u64;
+    if !is_continuation || now_ms.abs_diff(invocation.wall_time_ms) > MAX_WALL_TIME_AGE_MS {
+        invocation.wall_time_ms = now_ms;
     }
 }
 

@@ -26,6 +26,7 @@ mod expiry;
 mod leader;
 mod outcomes;
 mod prefetch;
+mod read_order;
 mod record;
 mod relay;
 mod reversals;
@@ -44,6 +45,7 @@ pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use executor::{BackgroundJob, JobId, JobResult};
 
+use vatline_commit::Process;
 use vatline_model::{
     NodeId, Now, TimelineEvent, TimelineId, Timestamp, admin::transaction::TransactionReport,
     prefetch::PREFETCH_GROUP_SIZE,
@@ -117,8 +119,9 @@ impl Transactions {
 
     /// Queues `message` for the next [`Self::run`].
     pub fn handle_message(&mut self, host: &mut Host, sender: NodeId, message: PeerMessage) {
-        let Services { clock, router, counters, .. } = &mut self.services;
+        let Services { clock, known_clocks, router, counters, .. } = &mut self.services;
         clock.observe(host.now, message.clock);
+        known_clocks.record_reading(Process { node: sender, incarnation: message.incarnation }, message.clock);
         counters.aggregated_requests_total += router.handle_message(host, sender, message, &mut self.inputs.messages);
     }
 

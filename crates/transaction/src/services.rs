@@ -14,6 +14,7 @@ use crate::{
     admission::Backpressure,
     clock::Clock,
     leader::{Gated, HistoryAccount},
+    read_order::KnownClocks,
     reversals::Reversals,
     router::Router,
     timeouts::Timeouts,
@@ -25,6 +26,7 @@ pub(crate) struct Services {
     pub process: Process,
     pub settings: Settings,
     pub clock: Clock,
+    pub known_clocks: KnownClocks,
     pub router: Router,
     pub timers: Timers<Timer>,
     /// For jitter and load spreading only.
@@ -49,6 +51,7 @@ impl Services {
             router: Router::new(process, &settings, random.random()),
             settings,
             clock: Clock::default(),
+            known_clocks: KnownClocks::default(),
             timers: Timers::new(),
             random,
             outputs: Vec::new(),

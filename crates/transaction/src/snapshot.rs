@@ -17,6 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatline_model::{Epoch, NodeId, TimelineId, Timestamp};
 
+use crate::read_order::LastChanges;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotRequest {
     pub timestamp: Timestamp,
@@ -26,6 +28,8 @@ pub(crate) struct SnapshotRequest {
     /// Some other timelines whose horizons the query learns.
     pub asked_timelines: Vec<TimelineId>,
     pub is_long: bool,
+    /// A reading of the likely leader's clock from before the query's first request.
+    pub known_clock: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,9 +41,10 @@ pub(crate) struct Validity {
     pub end: Timestamp,
     /// The rows may lack an uncertain transaction unless the timestamp has reached the horizons of these timelines.
     pub sequencers: BTreeSet<TimelineId>,
+    pub last_changes: LastChanges,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Snapshot {
     timestamp: Timestamp,
     first_contacts: BTreeMap<NodeId, Timestamp>,
@@ -52,10 +57,8 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    /// `timestamp` is the clock of `node` after the query began.
-    pub fn new(node: NodeId, timestamp: Timestamp) -> Self {
-        let (horizons, ends, min_end, sequencers) = Default::default();
-        Self { timestamp, first_contacts: [(node, timestamp)].into(), horizons, ends, min_end, sequencers }
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.timestamp
     }
 
     /// Moves to `timestamp` if no rows are held.
@@ -80,6 +83,7 @@ impl Snapshot {
         node: Option<NodeId>,
         asked_timelines: &[TimelineId],
         is_long: bool,
+        known_clock: Timestamp,
     ) -> SnapshotRequest {
         SnapshotRequest {
             timestamp: self.timestamp,
@@ -87,11 +91,12 @@ impl Snapshot {
             horizon: self.horizons.get(&timeline).copied(),
             asked_timelines: asked_timelines.iter().copied().filter(|&other| other != timeline).collect(),
             is_long,
+            known_clock,
         }
     }
 
     pub fn record_read(&mut self, timeline: TimelineId, validity: Validity) {
-        let Validity { first_contact: (node, time), horizon, start, end, sequencers } = validity;
+        let Validity { first_contact: (node, time), horizon, start, end, sequencers, .. } = validity;
         self.first_contacts.entry(node).and_modify(|earliest| *earliest = time.min(*earliest)).or_insert(time);
         self.horizons.insert(timeline, horizon);
         self.ends.entry(timeline).and_modify(|earliest| *earliest = end.min(*earliest)).or_insert(end);
@@ -136,13 +141,18 @@ mod tests {
             start: Timestamp(start),
             end: Timestamp(end),
             sequencers: sequencers.iter().copied().map(TimelineId).collect(),
+            last_changes: LastChanges {
+                process: vatline_commit::Process { node: NodeId(timeline), incarnation: 0 },
+                logged_at: Timestamp(0),
+                branches: BTreeMap::new(),
+            },
         };
         snapshot.record_read(TimelineId(timeline), validity);
     }
 
     #[test]
     fn later_timestamp_invalidates_only_the_reads_that_end_below_it() {
-        let mut snapshot = Snapshot::new(NodeId(1), Timestamp(10));
+        let mut snapshot = Snapshot::default();
         record_read(&mut snapshot, 1, [5, 10, 20], &[]);
         record_read(&mut snapshot, 2, [25, 20, 30], &[]);
         assert!(snapshot.is_consistent());
@@ -155,7 +165,7 @@ mod tests {
     #[test]
     fn read_that_skipped_a_branch_needs_the_horizon_of_its_sequencer() {
         for (horizon, expected_stale_count) in [(None, 1), (Some(20), 0), (Some(21), 1)] {
-            let mut snapshot = Snapshot::new(NodeId(1), Timestamp(10));
+            let mut snapshot = Snapshot::default();
             record_read(&mut snapshot, 1, [5, 10, 20], &[2]);
             horizon.inspect(|&horizon| record_read(&mut snapshot, 2, [horizon, 10, 30], &[]));
             assert_eq!(snapshot.is_consistent(), expected_stale_count == 0);

@@ -12,6 +12,7 @@ use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddre
 use crate::{
     cells::Footprint,
     outcomes::Verdict,
+    read_order::{Validation, ValidationRequest},
     relay::Packet,
     snapshot::{SnapshotRequest, Validity},
     stream::{BranchReply, BranchRequest, Submission},
@@ -210,6 +211,10 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.scans.is_empty()
+    }
+
     pub fn contains_key(&self, key: &Key) -> bool {
         self.keys.binary_search(key).is_ok() || self.scans.iter().any(|scan| scan.range.contains(key))
     }
@@ -231,6 +236,8 @@ pub(crate) enum FetchMode {
     },
     /// The committed state at one timestamp.
     Snapshot(Box<SnapshotRequest>),
+    /// No rows, but whether those of a snapshot are still current.
+    Validate(Box<ValidationRequest>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -253,6 +260,12 @@ pub(crate) enum FetchResult {
     /// The rows exceed [`Fetch::credit_kib`]. The executor repeats the fetch when it has room for them.
     Deferred {
         byte_count: usize,
+    },
+    Validated(Box<Validation>),
+    /// Answers a reservation that fetches nothing, with a reading of the leader's clock.
+    Reserved {
+        process: Process,
+        clock: Timestamp,
     },
 }
 

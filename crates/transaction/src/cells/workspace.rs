@@ -118,9 +118,16 @@ pub(crate) struct Workspace {
     /// The objects of other nodes whose rows the source has supplied, and those whose rows it has guessed.
     pub remote_objects: Vec<(RowAddress, ClassId)>,
     pub guessed_objects: Vec<(RowAddress, ClassId)>,
+    /// No commit can validate the failure of its execution.
+    pub has_lost_reads: bool,
 }
 
 impl Workspace {
+    /// Stands for a failed execution whose reads are too many to commit, or are unknown.
+    pub fn without_reads() -> Self {
+        Self { has_lost_reads: true, ..Self::default() }
+    }
+
     pub fn get_footprint(&mut self, timeline: TimelineId) -> &mut Footprint {
         if let Some(savepoint) = self.savepoints.last_mut() {
             savepoint.record_footprint(timeline, self.footprints.get(&timeline));
@@ -213,11 +220,6 @@ impl Workspace {
     fn compute_commit_cost(&self) -> usize {
         let row_costs = self.rows.iter().map(|(_, state)| state.footprint.get_commit_cost());
         row_costs.chain(self.footprints.iter().map(|(_, footprint)| footprint.compute_commit_cost())).sum()
-    }
-
-    /// Discards everything but the row `kept`, so that the failure of an oversized execution is cheap to commit.
-    pub fn retain_row(&mut self, kept: &RowAddress) {
-        *self = Self { rows: self.rows.extract_entries(|address| address == kept), ..Self::default() };
     }
 
     pub fn is_confined_to(&self, timeline: TimelineId) -> bool {

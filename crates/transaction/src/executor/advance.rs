@@ -52,6 +52,7 @@ impl Executor {
                 );
             }
         }
+        let Some(mut transaction) = self.continue_ordering(context, transaction) else { return };
         if let Some(failure) = transaction.forced_failure.clone() {
             return self.submit(context, transaction, Workspace::default(), Err(failure), Freshness::Current);
         }
@@ -61,13 +62,14 @@ impl Executor {
         if transaction.is_restarting {
             return self.refresh_snapshot(context, transaction);
         }
+        transaction.begin_execution(context.host);
         if transaction.lane == Lane::Background {
             return self.start_job(context, transaction);
         }
-        let Transaction { invocation, cache, pinned_rows, guessing, .. } = &mut *transaction;
-        let freshness = if pinned_rows.is_empty() { Freshness::Current } else { Freshness::Unknown };
+        let Transaction { invocation, cache, pinned_rows, guessing, query, .. } = &mut *transaction;
+        let freshness = if pinned_rows.is_empty() && query.is_none() { Freshness::Current } else { Freshness::Unknown };
         let mut sequencer = None;
-        let (mut execution, mut workspace) = if claim.is_some() {
+        let (mut execution, mut workspace) = if query.is_none() {
             context.services.counters.executions_total += 1;
             let mut source = LocalSource {
                 leaders: &*context.leaders,
@@ -160,6 +162,7 @@ impl Executor {
                 context.services.outputs.push(Output::CheckDeploy { ticket: transaction.id.0 });
                 self.suspend(context, transaction, Phase::CheckingDeploy);
             }
+            Execution::Failed(failure) if workspace.has_lost_reads => self.fail(context, transaction, failure),
             Execution::Failed(failure) | Execution::MethodMissing(failure) => {
                 self.submit(context, transaction, workspace, Err(failure), freshness);
             }
@@ -200,7 +203,7 @@ impl Executor {
     }
 
     /// Commits the result of a complete execution.
-    fn submit(
+    pub(super) fn submit(
         &mut self,
         context: &mut Context,
         mut transaction: Box<Transaction>,
@@ -208,11 +211,21 @@ impl Executor {
         verdict: Verdict,
         freshness: Freshness,
     ) {
+        // Reservations for each call that needs a lost timeline would delay the calls that do not.
+        let is_unavailable = verdict.as_ref().is_err_and(|failure| failure.code == ErrorCode::TimelineUnavailable);
+        let has_validating_commit = transaction.get_claim().is_some() && transaction.forced_failure.is_none();
+        if !(has_validating_commit
+            || is_unavailable
+            || transaction.query.as_ref().is_none_or(|query| query.is_ordered()))
+        {
+            return self.start_validation(context, transaction, workspace, verdict);
+        }
+        transaction.end_snapshot_reads();
         let Some(claim) = transaction.get_claim() else {
             context.services.counters.queries_total += 1;
             let body = match verdict {
                 Ok(result) => ResponseBody::QueryResult(result),
-                Err(failure) if failure.code == ErrorCode::TimelineUnavailable => ResponseBody::Refused(failure),
+                Err(failure) if is_unavailable => ResponseBody::Refused(failure),
                 Err(failure) => ResponseBody::Aborted { failure, is_retained: false },
             };
             return self.finish(context, transaction, body, Durability::Durable);

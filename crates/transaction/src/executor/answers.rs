@@ -15,16 +15,23 @@ pub(super) enum Durability {
 
 impl Executor {
     /// Aborts the transaction for a cause outside its code. A message is not consumed by one, and waits instead.
+    ///
+    /// This is the only exit for a failure whose reads no commit validates. Guessed, stale or torn rows may have led to it, so
+    /// it is final only if the latest execution has read nothing but a snapshot. Otherwise the next execution does that.
     pub(super) fn fail(&mut self, context: &mut Context, mut transaction: Box<Transaction>, failure: Failure) {
         transaction.invalidate_cache();
         self.release_reservations(context, &mut transaction);
+        let is_locked = transaction.get_claim().is_some_and(|claim| {
+            context.leaders.get(&transaction.get_root()).is_some_and(|leader| leader.is_prepared(&claim.get_key()))
+        });
+        if !is_locked && transaction.query.as_ref().is_none_or(|query| query.has_guessed) {
+            transaction.query.get_or_insert_default();
+            return self.resume(context, transaction);
+        }
         if matches!(transaction.origin, Origin::Delivery { .. }) && failure.code == ErrorCode::TimelineUnavailable {
             return self.suspend(context, transaction, Phase::Sleeping);
         }
-        let is_locked = |claim: Claim| {
-            context.leaders.get(&transaction.get_root()).is_some_and(|leader| leader.is_prepared(&claim.get_key()))
-        };
-        if transaction.get_claim().is_some_and(is_locked) {
+        if is_locked {
             // The id belongs to an attempt in doubt, so it cannot be aborted either.
             return self.finish(context, transaction, ResponseBody::Interrupted { leader: None }, Durability::Durable);
         }

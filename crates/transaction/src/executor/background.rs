@@ -22,7 +22,7 @@ pub struct JobId(pub(crate) TaskId);
 #[derive(Debug)]
 pub struct BackgroundJob {
     id: JobId,
-    invocation: Invocation,
+    pub(super) invocation: Invocation,
     claim: Option<Claim>,
     idempotency_key: String,
     max_step_cost: usize,
@@ -53,7 +53,7 @@ impl JobResult {
         Self {
             id: job,
             execution: Execution::Failed(failure),
-            workspace: Workspace::default(),
+            workspace: Workspace::without_reads(),
             large_result: None,
             cache: Fetched::default(),
         }
@@ -204,17 +204,12 @@ impl Executor {
                 drop_in_background(workspace);
                 self.refuse(context, transaction, failure)
             }
-            // A job that the driver failed has not read the inbox position, which must be checked before it is written.
-            Execution::Failed(failure)
-                if transaction.get_flow().is_message && workspace.list_timelines().is_empty() =>
-            {
-                self.fail(context, transaction, failure)
-            }
             execution => self.handle_execution(context, transaction, execution, workspace, Freshness::Unknown),
         }
     }
 
-    fn submit_large_result(&mut self, context: &mut Context, transaction: Box<Transaction>, result: LargeResult) {
+    fn submit_large_result(&mut self, context: &mut Context, mut transaction: Box<Transaction>, result: LargeResult) {
+        transaction.end_snapshot_reads();
         let LargeResult { verdict, written_bytes, footprints } = result;
         if context.leaders.get(&transaction.get_root()).is_none_or(|leader| leader.epoch != transaction.epoch) {
             self.interrupt(context, transaction);

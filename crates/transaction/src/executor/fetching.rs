@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use vatline_model::{ErrorCode, Failure, Lane, Row, RowAddress, TimelineId};
 
 use super::{
-    Executor, JobId, Origin, Phase, Transaction,
+    Executor, JobId, Phase, Transaction,
     requests::describe_unavailable,
     round::{Round, fetch_lock_set},
 };
@@ -61,7 +61,7 @@ impl Executor {
         if fetches.is_empty() && needs.vats.is_empty() && !needs.is_partial {
             return self.suspend(context, transaction, Phase::Sleeping);
         }
-        if let Origin::Query { query, .. } = &mut transaction.origin {
+        if let Some(query) = &mut transaction.query {
             self.plan_snapshot_reads(context, query, transaction.lane, &mut fetches, create_fetch);
         }
         let mut round = Round::new(context.host, &self.fetch_window, fetches.len());
@@ -89,8 +89,8 @@ impl Executor {
         transaction.exact_rows.dedup();
         // A long execution needs a long reservation. Its age bounds how long the last one took.
         let age = context.host.now.monotonic.saturating_sub(transaction.started_at);
-        let extension =
-            if transaction.lane == Lane::Background { age.min(MAX_RESERVATION_EXTENSION) } else { Duration::ZERO };
+        let is_long = transaction.lane == Lane::Background && transaction.get_active_query().is_none();
+        let extension = if is_long { age.min(MAX_RESERVATION_EXTENSION) } else { Duration::ZERO };
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         for (&timeline, footprint) in footprints {
             let is_exact = |key: &vatline_model::Key| {
@@ -171,14 +171,25 @@ impl Executor {
                     }
                     Err(failure) => return self.refuse(context, transaction, failure),
                 }
-                pending.store_reply(timeline, rows, scans, &mut transaction.cache);
-                if let (Origin::Query { query, .. }, Some(validity)) = (&mut transaction.origin, validity) {
-                    query.snapshot.record_read(timeline, *validity);
-                    transaction.is_restarting = !query.snapshot.is_consistent();
-                } else {
+                // A reservation's rows are not those of the snapshot.
+                if validity.is_some() || transaction.get_active_query().is_none() {
+                    pending.store_reply(timeline, rows, scans, &mut transaction.cache);
+                }
+                if let Some(validity) = validity {
+                    transaction.record_snapshot_read(context, timeline, &pending.fetch, *validity);
+                }
+                if transaction.get_claim().is_some() {
                     self.hot_hints.update_rows(context.host.now, timeline, &pending.fetch.keys, hot_rows);
                 }
             }
+            FetchResult::Validated(validation) => {
+                if let Some(query) = &mut transaction.query {
+                    query.order.record_validation(timeline, *validation);
+                }
+            }
+            FetchResult::Reserved { process, clock } => context.services.known_clocks.record_reading(process, clock),
+            // The locked row may lie between those that the query reads.
+            FetchResult::InDoubt { .. } if transaction.query.as_ref().is_some_and(|query| query.is_reserving()) => {}
             FetchResult::InDoubt { acceptors } => {
                 let is_snapshot = matches!(pending.fetch.mode, FetchMode::Snapshot { .. });
                 if !(is_snapshot && transaction.is_prefetching) {
@@ -205,17 +216,30 @@ impl Executor {
         {
             return self.refuse(context, transaction, failure);
         }
+        if let Some(query) = transaction.query.as_ref().filter(|query| query.is_reserving())
+            && context.host.now.monotonic
+                > round.started_at + query.get_reservation_timeout(context.services.timeouts())
+        {
+            return self.resume(context, transaction);
+        }
         if let Some(timeline) = round.poll(context.services, context.host) {
             return self.wait_for_timeline(context, transaction, timeline);
         }
         take_spare_vats(context.host, &mut transaction, &mut round);
-        if !round.missing_vats.is_empty() && context.host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT {
+        let is_late = transaction.has_vat_timeout || context.host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT;
+        if !round.missing_vats.is_empty() && is_late {
+            transaction.has_vat_timeout = true;
             return self.fail(context, transaction, describe_unavailable(TimelineId::DIRECTORY));
         }
         self.continue_round(context, transaction, round);
     }
 
-    fn continue_round(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut round: Round) {
+    pub(super) fn continue_round(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        mut round: Round,
+    ) {
         self.fetch_window.rounds.extend(round.enlist_in_window().then_some((transaction.id, transaction.round)));
         if !round.is_complete() {
             return self.suspend(context, transaction, Phase::Fetching(round));

@@ -76,9 +76,13 @@ impl Executor {
                 (running.len() + 1 < thread_count || !has_thread())
                     && !context.host.timelines.is_backlogged(flow.timeline)
             };
-            let Some((flow, job)) = queued.pop(|flow, job| can_start(flow, job)) else { return queued.end_backlog() };
-            match self.waiting.get(&job.id().0).map(|owner| owner.check_deadline(context.host)) {
-                Some(Ok(())) => {
+            let Some((flow, mut job)) = queued.pop(|flow, job| can_start(flow, job)) else {
+                return queued.end_backlog();
+            };
+            match self.waiting.get_mut(&job.id().0).map(|owner| owner.check_deadline(context.host).map(|()| owner)) {
+                Some(Ok(owner)) => {
+                    owner.begin_execution(context.host);
+                    job.invocation.wall_time_ms = owner.invocation.wall_time_ms;
                     running.push((job.id(), flow, context.host.now.monotonic));
                     context.services.counters.background_executions_total += 1;
                     context.services.outputs.push(Output::StartJob(job));

@@ -19,6 +19,7 @@ mod job_queue;
 mod large_attempts;
 mod large_commits;
 mod queries;
+mod query_order;
 mod repeats;
 mod requests;
 mod retries;
@@ -83,7 +84,6 @@ enum Origin {
     },
     Query {
         requester: Requester,
-        query: Box<queries::Query>,
     },
     /// The upgrade of an object that `query` needs.
     Upgrade {
@@ -134,6 +134,8 @@ struct Transaction {
     origin: Origin,
     phase: Phase,
     cache: Fetched,
+    /// Present if its latest execution, or its next, reads a snapshot.
+    query: Option<Box<queries::Query>>,
     /// Takes the place of execution.
     forced_failure: Option<Failure>,
     lane: Lane,
@@ -172,6 +174,8 @@ struct Transaction {
     is_restarting: bool,
     is_prefetching: bool,
     has_checked_deploy: bool,
+    /// It has waited in vain for spare vats, so the execution that confirms the failure does not wait again.
+    has_vat_timeout: bool,
     has_timer: bool,
     /// It is in [`Executor::originals`].
     is_original: bool,
@@ -194,9 +198,17 @@ impl Transaction {
         }
     }
 
+    fn begin_execution(&mut self, host: &crate::Host) {
+        crate::claim::update_wall_time(&mut self.invocation, host, self.incomplete_count > 0 || self.is_uncovered);
+        match self.get_active_query() {
+            Some(query) => query.has_guessed = false,
+            None => self.query = None,
+        }
+    }
+
     fn invalidate_cache(&mut self) {
         self.cache.invalidate();
-        if let Origin::Query { query, .. } = &mut self.origin {
+        if let Some(query) = &mut self.query {
             query.clear_reads();
         }
         self.pinned_rows.clear();

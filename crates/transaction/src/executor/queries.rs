@@ -1,32 +1,81 @@
-//! Executes queries.
+//! Executes queries, and the calls that must confirm a failure on a snapshot (see [`Executor::fail`]).
 //!
 //! A query first runs on **guesses**, the latest rows of the timelines that this node serves. It then reads those at its
 //! snapshot in the same round as the rows of other nodes. Nothing that depends on a guess is answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use vatline_model::{Execution, Key, Lane, Row, RowAddress, Scan, TimelineId, Timelines};
 
-use super::{Executor, Origin, Transaction};
+use super::{Executor, Guessing, Transaction};
 use crate::{
     cells::{Fetched, Needs, RowSource, Workspace, limits::MAX_INLINE_READ_BYTES},
     claim::execute_turn,
     context::Context,
     leader::{Leaders, MAX_SCAN_BYTES},
+    outcomes::Verdict,
+    read_order::ReadOrder,
     router::Health,
-    snapshot::Snapshot,
+    snapshot::{Snapshot, Validity},
     wire::{Fetch, FetchMode},
 };
 
 /// Bounds the size of each request of a query over many timelines. A sequencer that is left out only costs it time.
 const MAX_ASKED_TIMELINE_COUNT: usize = 16;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
+pub(super) enum QueryStep {
+    #[default]
+    Reading,
+    /// Its round validates the reads that led to this verdict.
+    Validating(Verdict),
+    /// It fetches these from a new snapshot next. Its round, if it has one, takes reservations.
+    Restarting(Needs),
+    /// A call is committing what it has executed on the snapshot. Its next execution uses none.
+    Submitted,
+}
+
+#[derive(Debug, Default)]
 pub(super) struct Query {
     pub snapshot: Snapshot,
-    /// The guesses of a complete execution, and its result, which holds if the snapshot has the same rows.
-    guessed_result: Option<(Fetched, Bytes)>,
+    pub order: ReadOrder,
+    pub step: QueryStep,
+    /// The number of snapshots whose order could not be proven.
+    pub restart_count: u32,
+    /// The timelines of the last of those, which the next round contacts.
+    pub uncontacted_timelines: BTreeSet<TimelineId>,
+    /// The latest execution has read guesses.
+    pub has_guessed: bool,
+    /// The guesses of a complete execution, its result and its reads, which hold if the snapshot has the same rows.
+    guessed_result: Option<(Fetched, Bytes, Workspace)>,
+}
+
+impl Transaction {
+    /// Returns `None` unless the transaction fetches from a snapshot.
+    pub(super) fn get_active_query(&mut self) -> Option<&mut Query> {
+        self.query.as_deref_mut().filter(|query| !matches!(query.step, QueryStep::Submitted))
+    }
+
+    pub(super) fn end_snapshot_reads(&mut self) {
+        self.query.iter_mut().for_each(|query| query.step = QueryStep::Submitted);
+    }
+
+    pub(super) fn record_snapshot_read(
+        &mut self,
+        context: &mut Context,
+        timeline: TimelineId,
+        fetch: &Fetch,
+        validity: Validity,
+    ) {
+        let Some(query) = &mut self.query else { return };
+        // A reply through a relay has not brought the leader's clock.
+        let reading = validity.last_changes.get_last_reading().max(validity.end);
+        context.services.known_clocks.record_reading(validity.last_changes.process, reading);
+        query.order.record_read(timeline, fetch, &validity);
+        query.snapshot.record_read(timeline, validity);
+        self.is_restarting = !query.snapshot.is_consistent();
+    }
 }
 
 impl Query {
@@ -76,26 +125,22 @@ impl RowSource for GuessingSource<'_> {
 }
 
 impl Executor {
-    /// The snapshot includes every transaction that has been answered.
-    pub(super) fn create_query(&mut self, context: &mut Context) -> Box<Query> {
-        let snapshot = Snapshot::new(context.services.node, context.services.clock.tick(context.host.now));
-        Box::new(Query { snapshot, guessed_result: None })
-    }
-
     pub(super) fn execute_query(
         &mut self,
         context: &mut Context,
         transaction: &mut Transaction,
     ) -> (Execution, Workspace) {
-        let Transaction { origin: Origin::Query { query, .. }, invocation, cache, is_prefetching, .. } = transaction
-        else {
-            unreachable!("only a query has no claim");
+        let claim = transaction.get_claim();
+        let Transaction { query: Some(query), invocation, cache, is_prefetching, guessing, .. } = transaction else {
+            unreachable!("the caller has checked that the transaction has a query");
         };
-        if let Some((_, result)) = query.guessed_result.take().filter(|(guesses, _)| cache.contains_all(guesses)) {
-            return (Execution::Returned(result), Workspace::default());
+        if let Some((_, result, reads)) =
+            query.guessed_result.take().filter(|(guesses, ..)| cache.contains_all(guesses))
+        {
+            return (Execution::Returned(result), reads);
         }
         context.services.counters.executions_total += 1;
-        let leaders = is_prefetching.then_some(&*context.leaders);
+        let leaders = (*is_prefetching && *guessing == Guessing::Allowed).then_some(&*context.leaders);
         let mut source = GuessingSource {
             leaders,
             timelines: context.host.timelines,
@@ -103,7 +148,7 @@ impl Executor {
             read_bytes: 0,
             guesses: Fetched::default(),
         };
-        let (execution, mut workspace) = execute_turn(context.host.engine, invocation, None, &mut source);
+        let (execution, mut workspace) = execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source);
 
         let (mut guesses, used_timelines) = (source.guesses, workspace.list_timelines());
         let prefetched = guesses.remove_timelines(|timeline| !used_timelines.contains(&timeline));
@@ -115,9 +160,12 @@ impl Executor {
         if guesses.is_empty() || matches!(execution, Execution::OverBudget | Execution::DeployMissing(_)) {
             return (execution, workspace);
         }
+        query.has_guessed = true;
         workspace.needs.add_contents(&guesses, true);
         if let Execution::Returned(result) = execution {
-            query.guessed_result = Some((guesses, result));
+            let mut reads = std::mem::take(&mut workspace);
+            workspace.needs = std::mem::take(&mut reads.needs);
+            query.guessed_result = Some((guesses, result, reads));
         }
         (Execution::Incomplete, workspace)
     }
@@ -132,7 +180,13 @@ impl Executor {
         create_fetch: impl Fn() -> (Fetch, bool),
     ) {
         let snapshot = &mut query.snapshot;
-        snapshot.advance_if_unused(context.services.clock.tick(context.host.now));
+        let clock = context.services.clock.tick(context.host.now);
+        snapshot.advance_if_unused(clock);
+        context.services.known_clocks.record_reading(context.services.process, clock);
+        query.order.start_round(&context.services.known_clocks);
+        for timeline in std::mem::take(&mut query.uncontacted_timelines) {
+            fetches.entry(timeline).or_insert_with(&create_fetch);
+        }
         let mut sequencers = Vec::new();
         for (&timeline, (fetch, _)) in fetches.iter() {
             sequencers
@@ -152,7 +206,8 @@ impl Executor {
         }
         for (&timeline, (fetch, _)) in fetches {
             let node = context.services.router.choose_node(context.host, timeline);
-            let request = snapshot.create_request(timeline, node, &asked_timelines, lane == Lane::Background);
+            let (is_long, known_clock) = (lane == Lane::Background, query.order.get_known_clock(node));
+            let request = snapshot.create_request(timeline, node, &asked_timelines, is_long, known_clock);
             fetch.mode = FetchMode::Snapshot(Box::new(request));
         }
     }
@@ -162,7 +217,7 @@ impl Executor {
         context.services.counters.query_restarts_total += 1;
         transaction.is_restarting = false;
         let mut needs = Needs::default();
-        if let Origin::Query { query, .. } = &mut transaction.origin {
+        if let Some(query) = &mut transaction.query {
             let timelines = query.snapshot.remove_stale_reads();
             query.guessed_result = None;
             needs.add_contents(&transaction.cache.remove_timelines(|timeline| timelines.contains(&timeline)), false);

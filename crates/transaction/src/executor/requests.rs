@@ -127,8 +127,7 @@ impl Executor {
         timeout: Duration,
     ) {
         let Some(epoch) = context.require_leadership(requester, target.reference.timeline) else { return };
-        let query = self.create_query(context);
-        let transaction = self.create_transaction(context, epoch, target, Origin::Query { requester, query }, timeout);
+        let transaction = self.create_transaction(context, epoch, target, Origin::Query { requester }, timeout);
         self.admit_transaction(context, transaction);
     }
 
@@ -172,6 +171,7 @@ impl Executor {
             epoch,
             invocation: Invocation { kind, target: reference, method, arguments, wall_time_ms, seed },
             idempotency_key: String::new(),
+            query: matches!(origin, Origin::Query { .. }).then(Box::default),
             origin,
             phase: Phase::Ready,
             cache: Fetched::default(),
@@ -198,6 +198,7 @@ impl Executor {
             is_restarting: false,
             is_prefetching: true,
             has_checked_deploy: false,
+            has_vat_timeout: false,
             has_timer: false,
             is_original: false,
             repeats: Vec::new(),

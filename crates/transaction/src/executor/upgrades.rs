@@ -74,9 +74,7 @@ impl Executor {
         }
         upgrades.running_count += transactions.len();
         if upgrades.running_count == 0 {
-            if let Origin::Query { query: state, .. } = &mut query.origin {
-                *state = self.create_query(context);
-            }
+            query.query = Some(Box::default());
             return self.resume(context, query);
         }
         // The query waits first, because an upgrade can be refused at once.

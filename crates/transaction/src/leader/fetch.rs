@@ -67,6 +67,7 @@ impl Leader {
                 }
                 self.resume_fetch(services, host, origin, fetch);
             }
+            FetchMode::Validate(ref request) => self.serve_validation(services, host, origin, &fetch, request),
         }
     }
 
@@ -190,7 +191,7 @@ impl Leader {
                 }
                 conflicts.first().map(|conflict| conflict.owner)
             }
-            FetchMode::Latest => None,
+            FetchMode::Latest | FetchMode::Validate(_) => None,
         };
         let Some(blocker) = blocker else { return self.reply_latest(services, host, origin, &fetch) };
         if let Some(acceptors) = self.find_lost_acceptors(services, host.now, blocker) {
@@ -201,7 +202,11 @@ impl Leader {
     }
 
     fn reply_latest(&self, services: &mut Services, host: &mut Host, origin: NodeId, fetch: &Fetch) {
-        let result = self.read_rows(host, fetch, &Undo::new(), None);
+        let result = if fetch.is_empty() {
+            FetchResult::Reserved { process: services.process, clock: services.clock.tick(host.now) }
+        } else {
+            self.read_rows(host, fetch, &Undo::new(), None)
+        };
         services.router.reply(origin, self.create_reply(fetch, result));
     }
 

@@ -22,6 +22,7 @@ mod participant;
 mod prefetch;
 mod purge;
 mod ranges;
+mod read_validation;
 mod snapshot_reads;
 mod validate;
 
@@ -82,6 +83,8 @@ pub(crate) struct Leader {
     pub epoch: Epoch,
     /// No entry of an earlier epoch has a higher timestamp.
     election_clock: Timestamp,
+    /// The node's clock when this leader started, which can be far above `election_clock`.
+    start_clock: Timestamp,
     manager: ResourceManager,
     legacy_manager: Option<Box<vatline_commit::legacy::ResourceManager>>,
     branches: Participant,
@@ -139,6 +142,7 @@ impl Leader {
             timeline,
             epoch,
             election_clock: clock,
+            start_clock: services.clock.tick(host.now),
             manager: ResourceManager::new(timeline, epoch, clock, votes, records.iter().cloned()),
             legacy_manager: None,
             branches: Participant::new(timeline, clock, branches.iter().map(|record| record.vote.clone())),

@@ -34,7 +34,7 @@ const LONG_QUERY_EXTENSION: Duration = Duration::from_secs(10);
 /// confirmation. Any value is safe: a leader that is elected sooner advances its clock by the remainder.
 const FENCE_MARGIN: Duration = Duration::from_millis(25);
 
-fn compute_fence(clock: Timestamp) -> Timestamp {
+pub(super) fn compute_fence(clock: Timestamp) -> Timestamp {
     Timestamp(clock.0 + FENCE_MARGIN.as_nanos() as u64)
 }
 
@@ -106,7 +106,7 @@ impl Leader {
             request.timestamp = services.clock.tick(host.now);
         }
         let FetchMode::Snapshot(request) = &fetch.mode else { return Ok(()) };
-        let mut validity = self.find_validity(services.clock.tick(host.now), fetch, request)?;
+        let mut validity = self.find_validity(services, host, fetch, request)?;
         let fence = compute_fence(validity.first_contact.1).max(validity.start);
         validity.end = validity.end.min(fence.max(self.snapshot_reads.confirmed_fence));
 
@@ -117,6 +117,20 @@ impl Leader {
         let reply = self.create_reply(fetch, self.read_rows(host, fetch, &undo, Some(Box::new(validity))));
         let change_clock =
             self.history.find_uncommitted_change(self.committed_clock, |key: &Key| fetch.contains_key(key));
+        self.reply_after_confirmation(services, host, origin, reply, fence, change_clock);
+        Ok(())
+    }
+
+    /// Sends `reply` when `fence` is confirmed, and the aborts and the writes up to `change_clock` are committed.
+    pub(super) fn reply_after_confirmation(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        origin: NodeId,
+        reply: Reply,
+        fence: Timestamp,
+        change_clock: Option<Timestamp>,
+    ) {
         let entry =
             change_clock.max(self.snapshot_reads.abort_clock).and_then(|clock| self.expedite_writes(host, clock));
         self.require_fence(services, host, fence);
@@ -125,10 +139,15 @@ impl Leader {
         } else {
             self.snapshot_reads.replies.push(PendingReply { fence, entry, origin, reply });
         }
-        Ok(())
     }
 
-    fn find_validity(&mut self, clock: Timestamp, fetch: &Fetch, request: &SnapshotRequest) -> Result<Validity, Owner> {
+    fn find_validity(
+        &mut self,
+        services: &mut Services,
+        host: &Host,
+        fetch: &Fetch,
+        request: &SnapshotRequest,
+    ) -> Result<Validity, Owner> {
         let (first_contact, horizon) = request.first_contact.zip(request.horizon).expect("the read was admitted");
         let select_asked = |sequencer: Option<TimelineId>| sequencer.filter(|id| request.asked_timelines.contains(id));
         let iter_changes =
@@ -137,11 +156,11 @@ impl Leader {
             .filter(|change| change.logged_at <= horizon.1 && select_asked(change.sequencer).is_none())
             .fold(request.timestamp, |start, change| start.max(change.committed_at));
 
-        let mut validity = Validity { first_contact, horizon, start, end: clock, sequencers: BTreeSet::new() };
+        let (mut end, mut sequencers) = (services.clock.tick(host.now), BTreeSet::new());
         let mut exclude_footprint =
             |logged_at: Timestamp, earliest_commit: Timestamp, sequencer: Option<TimelineId>| {
-                validity.end = validity.end.min(Timestamp(earliest_commit.0 - 1));
-                validity.sequencers.extend(sequencer.filter(|_| logged_at <= horizon.1));
+                end = end.min(Timestamp(earliest_commit.0 - 1));
+                sequencers.extend(sequencer.filter(|_| logged_at <= horizon.1));
             };
         for (id, grant) in self.locks.iter_prepared_writers(&fetch.keys, &fetch.scans) {
             let (earliest_commit, sequencer) = (self.get_earliest_commit(grant), select_asked(grant.get_sequencer()));
@@ -159,7 +178,9 @@ impl Leader {
         }
         iter_changes(start)
             .for_each(|change| exclude_footprint(change.logged_at, change.committed_at, change.sequencer));
-        Ok(validity)
+        let last_changes =
+            self.find_last_changes(services, start, request.known_clock, |change| fetch.contains_key(&change.key));
+        Ok(Validity { first_contact, horizon, start, end, sequencers, last_changes })
     }
 
     /// Returns a lower bound of the commit timestamp of `grant`. The commits of a stream apply in its order.

@@ -5,6 +5,8 @@
 
 use vatline_model::{CellValue, Key, Row, TimelineId, Timestamp, decode_counter, encode_counter};
 
+use crate::cells::RowFootprint;
+
 /// Rows up to this size are retained whole, which is faster than comparing their columns.
 const MAX_RETAINED_ROW_BYTES: usize = 1024;
 
@@ -54,6 +56,14 @@ impl Difference {
 }
 
 impl Change {
+    pub fn is_read_by(&self, row: &RowFootprint) -> bool {
+        let is_read = |column: &[u8]| row.is_read_whole || row.get_cell(column).is_some();
+        match &self.difference {
+            Difference::Rows { before, after, .. } => before.iter_differences(after).any(|(name, ..)| is_read(name)),
+            Difference::Columns(columns) => columns.iter().any(|column| is_read(&column.name)),
+        }
+    }
+
     /// Returns `row` without this change. Later changes that conflict with it must have been undone.
     pub fn undo(&self, row: &Row) -> Row {
         match &self.difference {

@@ -63,6 +63,16 @@ impl History {
         self.floor
     }
 
+    /// Returns the node's clock when the last discarded change was applied.
+    pub fn get_discarded_clock(&self) -> Timestamp {
+        self.discarded_clock.unwrap_or_default()
+    }
+
+    /// Iterates over the changes, last applied first, each with the node's clock at that time.
+    pub fn iter_entries(&self) -> impl Iterator<Item = (Timestamp, &Change)> {
+        self.entries.iter().rev().map(|entry| (entry.clock, &entry.change))
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }

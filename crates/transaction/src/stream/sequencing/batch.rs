@@ -10,7 +10,7 @@ use super::source::{PredictedRows, SubmissionSource};
 use crate::{
     Host,
     cells::Footprint,
-    claim::execute_turn,
+    claim::{execute_turn, update_wall_time},
     leader::{Leader, LockRequest, Obstacle},
     services::Services,
     stream::{Amendment, MAX_STREAMED_BYTES, Submission, overlay::Overlay},
@@ -65,12 +65,15 @@ impl FormingBatch {
             return Err(Refusal::Unready.into());
         }
         services.counters.executions_total += 1;
+        let invocation = &mut invocation.clone();
+        update_wall_time(invocation, host, true);
         let (timelines, predicted, overlay) = (&mut *host.timelines, &mut self.predicted, &remote.overlay);
         let source = &mut SubmissionSource { submission, leader, timelines, predicted, overlay };
         let (execution, mut workspace) = execute_turn(host.engine, invocation, Some(claim), source);
         let inputs = workspace.list_inputs();
         let verdict = match execution {
             Execution::Returned(result) => Ok(result),
+            Execution::Failed(_) if workspace.has_lost_reads => return Err(Refusal::TooLarge.into()),
             Execution::Failed(failure) => Err(failure),
             Execution::Incomplete => return Err(Refusal::Uncovered(inputs).into()),
             Execution::OverBudget => return Err(Refusal::TooLarge.into()),

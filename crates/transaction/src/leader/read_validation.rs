@@ -1,0 +1,84 @@
+//! The leader's side of [`crate::read_order`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatline_model::{NodeId, Timestamp};
+
+use super::{Leader, LockRequest, history::Change, locks::LockGrant, snapshot_reads::compute_fence};
+use crate::{
+    Host,
+    read_order::{LastChanges, Validation, ValidationRequest},
+    services::Services,
+    wire::{Fetch, FetchResult, Priority},
+};
+
+/// Older entries of the history count as changes of whatever is read.
+const MAX_EXAMINED_ENTRY_COUNT: usize = 4096;
+/// No reservation blocks it.
+const HIGHEST_PRIORITY: Priority = Priority { start: Timestamp(0), executor: NodeId(0), incarnation: 0 };
+
+impl Leader {
+    /// Bounds the changes up to `timestamp` that `is_read` selects. It need not be exact below `known_clock`.
+    pub(super) fn find_last_changes(
+        &self,
+        services: &Services,
+        timestamp: Timestamp,
+        known_clock: Timestamp,
+        is_read: impl Fn(&Change) -> bool,
+    ) -> LastChanges {
+        let logged_at = self.start_clock.max(self.history.get_discarded_clock());
+        let mut last = LastChanges { process: services.process, logged_at, branches: BTreeMap::new() };
+        let included = self.history.iter_entries().filter(|(_, change)| change.committed_at <= timestamp);
+        for (index, (applied_at, change)) in included.enumerate() {
+            if applied_at <= known_clock.max(last.logged_at) || index == MAX_EXAMINED_ENTRY_COUNT {
+                last.logged_at = last.logged_at.max(applied_at);
+                break;
+            }
+            match change.sequencer.filter(|&sequencer| sequencer != self.timeline) {
+                _ if !is_read(change) => {}
+                Some(sequencer) => last.add_branch(sequencer, (applied_at, change.committed_at)),
+                None => last.logged_at = last.logged_at.max(change.logged_at),
+            }
+        }
+        last
+    }
+
+    /// The reply waits for a new confirmation of the leadership, and for no lock.
+    pub(super) fn serve_validation(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        origin: NodeId,
+        fetch: &Fetch,
+        request: &ValidationRequest,
+    ) {
+        let reply = self.create_reply(fetch, FetchResult::Validated(Box::new(self.validate_reads(services, request))));
+        let fence = compute_fence(services.clock.tick(host.now));
+        self.reply_after_confirmation(services, host, origin, reply, fence, None);
+    }
+
+    fn validate_reads(&self, services: &Services, request: &ValidationRequest) -> Validation {
+        let &ValidationRequest { timestamp, known_clock, ref reads } = request;
+        if timestamp < self.history.get_floor() {
+            return Validation { last_changes: None, is_current: false, sequencers: BTreeSet::new() };
+        }
+        let is_read = |change: &Change| {
+            reads.get_row(&change.key).is_some_and(|row| change.is_read_by(row))
+                || reads.scans.iter().any(|scan| scan.range.contains(&change.key))
+        };
+        // The writers that can have been acknowledged, each as its sequencer if it has one.
+        let horizon = self.committed_clock;
+        let mut writers: BTreeSet<_> = self.locks.iter_prepared().map(|(_, grant)| grant.get_sequencer()).collect();
+        writers.retain(|&sequencer| {
+            let is_relevant = |grant: &LockGrant| grant.timestamp <= horizon && grant.get_sequencer() == sequencer;
+            !self.locks.list_conflicts_with(LockRequest::new(reads, HIGHEST_PRIORITY), is_relevant).is_empty()
+        });
+        let changes = self.history.iter_changes_after(timestamp).filter(|change| change.logged_at <= horizon);
+        writers.extend(changes.filter(|change| is_read(change)).map(|change| change.sequencer));
+        Validation {
+            last_changes: Some(self.find_last_changes(services, timestamp, known_clock, is_read)),
+            is_current: !writers.contains(&None),
+            sequencers: writers.into_iter().flatten().collect(),
+        }
+    }
+}
