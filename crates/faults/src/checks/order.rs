@@ -36,7 +36,8 @@ pub fn check_strict_serializability(evidence: &Evidence) -> Vec<String> {
     describe_cycles(&graph)
 }
 
-/// A query sees a state of the serial order, with everything that was acknowledged or seen before it began.
+/// A query sees a state of the serial order, with everything that was acknowledged or seen before it began, or before
+/// a transaction that it sees began.
 pub fn check_query_snapshots(evidence: &Evidence) -> Vec<String> {
     let mut violations = describe_cycles(&build_dependency_graph(evidence, |_| true));
     // When a client first knew that a transaction had committed.
@@ -68,15 +69,19 @@ pub fn check_query_snapshots(evidence: &Evidence) -> Vec<String> {
         minima
     };
     let first_known: Vec<_> = evidence.history.accounts.iter().map(list_first_known).collect();
+    let starts: BTreeMap<_, _> =
+        evidence.history.operations.iter().map(|operation| (operation.number, operation.get_start())).collect();
     for query in evidence.history.operations.iter().filter(|operation| operation.is_query()) {
         let Some((exchange, observations)) = query.find_observations() else { continue };
+        let writers = observations.iter().filter_map(|seen| evidence.find_writer(seen.account, seen.version));
+        let last_start = writers.filter_map(|writer| starts.get(&writer).copied()).fold(exchange.start, Time::max);
         for Observation { account, version, .. } in observations {
             if let Some(&(time, missed)) = first_known.get(account).and_then(|minima| minima.get(version))
-                && time < exchange.start
+                && time < last_start
             {
-                let age = exchange.start - time;
+                let age = last_start - time;
                 violations.push(format!(
-                    "query={} misses transaction={missed} at account={account}, known {age} µs before",
+                    "query={} misses transaction={missed} at account={account}, known {age} µs before it or a transaction in it began",
                     query.number
                 ));
             }

@@ -8,7 +8,7 @@ pub(super) enum Dependency {
     ReadWrite,
     /// The target handled a message of the source.
     Message,
-    /// The source's message was delivered before the target's, and one object sent both.
+    /// The source's message was delivered before the target's, on the same channel.
     SendOrder,
     RealTime,
 }

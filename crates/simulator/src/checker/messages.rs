@@ -9,13 +9,12 @@ use super::{
     graph::{Dependency, Edge},
     serializability::{check_real_time_order, list_dependencies},
 };
-use crate::workload::{ObjectAddress, Observation, ProgramId};
+use crate::workload::{Observation, ProgramId};
 
 const PROMISE: Promise = Promise::Messages;
 
 struct Delivery {
     handler: ProgramId,
-    sender_object: ObjectAddress,
     /// The index of the sending transaction.
     sender: usize,
     /// The position of the send among the observations of the sender.
@@ -43,7 +42,7 @@ pub fn check_messages(history: &History) -> Result<(), Violation> {
             ensure!(record.commit_count == 1, PROMISE, "{handler:?} has commit_count={}", record.commit_count);
             if let (0, Some(Observation::Appended { previous, .. })) = (delay_ms, record.observations.first()) {
                 let channel = channels.entry((sender_object.timeline, destination)).or_default();
-                channel.insert(previous.length, Delivery { handler, sender_object, sender, send_index });
+                channel.insert(previous.length, Delivery { handler, sender, send_index });
             }
         }
     }
@@ -64,7 +63,7 @@ pub fn check_messages(history: &History) -> Result<(), Violation> {
                     transactions[later.sender].completed_at < transactions[earlier.sender].invoked_at
                 };
                 ensure!(!is_reordered, PROMISE, "{:?} overtook {:?}", earlier.handler, later.handler);
-                if earlier.sender_object == later.sender_object && earlier.sender != later.sender {
+                if earlier.sender != later.sender {
                     edges.push(Edge {
                         source: earlier.sender,
                         target: later.sender,

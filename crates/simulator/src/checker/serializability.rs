@@ -1,10 +1,9 @@
 //! Promise 2: calls are strictly serializable, and a query reads one consistent and fresh snapshot.
 //!
 //! The observations determine every dependency (Adya, "Weak Consistency"), so the check is a search for cycles. Queries
-//! have no real-time edges, because clock skew may reorder unrelated transactions that run during a query. Their
-//! freshness is checked separately.
+//! have no real-time edges. Their freshness, and the real-time order of what they see, are checked separately.
 
-use std::collections::BTreeMap;
+use std::{cmp, collections::BTreeMap};
 
 use super::{
     Promise, Violation, ensure,
@@ -21,7 +20,8 @@ pub fn check_serializability(history: &History) -> Result<(), Violation> {
     let order = sort_topologically(transactions.len(), &edges)
         .map_err(|cycle| Violation::new(PROMISE, describe_cycle(&transactions, &cycle)))?;
     check_real_time_order(PROMISE, &transactions, edges.clone())?;
-    check_freshness(&transactions, &edges, &order)
+    check_freshness(&transactions, &edges, &order)?;
+    check_observed_order(&transactions, &edges, &order)
 }
 
 /// Checks that `edges` and real time allow a serial order of the calls and message handlers.
@@ -73,6 +73,33 @@ fn check_freshness(transactions: &[Transaction], edges: &[Edge], order: &[usize]
             reader.id,
             transactions[edge.target].id,
             witness.id
+        );
+    }
+    Ok(())
+}
+
+/// Checks that nobody saw the effects of a transaction and missed a write that had been acknowledged before that one began.
+fn check_observed_order(transactions: &[Transaction], edges: &[Edge], order: &[usize]) -> Result<(), Violation> {
+    let mut observers = vec![Vec::new(); transactions.len()];
+    for edge in edges.iter().filter(|edge| edge.dependency != Dependency::ReadWrite) {
+        observers[edge.source].push(edge.target);
+    }
+    // For each transaction, the last to begin among itself and those whose effects it saw, directly or not.
+    let mut latest: Vec<usize> = (0..transactions.len()).collect();
+    for &index in order {
+        for &observer in &observers[index] {
+            latest[observer] = cmp::max_by_key(latest[observer], latest[index], |&seen| transactions[seen].invoked_at);
+        }
+    }
+    for edge in edges.iter().filter(|edge| edge.dependency == Dependency::ReadWrite) {
+        let (seen, missed) = (&transactions[latest[edge.source]], &transactions[edge.target]);
+        ensure!(
+            missed.completed_at >= seen.invoked_at,
+            PROMISE,
+            "{:?} saw {:?} and missed a write of {:?}, which had completed before that one began",
+            transactions[edge.source].id,
+            seen.id,
+            missed.id
         );
     }
     Ok(())

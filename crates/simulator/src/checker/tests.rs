@@ -134,11 +134,11 @@ fn query_that_misses_an_acknowledged_or_observed_write_is_rejected() {
 }
 
 #[test]
-fn causal_reversal_is_rejected_for_a_call_and_accepted_for_a_query() {
+fn causal_reversal_is_rejected_for_a_call_and_for_a_query() {
     let history =
         History::create_empty().with_call(1, [2, 3], &[append(X, &[])]).with_call(2, [4, 5], &[append(Y, &[])]);
     let reads = [read(X, &[]), read(Y, &[2])];
-    assert_eq!(check_history(&history.clone().with_query(3, [1, 6], &reads)), Ok(()));
+    assert_violation(history.clone().with_query(3, [1, 6], &reads), Promise::Serializability);
     assert_violation(history.with_operation(3, OperationKind::Call, [1, 6], &reads), Promise::Serializability);
 }
 
@@ -188,9 +188,11 @@ fn reordered_messages_are_rejected() {
         || History::create_empty().with_record(8, &[append(CHANNEL, &[9])]).with_record(9, &[append(CHANNEL, &[])]);
     assert_violation(reordered().with_call(1, [1, 2], &[send(8), send(9)]), Promise::Messages);
     assert_violation(reordered().with_call(1, [1, 2], &[send(8)]).with_call(2, [3, 4], &[send(9)]), Promise::Messages);
-    let history =
-        reordered().with_call(1, [1, 4], &[append(X, &[]), send(8)]).with_call(2, [2, 3], &[append(X, &[1]), send(9)]);
-    assert_violation(history, Promise::Messages);
+    for sender in [OBJECT, ObjectAddress { index: 1, ..OBJECT }] {
+        let second = Observation::Sent { sender, destination: TimelineId(2), delay_ms: 0, handler: ProgramId(9) };
+        let history = reordered().with_call(1, [1, 4], &[append(X, &[]), send(8)]);
+        assert_violation(history.with_call(2, [2, 3], &[append(X, &[1]), second]), Promise::Messages);
+    }
 }
 
 #[test]

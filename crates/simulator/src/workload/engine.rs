@@ -142,6 +142,11 @@ impl Interpreter<'_> {
                 let serial = self.append(source, 0)?.length as usize;
                 self.run_step(&alternatives[serial % alternatives.len()])?;
             }
+            Step::IfUnequal { fields: [first, second], ref steps } => {
+                if self.observe_register(first)?.length != self.observe_register(second)?.length {
+                    steps.iter().try_for_each(|step| self.run_step(step))?;
+                }
+            }
             Step::Transfer { from, to, amount } => {
                 self.append(to, amount)?;
                 if self.append(from, -amount)?.balance < -BALANCE_LIMIT {

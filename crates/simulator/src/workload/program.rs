@@ -142,6 +142,11 @@ pub enum Step {
         source: Field,
         alternatives: Vec<Step>,
     },
+    /// Reads two registers, and runs `steps` if their lengths differ.
+    IfUnequal {
+        fields: [Field; 2],
+        steps: Vec<Step>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

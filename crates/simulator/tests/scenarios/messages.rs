@@ -9,7 +9,7 @@ use vatline_simulator::{
     workload::Step,
 };
 
-use crate::support::*;
+use crate::{streams::*, support::*};
 
 /// Returns a send from `A`. The handler appends to object 1 of `destination`, and then runs `steps`.
 fn create_send(simulation: &mut Simulation, destination: TimelineId, delay_ms: u64, steps: &[Step]) -> Step {
@@ -177,4 +177,46 @@ fn wrong_clock_of_the_leader_makes_a_timer_neither_early_nor_late() -> TestResul
         }
     }
     Ok(())
+}
+
+#[test]
+fn messages_of_two_objects_follow_the_serial_order_of_a_streamed_and_an_unstreamed_sender() -> TestResult {
+    for delay_ms in 0..8 {
+        let mut simulation = start_streaming_cluster(1)?;
+        let (source, destination) = (get_buyer(0), get_buyer(3));
+        let [first_send, second_send] = [10, 11].map(|object_index| {
+            let handler = simulation.generator.create_program(vec![append(destination, 1)]);
+            Step::Send { sender: get_field(source, object_index).object, destination, delay_ms: 0, handler }
+        });
+        // The purchase votes in `source`, and is sequenced only when its payee has voted too.
+        let payee_leader = get_first_leader(&simulation, get_buyer(1));
+        let purchase = submit_purchase(&mut simulation, 0, Duration::ZERO, vec![read(HOT, 5), first_send]);
+        simulation.run_for(MILLISECOND * delay_ms)?;
+        simulation.cluster.set_paused(payee_leader, true);
+        let (_, write) = simulation.submit_call(source, vec![append(HOT, 5), second_send]);
+        simulation.run_for(30 * MILLISECOND)?;
+        simulation.cluster.set_paused(payee_leader, false);
+        assert_eq!(wait_for_errors(&mut simulation, &[purchase, write])?, [None; 2]);
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn timer_of_a_handler_that_waited_for_a_timeline_has_its_whole_delay() -> TestResult {
+    let mut simulation = start_cluster()?;
+    for node in simulation.move_to_exclusive_majority(C)? {
+        simulation.cluster.crash_node(node, Crash::PowerLoss);
+    }
+    let timer = create_send(&mut simulation, A, 10_000, &[]);
+    let send = create_send(&mut simulation, B, 0, &[append(C, 0), timer]);
+    let (_, task) = simulation.submit_call(A, vec![send]);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(12))?;
+    simulation.end_faults();
+    for (duration_s, expected) in [(9, 0), (6, 1)] {
+        simulation.run_for(Duration::from_secs(duration_s))?;
+        assert_eq!(get_length(&mut simulation, A, 1)?, expected);
+    }
+    simulation.verify()
 }

@@ -99,3 +99,41 @@ fn queries_of_two_hot_rows_rarely_read_twice() -> TestResult {
     assert!(restart_count <= u64::from(QUERY_COUNT) / 10, "restart_count={restart_count}");
     simulation.verify()
 }
+
+#[test]
+fn query_does_not_see_the_second_of_two_sequential_calls_without_the_first() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let [root, other] = [A, B].map(|timeline| simulation.find_leader(timeline).unwrap());
+    simulation.run_query(A, vec![read(B, 0)])?;
+
+    // The first call commits above the query's timestamp. The second commits below it, before the query reaches `B`.
+    simulation.set_wall_clock_origin(root, WALL_CLOCK_ORIGIN + 80 * MILLISECOND);
+    simulation.cluster.network.block_link(root, other);
+    let query = simulation.submit_query(A, vec![read(A, 0), read(B, 0)]);
+    simulation.run_for(5 * MILLISECOND)?;
+    for timeline in [A, B] {
+        let (_, call) = simulation.submit_call(timeline, vec![append(timeline, 0)]);
+        expect_commit(&mut simulation, call)?;
+    }
+    assert!(simulation.clients.get_task(query).result.is_none());
+    simulation.cluster.network.heal();
+    assert!(matches!(simulation.wait_for_task(query, TIMEOUT)?, ResponseBody::QueryResult(_)));
+    simulation.verify()
+}
+
+#[test]
+fn query_of_rows_that_change_constantly_in_three_timelines_ends_while_they_change() -> TestResult {
+    for first_steps in [vec![], vec![Step::ExceedBudget]] {
+        let mut simulation = start_cluster()?;
+        for (index, timeline) in (0..3000).zip([A, B, C].into_iter().cycle()) {
+            let program = simulation.generator.create_program(vec![append(timeline, 0)]);
+            let time = simulation.time() + MILLISECOND * index / 10;
+            simulation.clients.submit_call(&simulation.cluster, time, timeline, &program);
+        }
+        simulation.run_for(50 * MILLISECOND)?;
+        let query = simulation.submit_query(A, [first_steps, vec![read(A, 0), read(B, 0), read(C, 0)]].concat());
+        assert!(matches!(simulation.wait_for_task(query, 200 * MILLISECOND)?, ResponseBody::QueryResult(_)));
+        simulation.verify()?;
+    }
+    Ok(())
+}
