@@ -48,6 +48,10 @@ Measured by `tests/costs.rs`, whose bounds rose accordingly:
 | The same beside 900 hot purchases/s, median | 9 trips | 13 trips |
 | Its p99 | That of purchases, 15 trips | 19 trips |
 
+The first version validated every timeline. On 600 nodes, a root has heard from few others, so each query of a hot row started again and asked its
+leader four times. `hot_leader_and_its_successor_survive_the_packets_of_600_nodes` then collapsed after the failover. A root that lacks recent
+readings now reads hot rows in a round of their own, and validates only the others.
+
 A long query over rows that keep changing executes at least twice. Each packet between transaction layers updates a map of clock readings.
 A query of one timeline normally needs no validation.
 

@@ -190,24 +190,30 @@ impl ReadOrder {
         }
     }
 
-    /// Returns true if the reads at `timestamp` provably agree with real time.
-    pub fn is_proven(&self, timestamp: Timestamp) -> bool {
-        let Some(initial_clocks) = &self.initial_clocks else { return true };
+    /// Returns the timelines whose contact may have preceded a change in the snapshot.
+    pub fn list_early_contacts(&self) -> BTreeSet<TimelineId> {
+        let Some(initial_clocks) = &self.initial_clocks else { return BTreeSet::new() };
         let changes = self.timelines.values().flat_map(|reads| &reads.changes);
         let recent_changes: Vec<_> = changes
             .filter(|changes| !initial_clocks.has_reached(changes.process, changes.get_last_reading()))
             .collect();
-        let has_late_contact = |timeline: TimelineId, reads: &TimelineReads| {
-            recent_changes.iter().all(|changes| reads.contact.is_after(timeline, changes))
+        let is_early = |timeline: &TimelineId| {
+            recent_changes.iter().any(|changes| !self.timelines[timeline].contact.is_after(*timeline, changes))
         };
+        self.timelines.keys().copied().filter(is_early).collect()
+    }
+
+    /// Returns true if the reads at `timestamp` provably agree with real time.
+    pub fn is_proven(&self, timestamp: Timestamp) -> bool {
+        let early_contacts = self.list_early_contacts();
         let covers_branches = |sequencer: &TimelineId| {
             let reads = self.timelines.get(sequencer);
-            reads.is_some_and(|reads| reads.horizon <= timestamp && has_late_contact(*sequencer, reads))
+            reads.is_some_and(|reads| reads.horizon <= timestamp && !early_contacts.contains(sequencer))
         };
         self.sequencers.iter().all(covers_branches)
             && self.timelines.iter().all(|(&timeline, reads)| {
                 (reads.is_validated && reads.validation_sequencers.iter().all(covers_branches))
-                    || has_late_contact(timeline, reads)
+                    || !early_contacts.contains(&timeline)
             })
     }
 

@@ -3,7 +3,10 @@
 //! A query first runs on **guesses**, the latest rows of the timelines that this node serves. It then reads those at its
 //! snapshot in the same round as the rows of other nodes. Nothing that depends on a guess is answered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use vatline_model::{Execution, Key, Lane, Row, RowAddress, Scan, TimelineId, Timelines};
@@ -23,6 +26,8 @@ use crate::{
 
 /// Bounds the size of each request of a query over many timelines. A sequencer that is left out only costs it time.
 const MAX_ASKED_TIMELINE_COUNT: usize = 16;
+/// A leader's history may not reach back to an older reading of its clock. It does not affect safety.
+const MAX_READING_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) enum QueryStep {
@@ -45,6 +50,8 @@ pub(super) struct Query {
     pub restart_count: u32,
     /// The timelines of the last of those, which the next round contacts.
     pub uncontacted_timelines: BTreeSet<TimelineId>,
+    /// It must not leave hot rows to a later round again.
+    pub has_deferred_hot_rows: bool,
     /// The latest execution has read guesses.
     pub has_guessed: bool,
     /// The guesses of a complete execution, its result and its reads, which hold if the snapshot has the same rows.
@@ -187,10 +194,22 @@ impl Executor {
         for timeline in std::mem::take(&mut query.uncontacted_timelines) {
             fetches.entry(timeline).or_insert_with(&create_fetch);
         }
-        let mut sequencers = Vec::new();
+        let (mut sequencers, mut hot_timelines, mut lacks_reading) = (Vec::new(), Vec::new(), false);
         for (&timeline, (fetch, _)) in fetches.iter() {
+            let sequencer_count = sequencers.len();
             sequencers
                 .extend(self.hot_hints.iter_sequencers(context.host.now, timeline, |key| fetch.contains_key(key)));
+            if sequencers.len() > sequencer_count {
+                hot_timelines.push(timeline);
+            } else {
+                let reading = query.order.get_known_clock(context.services.router.choose_node(context.host, timeline));
+                lacks_reading |= reading.0 + (MAX_READING_AGE.as_nanos() as u64) < clock.0;
+            }
+        }
+        // A hot row fails its validation, so its contact must follow a recent reading of every other clock.
+        if lacks_reading && !hot_timelines.is_empty() && !std::mem::replace(&mut query.has_deferred_hot_rows, true) {
+            fetches.retain(|timeline, _| !hot_timelines.contains(timeline));
+            sequencers.clear();
         }
         for &sequencer in sequencers.iter().filter(|&&sequencer| !snapshot.has_horizon(sequencer)) {
             fetches.entry(sequencer).or_insert_with(&create_fetch);

@@ -52,12 +52,17 @@ impl Executor {
     ) {
         transaction.round += 1;
         let query = transaction.query.as_mut().expect("only a snapshot is validated");
-        let footprints: Footprints = if (1..=MAX_FETCH_COST).contains(&workspace.compute_step_cost()) {
+        let mut footprints: Footprints = if (1..=MAX_FETCH_COST).contains(&workspace.compute_step_cost()) {
             workspace.into_unversioned_footprints().map(|(timeline, reads)| (timeline, Arc::new(reads))).collect()
         } else {
             query.order.create_range_reads()
         };
         query.order.retain_timelines(|timeline| footprints.contains_key(timeline));
+        // Any other timeline can only show that its changes were to unread cells, and is usually a busy one.
+        if query.restart_count < MAX_OPTIMISTIC_RESTART_COUNT {
+            let early_contacts = query.order.list_early_contacts();
+            footprints.retain(|timeline, _| early_contacts.contains(timeline));
+        }
         query.step = QueryStep::Validating(verdict);
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         for (timeline, reads) in footprints {
@@ -101,6 +106,7 @@ impl Executor {
         query.snapshot = Default::default();
         query.uncontacted_timelines = query.order.remove_contacts();
         query.step = QueryStep::Restarting(needs);
+        query.has_deferred_hot_rows = true;
         query.restart_count += 1;
         if transaction.lane == Lane::Inline && query.restart_count <= MAX_OPTIMISTIC_RESTART_COUNT {
             return self.resume(context, transaction);

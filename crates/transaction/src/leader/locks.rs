@@ -262,8 +262,10 @@ impl Locks {
 
     /// Returns the sums of the lowest and of the highest prepared additions to a cell, apart from the pending batches of `stream`.
     pub fn sum_unordered_additions(&self, key: &Key, column: &[u8], stream: Option<StreamId>) -> [i128; 2] {
-        let extremes =
-            self.iter_groups(key).filter(|group| group.sample.is_unordered(stream)).map(|group| group.sum_extremes(column));
+        let extremes = self
+            .iter_groups(key)
+            .filter(|group| group.sample.is_unordered(stream))
+            .map(|group| group.sum_extremes(column));
         extremes.fold([0; 2], |sums, [lowest, highest]| [sums[0] + lowest, sums[1] + highest])
     }
 
