@@ -2,7 +2,7 @@
 //!
 //! Besides removing types, it rewrites import specifiers to module names, adds a method for each field initializer,
 //! stored private field and [`blocking`] variant, exports the persistent classes, and passes every other top-level
-//! value to the engine's `__harden`, which freezes it deeply.
+//! value to the engine's `__harden`, which freezes it deeply, or to `__hardenData`, which spares a library's objects.
 
 use std::{fmt::Write, path::Path};
 
@@ -151,7 +151,9 @@ fn append_epilogue<'a>(
     class_table: &ClassTable<'a>,
     has_library_state: bool,
 ) -> std::fmt::Result {
-    let can_freeze = |definition| !(has_library_state && holds_library_value(graph, definition));
+    let select_function = |definition| {
+        if has_library_state && holds_library_value(graph, definition) { "__hardenData" } else { "__harden" }
+    };
     for (name, definition) in module.list_definitions() {
         let has_value = match definition {
             Definition::Class(_, class) => match class_table.find_class(class) {
@@ -167,8 +169,8 @@ fn append_epilogue<'a>(
         let scoping = &module.scoping;
         let is_ambient =
             scoping.get_root_binding(name.into()).is_some_and(|symbol| scoping.symbol_flags(symbol).is_ambient());
-        if has_value && !is_ambient && can_freeze(Some(definition)) {
-            writeln!(code, "__harden({name});")?;
+        if has_value && !is_ambient {
+            writeln!(code, "{}({name});", select_function(Some(definition)))?;
         }
     }
     let has_unnamed_default = module.program.body.iter().any(|statement| match statement {
@@ -180,8 +182,9 @@ fn append_epilogue<'a>(
         },
         _ => false,
     });
-    if has_unnamed_default && can_freeze(graph.resolve_export(module.index, "default", Meaning::Value)) {
-        writeln!(code, "import __default from {:?};\n__harden(__default);", module.file.name)?;
+    if has_unnamed_default {
+        let function = select_function(graph.resolve_export(module.index, "default", Meaning::Value));
+        writeln!(code, "import __default from {:?};\n{function}(__default);", module.file.name)?;
     }
     if module.index == 0 {
         // An import that is only used for types has been removed, but the classes of that module must still load.

@@ -33,6 +33,12 @@ static COLLATOR: LazyLock<CollatorBorrowed> = LazyLock::new(|| {
 pub fn call_pure_native(context: &Context, native: Native, arguments: &[Value]) -> JsResult<Value> {
     match (native, arguments) {
         (Native::FreezePrivateMembers, [object]) => object.freeze_private_members(),
+        (Native::PinMapEntries, [map]) => map.pin_map_entries(),
+        (Native::RestoreMapEntry, [pin, key, value]) => {
+            pin.restore_map_entry(key, value);
+            Ok(context.new_undefined())
+        }
+        (Native::UnfreezeObject, [object]) => object.unfreeze().map(|()| context.new_undefined()),
         (Native::CollateText, [first, second]) => {
             let ordering =
                 first.with_text(|first| second.with_text(|second| COLLATOR.compare_utf8(first, second)))??;

@@ -323,6 +323,9 @@ fn encode_root(
 impl Encoder<'_, '_> {
     /// Adds the object that is about to be written to the graph.
     fn record_object(&mut self, object: &Value, kind: Kind) {
+        if !matches!(kind, Kind::Plain | Kind::Array) && object.is_constant() {
+            self.runner.has_copied_stateful_constant.set(true);
+        }
         let (Some(graph), Some(identity)) = (&mut self.graph, object.get_identity()) else { return };
         let has_constant_origin = object.is_constant_or_its_copy();
         if has_constant_origin {

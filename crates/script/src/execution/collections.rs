@@ -147,8 +147,26 @@ impl Runner<'_> {
         self.track_entry_copy(&list, &key, value, &cell)?;
         self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
+        self.end_queued_slices(&list, &key)?;
         self.record_access(Access::Update, || Location::Attachment(list.index));
         Ok(self.context.new_undefined())
+    }
+
+    /// Excludes the element `key` and all later ones from the slices that were requested before it was appended.
+    fn end_queued_slices(&self, list: &Attachment, key: &Key) -> JsResult<()> {
+        let frame = self.get_current_frame()?;
+        let mut queue = frame.queue.borrow_mut();
+        let task_count = if queue.has_scan() { queue.tasks.len() } else { 0 };
+        for task in queue.tasks.range_mut(..task_count) {
+            if let Operation::Collection { collection, operation: CollectionOperation::Scan(slice) } =
+                &mut task.operation
+                && collection.index == list.index
+                && slice.range.end > *key
+            {
+                slice.range.end = key.clone();
+            }
+        }
+        Ok(())
     }
 
     /// Implements `slice`, with the index rules of `Array.prototype.slice`.
@@ -235,25 +253,31 @@ impl Runner<'_> {
         operation: &mut CollectionOperation,
     ) -> Step<Value> {
         self.charge_heap(0)?;
+        let access = if self.run_preceding_writes(collection, operation)? { Access::Read } else { Access::QueuedRead };
         Ok(match operation {
             CollectionOperation::Get(key) | CollectionOperation::Has(key) => {
                 let cell = self.read_entry(collection, key)?;
-                self.finish_lookup(collection, operation, cell, Access::QueuedRead)?
+                self.finish_lookup(collection, operation, cell, access)?
             }
             CollectionOperation::Write(key, cell) => {
-                let stored = self.read_entry(collection, key)?;
-                if stored.is_some() != cell.is_some() {
-                    self.add_to_count(collection, if cell.is_some() { 1 } else { -1 })?;
-                }
-                if stored != *cell {
-                    self.turn().write_cell(&collection.get_entry_row(key), VALUE_COLUMN, cell.take());
-                }
-                self.context.budget().check_clock();
+                self.write_entry(collection, key, cell)?;
                 self.context.new_undefined()
             }
             CollectionOperation::GetSize => self.new_integer(self.get_count(collection)),
             CollectionOperation::Scan(progress) => self.continue_scan(collection, progress)?,
         })
+    }
+
+    pub(super) fn write_entry(&self, map: &Attachment, key: &Key, cell: &Option<CellValue>) -> Step<()> {
+        let stored = self.read_entry(map, key)?;
+        if stored.is_some() != cell.is_some() {
+            self.add_to_count(map, if cell.is_some() { 1 } else { -1 })?;
+        }
+        if stored != *cell {
+            self.turn().write_cell(&map.get_entry_row(key), VALUE_COLUMN, cell.clone());
+        }
+        self.context.budget().check_clock();
+        Ok(())
     }
 
     /// Returns the result of `get` or `has` for an entry whose value is `cell`.

@@ -4,13 +4,29 @@
 use vatline_model::ErrorCode;
 
 use super::Runner;
-use crate::quickjs::Value;
+use crate::quickjs::{JsResult, Value};
 
 const MESSAGE: &str = "a module-level constant is compared by identity, or as a key of a Map or a Set, with an equal \
     object that was stored or passed, and is therefore a copy: use one of its properties, or store a string that names \
     the constant";
 
 impl Runner<'_> {
+    /// Fails if the execution has stored or passed a constant that cannot be frozen, and has changed such a constant.
+    pub(super) fn check_stateful_constants(&self) -> JsResult<()> {
+        if !self.has_copied_stateful_constant.get() {
+            return Ok(());
+        }
+        let type_name = self.application.helpers.find_changed_constant.apply(&[])?;
+        if type_name.is_undefined() {
+            return Ok(());
+        }
+        let message = format!(
+            "a {} in a module-level constant has changed: change a structuredClone of it",
+            type_name.to_text()?
+        );
+        Err(self.fail(ErrorCode::InvalidValue, message))
+    }
+
     #[cold]
     pub(super) fn check_constant_comparison(&self, constant: &Value, copy: &Value) {
         // One lookup can cause a comparison with every key.

@@ -209,6 +209,7 @@ impl Runner<'_> {
     /// Returns the receiver of a method of the class `type_name`.
     pub(super) fn require_attachment(&self, receiver: &Value, type_name: &str) -> JsResult<Rc<Attachment>> {
         let attachment = self.tables.get_attachment(receiver);
+        attachment.iter().try_for_each(|attachment| self.require_live(&attachment.owner))?;
         attachment
             .filter(|attachment| attachment.descriptor.get_type_name() == type_name)
             .ok_or_else(|| self.fail(ErrorCode::InvalidArgument, format!("the method must be called on a {type_name}")))

@@ -78,6 +78,9 @@ impl Host for Runner<'_> {
             Native::CollateText
             | Native::DecodeText
             | Native::EncodeText
+            | Native::PinMapEntries
+            | Native::RestoreMapEntry
+            | Native::UnfreezeObject
             | Native::FreezePrivateMembers
             | Native::ParseUrl => call_pure_native(context, Native::from_id(function_id), arguments),
             Native::AwaitAll => self.await_all(first),
@@ -93,7 +96,7 @@ impl Host for Runner<'_> {
 
     fn get_property(&self, handle: u64, key: Atom) -> JsResult<Option<Value>> {
         match self.tables.decode_handle(handle) {
-            Some(Handle::Instance(index)) => self.get_field(&self.tables.get_instance(index), key),
+            Some(Handle::Instance(index)) => self.get_field(&self.get_live_instance(index)?, key),
             Some(handle) => self.get_opaque_member(handle, key),
             None => Ok(None),
         }
@@ -121,7 +124,7 @@ impl Host for Runner<'_> {
 
     fn list_keys(&self, handle: u64) -> JsResult<Vec<OwnedAtom>> {
         match self.tables.decode_handle(handle) {
-            Some(Handle::Instance(index)) => self.list_fields(&self.tables.get_instance(index)),
+            Some(Handle::Instance(index)) => self.list_fields(&*self.get_live_instance(index)?),
             Some(handle) => Err(self.refuse_use(handle, "cannot be enumerated or spread")),
             None => Ok(Vec::new()),
         }
@@ -210,12 +213,12 @@ impl Runner<'_> {
             let message = format!("cannot change property {name:?} of a reference, a Counter or a collection");
             return Err(self.fail(ErrorCode::InvalidValue, message));
         };
-        Ok(self.tables.get_instance(index))
+        self.get_live_instance(index)
     }
 
     pub(super) fn require_instance(&self, value: &Value, function: &str) -> JsResult<Rc<Instance>> {
         match self.tables.get_handle(value) {
-            Some(Handle::Instance(index)) => Ok(self.tables.get_instance(index)),
+            Some(Handle::Instance(index)) => self.get_live_instance(index),
             _ => Err(self.fail(ErrorCode::InvalidArgument, format!("{function}: the argument must be `this`"))),
         }
     }
@@ -224,7 +227,7 @@ impl Runner<'_> {
     pub(super) fn require_target(&self, value: &Value, function: &str) -> JsResult<Reference> {
         match self.tables.get_handle(value) {
             Some(Handle::Reference(index)) => Ok(self.tables.references.borrow()[index].reference),
-            Some(Handle::Instance(index)) => Ok(self.tables.get_instance(index).get_own_reference()),
+            Some(Handle::Instance(index)) => Ok(self.get_live_instance(index)?.get_own_reference()),
             _ => Err(self.fail(ErrorCode::InvalidArgument, format!("{function}: expected a reference or `this`"))),
         }
     }

@@ -26,6 +26,7 @@ mod objects;
 mod opaque;
 mod prefetch;
 mod queue;
+mod queued_writes;
 mod races;
 mod revisions;
 mod scheduler;
@@ -104,6 +105,7 @@ pub struct Runner<'a> {
     upgraded_objects: RefCell<Vec<Reference>>,
     /// The object whose migration has used a field too early; see `migration_order.rs`.
     early_observer: Cell<Option<Reference>>,
+    has_copied_stateful_constant: Cell<bool>,
     written_bytes: Cell<usize>,
     read_key_bytes: Cell<usize>,
     id_generator: Generator,
@@ -159,6 +161,7 @@ impl<'a> Runner<'a> {
             early_end: Cell::new(None),
             upgraded_objects: RefCell::default(),
             early_observer: Cell::new(None),
+            has_copied_stateful_constant: Cell::new(false),
             written_bytes: Cell::new(0),
             read_key_bytes: Cell::new(0),
             id_generator: Generator::new(invocation.seed, 0),
@@ -182,6 +185,7 @@ impl<'a> Runner<'a> {
         self.check_rejections()?;
         self.check_entry_copies()?;
         self.flush_objects()?;
+        self.check_stateful_constants()?;
         self.context.check_interrupt()?;
         Ok(self.result.take().unwrap_or_else(|| Bytes::from_static(ENCODED_UNDEFINED)))
     }

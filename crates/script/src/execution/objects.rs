@@ -34,6 +34,8 @@ pub struct Instance {
     pub fields: RefCell<Vec<Field>>,
     pub is_new: bool,
     pub is_destroyed: Cell<bool>,
+    /// Whether the call that loaded or created it has been undone. Another instance may then stand for the object.
+    pub is_undone: Cell<bool>,
     /// As the turn has it.
     pub header: Cell<Header>,
 }
@@ -98,6 +100,7 @@ impl Runner<'_> {
             fields: RefCell::new(Vec::with_capacity(class.fields.len().min(MAX_INITIAL_FIELD_CAPACITY))),
             is_new: stored_header.is_none(),
             is_destroyed: Cell::new(false),
+            is_undone: Cell::new(false),
             header: Cell::new(stored_header.unwrap_or(class.header)),
         });
         self.tables.instances.borrow_mut().push(instance.clone());
@@ -240,10 +243,10 @@ impl Runner<'_> {
         let mut index = 0;
         while index < self.tables.instances.borrow().len() {
             let instance = self.tables.get_instance(index);
-            if instance.is_destroyed.get() {
-                self.delete_object(&instance)?
-            } else {
-                self.flush_fields(&instance)?
+            match (instance.is_undone.get(), instance.is_destroyed.get()) {
+                (true, _) => {}
+                (false, true) => self.delete_object(&instance)?,
+                (false, false) => self.flush_fields(&instance)?,
             }
             index += 1;
         }

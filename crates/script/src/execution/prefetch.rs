@@ -80,7 +80,7 @@ impl Runner<'_> {
     fn search_loaded_objects(&self) {
         let instances = self.tables.instances.borrow();
         for instance in &instances[self.tables.searched_instance_count.replace(instances.len())..] {
-            if let Some(row) = self.turn().peek_row(&instance.row) {
+            if let Some(row) = self.turn().peek_row(&instance.row).filter(|_| !instance.is_undone.get()) {
                 self.search_row(&row, &instance.reference);
             }
         }

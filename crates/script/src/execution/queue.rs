@@ -1,6 +1,6 @@
 //! The operations that one call has submitted and that have not started.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{cell::Cell, collections::VecDeque, ops::Range};
 
 use rustc_hash::FxHashMap;
 use vatline_model::{CellValue, Key};
@@ -13,6 +13,8 @@ pub struct Task {
     pub resolver: Resolver,
     /// Of the code that submitted it.
     pub position: Position,
+    /// Whether it is a write that has run early; see `queued_writes.rs`.
+    pub has_run: Cell<bool>,
     /// The number of tasks that had been pushed when this one was found to be awaited.
     awaited_since: Option<usize>,
 }
@@ -46,31 +48,61 @@ pub struct TaskQueue {
     first_unprobed: usize,
     /// The first task that has not run speculatively to its end.
     first_unspeculated: usize,
-    /// The last write of each entry that was queued behind older tasks.
+    /// The last write of each entry that was queued behind older tasks or by a strand.
     last_writes: FxHashMap<Key, usize>,
+    /// The task after the last one in `last_writes`.
+    writes_end: usize,
+    /// The task after the last scan.
+    scans_end: usize,
+    /// Of the task that was popped last.
+    pub running_position: Position,
 }
 
 impl TaskQueue {
     pub fn push(&mut self, operation: Operation, resolver: Resolver, position: Position) {
+        let number = self.get_number(self.tasks.len());
         if let Operation::Collection { operation: CollectionOperation::Write(key, _), .. } = &operation
-            && self.popped_count < self.first_new
+            && (self.popped_count < self.first_new || position.strand != 0)
         {
-            self.last_writes.insert(key.clone(), self.popped_count + self.tasks.len());
+            self.last_writes.insert(key.clone(), number);
+            self.writes_end = number + 1;
+        }
+        if matches!(operation, Operation::Collection { operation: CollectionOperation::Scan(_), .. }) {
+            self.scans_end = number + 1;
         }
         if operation.is_call() {
-            self.calls_end = self.popped_count + self.tasks.len() + 1;
+            self.calls_end = number + 1;
         }
-        self.tasks.push_back(Task { operation, resolver, position, awaited_since: None });
+        self.tasks.push_back(Task { operation, resolver, position, has_run: Cell::new(false), awaited_since: None });
     }
 
     pub fn has_call(&self) -> bool {
         self.popped_count < self.calls_end
     }
 
+    /// Returns false if no write of concurrent code to the entry `key`, or else to any entry, is queued.
+    pub fn may_have_write(&self, key: Option<&Key>) -> bool {
+        let end = key.map_or(Some(self.writes_end), |key| Some(self.last_writes.get(key)? + 1));
+        end > Some(self.popped_count)
+    }
+
+    pub fn has_scan(&self) -> bool {
+        self.popped_count < self.scans_end
+    }
+
+    pub fn get_number(&self, index: usize) -> usize {
+        self.popped_count + index
+    }
+
+    pub fn get_task(&self, number: usize) -> Option<&Task> {
+        self.tasks.get(number.checked_sub(self.popped_count)?)
+    }
+
     /// Requires that no promise job is pending.
     pub fn pop(&mut self) -> Option<Task> {
         let task = self.tasks.pop_front()?;
         self.popped_count += 1;
+        self.running_position = task.position;
         let pushed_count = self.popped_count + self.tasks.len();
         for index in self.get_index(self.first_new)..self.tasks.len() {
             let Task { resolver, awaited_since, .. } = &mut self.tasks[index];

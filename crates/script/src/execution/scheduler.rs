@@ -62,7 +62,7 @@ pub enum Purpose {
 pub struct Frame {
     pub instance: Rc<Instance>,
     purpose: Purpose,
-    caller: Option<Rc<Frame>>,
+    pub caller: Option<Rc<Frame>>,
     pub queue: RefCell<TaskQueue>,
     /// The promises that the call must await, some of which it has awaited since.
     pub unawaited_promises: RefCell<Vec<(Value, Origin)>>,
@@ -120,11 +120,12 @@ impl Runner<'_> {
         self.reusable_task_count.update(|count| count + 1);
         self.enter_operation(task.position);
         let concurrent_write = frame.queue.borrow().find_concurrent_write(task);
-        let Task { operation, resolver, .. } = task;
+        let Task { operation, resolver, has_run, .. } = task;
         let result = match (concurrent_write, &mut *operation) {
             (Some(cell), Operation::Collection { collection, operation }) => {
                 self.finish_lookup(collection, operation, cell, Access::Read).map_err(Stop::from)
             }
+            _ if has_run.get() => Ok(self.context.new_undefined()),
             (_, operation) => self.run_operation(operation),
         };
         self.leave_operation(frame);

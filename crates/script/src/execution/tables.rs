@@ -6,7 +6,7 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
-use vatline_model::{ObjectId, Reference, TimelineId};
+use vatline_model::{ErrorCode, ObjectId, Reference, TimelineId};
 use vatline_value::Writer;
 
 use super::{Runner, counters::Attachment, objects::Instance};
@@ -133,12 +133,12 @@ impl Tables {
         Some(self.get_instance(index))
     }
 
-    /// Forgets all but the first `count` instances. JavaScript must no longer refer to them.
-    pub(super) fn truncate_instances(&self, count: usize) {
-        for instance in self.instances.borrow_mut().drain(count..) {
+    /// Unloads all but the first `count` instances. Their indexes are not reused, because a library can retain a closure.
+    pub(super) fn undo_instances(&self, count: usize) {
+        for instance in self.instances.borrow()[count..].iter().filter(|instance| !instance.is_undone.replace(true)) {
+            instance.fields.take();
             self.instance_indexes.borrow_mut().remove(&(instance.reference.timeline, instance.reference.object));
         }
-        self.searched_instance_count.update(|searched_count| searched_count.min(count));
     }
 
     /// Returns the `Counter` or collection that `value` is.
@@ -177,6 +177,23 @@ impl Tables {
 }
 
 impl Runner<'_> {
+    pub(super) fn get_live_instance(&self, index: usize) -> JsResult<Rc<Instance>> {
+        let instance = self.tables.get_instance(index);
+        self.require_live(&instance).map(|()| instance)
+    }
+
+    #[inline]
+    pub(super) fn require_live(&self, instance: &Instance) -> JsResult<()> {
+        if !instance.is_undone.get() {
+            return Ok(());
+        }
+        let message = format!(
+            "a callback uses the {} of a call that has been undone; register it after the last step that can fail",
+            self.get_class(instance).name
+        );
+        Err(self.fail(ErrorCode::InvalidValue, message))
+    }
+
     pub(super) fn new_host_object(&self, prototype: &Value, handle: Handle) -> JsResult<Value> {
         self.charge_heap(0)?;
         self.context.new_host_object(prototype, self.tables.encode_handle(handle))

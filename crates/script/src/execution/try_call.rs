@@ -85,7 +85,7 @@ impl Runner<'_> {
         if is_undone {
             let undone_entries = entries.borrow_mut().split_off(entry_count);
             undone_entries.into_iter().rev().try_for_each(|undo| undo(self))?;
-            self.tables.truncate_instances(instance_count);
+            self.tables.undo_instances(instance_count);
             caller.iter().for_each(|caller| self.drop_inner_detectors(caller));
             self.current_frame.replace(caller);
             self.unconstructed.take();

@@ -6,10 +6,12 @@ import "vatline:builtins";
 import { referencePrototype } from "vatline:console";
 import { allowOverrides, harden, hardenIntrinsics } from "vatline:harden";
 import { host } from "vatline:host";
+import { hardenData } from "vatline:library-constants";
 import "vatline:web";
 
 export { findVariant, forwardSettlement, joinPromises, runScheduler, ticket } from "vatline:blocking";
 export { describeType, formatValue, referencePrototype } from "vatline:console";
+export { findChangedConstant } from "vatline:library-constants";
 export { runMigrations } from "vatline:migrations";
 export { captureState } from "vatline:restore";
 export { harden };
@@ -100,6 +102,7 @@ globalThis.Function = functionPrototypes[0].constructor;
 globalThis.structuredClone = host.structuredClone;
 // The compiler passes each module-level binding to it.
 globalThis.__harden = harden;
+globalThis.__hardenData = hardenData;
 Math.random = host.getRandom;
 // `new Date()` calls it, by `patches/date-environment.patch`.
 Date.now = host.getTime;

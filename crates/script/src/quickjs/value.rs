@@ -197,6 +197,39 @@ impl Value {
         unsafe { self.context.adopt(JS_FreezePrivateMembers(self.context.as_raw(), self.raw)) }
     }
 
+    /// Returns an array with one object for each entry of a `Map` or a `Set`, for [`Self::restore_map_entry`].
+    pub fn pin_map_entries(&self) -> JsResult<Self> {
+        // Added by `patches/undo.patch`, as the next two are.
+        unsafe extern "C" {
+            fn JS_PinMapEntries(context: *mut qjs::JSContext, map: qjs::JSValue) -> qjs::JSValue;
+        }
+        // SAFETY: the value is live, and the result is owned.
+        unsafe { self.context.adopt(JS_PinMapEntries(self.context.as_raw(), self.raw)) }
+    }
+
+    /// Inserts a deleted entry at the position that this value has pinned.
+    pub fn restore_map_entry(&self, key: &Self, value: &Self) {
+        unsafe extern "C" {
+            fn JS_RestoreMapEntry(
+                context: *mut qjs::JSContext,
+                pin: qjs::JSValue,
+                key: qjs::JSValue,
+                value: qjs::JSValue,
+            );
+        }
+        // SAFETY: the values are live, and the function checks the class of the pin.
+        unsafe { JS_RestoreMapEntry(self.context.as_raw(), self.raw, key.raw, value.raw) }
+    }
+
+    /// Reverses `Object.freeze`, `Object.seal` and `Object.preventExtensions`, so that each property can be redefined.
+    pub fn unfreeze(&self) -> JsResult<()> {
+        unsafe extern "C" {
+            fn JS_UnfreezeObject(context: *mut qjs::JSContext, object: qjs::JSValue) -> std::ffi::c_int;
+        }
+        // SAFETY: the value is live.
+        check_status(unsafe { JS_UnfreezeObject(self.context.as_raw(), self.raw) }).map(drop)
+    }
+
     pub fn remove_prototype(&self) -> JsResult<()> {
         // SAFETY: the value is live.
         check_status(unsafe { qjs::JS_SetPrototype(self.context.as_raw(), self.raw, qjs::JS_NULL) }).map(drop)

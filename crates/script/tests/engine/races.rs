@@ -187,7 +187,6 @@ fn race_without_a_call_or_an_async_function_aborts() {
         "const { inner } = this.nested; await Promise.all([1, 2].map(async (n) => { const { count } = inner; inner.count = await n + count; }));",
         "await Promise.all([this.pause(3)]); const item = { count: 0 }; this.items.push(item);
          await Promise.all([1, 2].map(async (n) => { const { count } = item; item.count = await n + count; }));",
-        "await Promise.all([1, 2].map(async (n) => this.entries.set(0, await (n === 1 ? 5 : this.entries.get(0)))));",
         "const move = async () => { this.total--; await null; this.#other++; };
          await Promise.all([move(), (async () => this.total + this.#other)()]);",
     ] {

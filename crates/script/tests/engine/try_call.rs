@@ -90,3 +90,48 @@ fn thrown_error_keeps_its_name_and_data() {
         }
     }
 }
+
+#[test]
+fn an_undone_call_does_not_disturb_a_loop_of_its_caller() {
+    for collection in ["new Map([[1, 1], [2, 2], [3, 3]])", "new Set([1, 2, 3])"] {
+        for change in ["has(key)", "delete(key)", "delete(1)", "delete(3)", "clear()"] {
+            let mut harness = Harness::new(&format!(
+                "export default class Root extends Persistent {{
+                   keys: any = {collection};
+                   fail(key: number) {{ this.keys.{change}; throw new Error(); }}
+                   async run() {{
+                     const visited = [];
+                     for (const key of this.keys.keys()) {{
+                       if (visited.push(key) > 9) break;
+                       await tryCall(getRef(this)).fail(key);
+                     }}
+                     return [visited, [...this.keys.values()].filter((key) => this.keys.has(key)), this.keys.size];
+                   }}
+                 }}"
+            ));
+            harness.expect_result("run", "[[1, 2, 3], [1, 2, 3], 3]");
+        }
+    }
+}
+
+#[test]
+fn freezing_and_sealing_are_undone() {
+    for (value, expected) in [("{ 0: 1 }", r#"{"0": 1, "1": 3}"#), ("[1]", "[1, 3]")] {
+        for restriction in ["freeze", "seal", "preventExtensions"] {
+            let mut harness = Harness::new(&format!(
+                "export default class Root extends Persistent {{
+                   terms: any = {value}; sealed: any;
+                   fail() {{ this.terms[0] = this.terms[2] = this.sealed[0] = 2; Object.{restriction}(this.terms); throw new Error(); }}
+                   async run() {{
+                     const {{ terms }} = this;
+                     this.sealed = Object.seal({value});
+                     await tryCall(getRef(this)).fail();
+                     terms[1] = 3;
+                     return [terms, this.sealed[0], Object.isSealed(this.sealed)];
+                   }}
+                 }}"
+            ));
+            harness.expect_result("run", &format!("[{expected}, 1, true]"));
+        }
+    }
+}

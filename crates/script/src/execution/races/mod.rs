@@ -155,6 +155,15 @@ impl Runner<'_> {
         next_strand.flatten().unwrap_or(0)
     }
 
+    pub(super) fn may_have_strands(&self) -> bool {
+        self.races.is_watching.get()
+    }
+
+    /// Compares two positions of one frame in serial order.
+    pub(super) fn precedes(&self, first: Position, second: Position) -> bool {
+        self.races.state.borrow().as_ref().is_some_and(|state| state.strands.compare(first, second).is_lt())
+    }
+
     /// Returns the position of an operation that the running code submits.
     #[inline]
     pub(super) fn reserve_position(&self) -> Position {
@@ -307,7 +316,7 @@ impl Runner<'_> {
     }
 
     #[cold]
-    fn fail_on_race(&self, frame: &Frame, location: &Location) -> JsResult<()> {
+    pub(super) fn fail_on_race(&self, frame: &Frame, location: &Location) -> JsResult<()> {
         let message = format!(
             "concurrent async functions in {} race on {}: one changed it, and another read it out of order; await each \
              function or call where it is made, as in a for...of loop, or call the functions through getRef(this)",
