@@ -8,33 +8,41 @@
 //! - The timestamp is at least the clock of every entry on a majority of each timeline, and so of every acknowledged one.
 //! - A timeline is read only where it is sealed: an entry above the timestamp is committed, so its prefix is final.
 //! - No entry in the cut depends on a timeline that is not in it.
+//! - Nothing above the cut is acknowledged before every entry in it has been written, whatever the clocks say. The nodes
+//!   hold their answers until all their clocks have passed it, and report the entries of other nodes that came later.
+//! - A restore commits each attempt whose votes are all in the cut, so the cluster must be known not to have aborted one.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, stream};
-use serde::de::{DeserializeOwned, IgnoredAny};
+use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
-use vatline_client::{Client, Destination, Error};
+use vatline_client::Error;
 use vatline_model::{
-    DeployNumber, NodeId, TimelineId, Timestamp,
+    DeployNumber, Key, KeySpace, NodeId, Row, TimelineId, Timestamp,
     admin::{
-        AdminRequest,
-        backup::{BackupId, BackupRequest, CutState, PinnedReplica},
-        directory::{Catalog, CatalogTimeline, ClusterStatus, DeployedCode, DirectoryRequest, MemberState, Membership},
-        transaction::{CutStatus, TransactionRequest},
+        backup::{BackupRequest, CutStatus},
+        directory::{Catalog, ClusterStatus, DirectoryRequest},
     },
 };
 
-const MAX_CONCURRENT_REQUESTS: usize = 256;
-/// A node that does not answer within this time takes no part in the backup.
-const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+use crate::{
+    pins::Pins,
+    sources::{Cut, CutTimeline, SealReply, Source},
+};
+
 const SEAL_TIMEOUT: Duration = Duration::from_secs(20);
 const SEAL_INTERVAL: Duration = Duration::from_millis(150);
-const MAX_CUT_COUNT: u32 = 5;
+const MAX_CUT_COUNT: u16 = 5;
+/// For how long a node that fails during the hold delays all answers. Each further cut adds as much, for slow links.
+const HOLD_TIMEOUT_MS: u16 = 400;
 /// How long the attempts that were running at a cut may take to be decided.
-const DECISION_TIMEOUT: Duration = Duration::from_secs(4);
+const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_READS: usize = 64;
 const MAX_LISTED_TIMELINES: usize = 12;
+
+/// A cut, or the reason why another one is needed.
+type Candidate = Result<Cut>;
 
 /// What becomes of a timeline that has no majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,103 +55,53 @@ pub enum BackupMode {
     SalvageAndOmit,
 }
 
-/// The nodes that have pinned their replicas for one attempt.
-pub(crate) struct Pins {
-    pub client: Client,
-    pub id: BackupId,
-    nodes: Vec<NodeId>,
-}
-
-pub(crate) struct Cut {
-    pub timestamp: Timestamp,
-    /// Indexed by timeline id.
-    pub timelines: Vec<CutTimeline>,
-    pub code: Option<DeployedCode>,
-}
-
-pub(crate) struct CutTimeline {
-    pub entry: CatalogTimeline,
-    pub source: Source,
-}
-
-/// Where the rows of a timeline are read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Source {
-    Unknown,
-    /// No majority has a replica yet, so nothing is committed. Unlike the later variants, this can change.
-    Uncreated,
-    /// No node that answers has a replica. A salvage accepts that for the directory, since every node has a copy of the
-    /// map, for a timeline that a surviving founder has never seen start, and with [`BackupMode::SalvageAndOmit`].
-    Lost,
-    /// The replica whose log ends at the highest term and index. Only for a timeline without a majority.
-    Salvaged {
-        term: u64,
-        entry_index: u64,
-        node: NodeId,
-    },
-    /// Any replica that is sealed. This is one.
-    Sealed(NodeId),
-    /// There are no rows.
-    Empty,
-}
-
 impl Pins {
-    pub fn new(client: Client) -> Self {
-        Self { client, id: BackupId(crate::generate_random_number() as u32), nodes: Vec::new() }
-    }
-
-    pub async fn renew(&self) {
-        self.broadcast::<IgnoredAny>(BackupRequest::Renew { id: self.id }).await;
-    }
-
-    /// A pin that misses this request expires.
-    pub async fn release(&self) {
-        self.broadcast::<IgnoredAny>(BackupRequest::End { id: self.id }).await;
-    }
-
-    async fn broadcast<Reply: DeserializeOwned>(&self, request: BackupRequest) -> Vec<(NodeId, Result<Reply, Error>)> {
-        self.ask_nodes(&AdminRequest::Backup(request)).await
-    }
-
-    async fn ask_nodes<Reply: DeserializeOwned>(&self, request: &AdminRequest) -> Vec<(NodeId, Result<Reply, Error>)> {
-        let client = &self.client.with_timeout(NODE_TIMEOUT);
-        let ask_node = |&node| async move { (node, client.send_admin_request(Destination::Node(node), request).await) };
-        stream::iter(&self.nodes).map(ask_node).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
-    }
-
-    async fn ask_directory<Reply: DeserializeOwned>(&self, request: DirectoryRequest) -> Result<Reply> {
-        Ok(self.client.send_admin_request(Destination::AnyNode, &AdminRequest::Directory(request)).await?)
-    }
-
-    /// A restore commits each attempt whose votes are all in the cut, but this cluster can abort it after a failure. Such a
-    /// cut is replaced. It is still consistent and fresh, so the last one is kept, and lasting faults prevent no backup.
     pub async fn choose_cut(&mut self, mode: BackupMode) -> Result<Cut> {
-        for _ in 1..MAX_CUT_COUNT {
-            let cut = self.establish_cut(mode).await?;
-            if mode != BackupMode::Complete || self.wait_for_decisions(cut.timestamp).await == CutStatus::Decided {
+        for cut_number in 1..MAX_CUT_COUNT {
+            if let Ok(cut) = self.establish_cut(mode, cut_number).await? {
                 return Ok(cut);
             }
             self.release().await;
             *self = Self::new(self.client.clone());
         }
-        self.establish_cut(mode).await
+        let candidate = self.establish_cut(mode, MAX_CUT_COUNT).await?;
+        candidate
+            .with_context(|| format!("failures in the cluster invalidated snapshot_count={MAX_CUT_COUNT} in a row"))
     }
 
-    async fn wait_for_decisions(&self, cut: Timestamp) -> CutStatus {
-        let request = AdminRequest::Transaction(TransactionRequest::CheckCut { cut });
-        let read_status = async || {
-            let replies = self.ask_nodes(&request).await.into_iter();
-            replies.filter_map(|(_, reply)| reply.ok()).max().unwrap_or(CutStatus::Undecided)
-        };
+    /// Accepts `cut` if each timeline has no prepared row in it, or a leader that vouches for their decisions. A salvage
+    /// cannot expect that, and avoids only the aborts that a leader knows of.
+    async fn check_decisions(&self, mut cut: Cut, lost_timelines: &BTreeSet<TimelineId>) -> Result<Candidate> {
+        let is_undecided =
+            |timeline: &CutTimeline| timeline.source.has_rows() && timeline.status == Some(CutStatus::Undecided);
         let deadline = Instant::now() + DECISION_TIMEOUT;
-        while read_status().await == CutStatus::Undecided && Instant::now() < deadline {
+        while lost_timelines.is_empty() && cut.timelines.iter().any(is_undecided) && Instant::now() < deadline {
             sleep(SEAL_INTERVAL).await;
+            cut.update_statuses(&self.request_seals().await);
         }
-        // An acceptor may have answered just before the abort that let the last participant answer `Decided`.
-        tokio::join!(read_status(), self.renew()).0
+        let suspects = cut.find_timelines(|_, timeline| match timeline.status {
+            Some(CutStatus::Decided) => false,
+            Some(CutStatus::Reverted) => timeline.source.has_rows(),
+            Some(CutStatus::Undecided) | None => timeline.source.has_rows() && lost_timelines.is_empty(),
+        });
+        let find_prepared = async |id: TimelineId| {
+            let page = self.read_page(id, &cut.timelines[id.0 as usize], &Key::new(KeySpace::Prepared)).await?;
+            let rows: Vec<(Key, Row)> = postcard::from_bytes(&page.rows)?;
+            anyhow::Ok(rows.first().is_some_and(|(key, _)| key.is_in(KeySpace::Prepared)).then_some(id))
+        };
+        let reads = stream::iter(suspects).map(&find_prepared).buffered(MAX_CONCURRENT_READS);
+        let prepared: Vec<_> = reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        Ok(if prepared.is_empty() {
+            Ok(cut)
+        } else {
+            Err(anyhow!(
+                "the cluster may have aborted transactions of the snapshot in {}",
+                describe_timelines(&prepared)
+            ))
+        })
     }
 
-    async fn establish_cut(&mut self, mode: BackupMode) -> Result<Cut> {
+    async fn establish_cut(&mut self, mode: BackupMode, cut_number: u16) -> Result<Candidate> {
         let (is_salvage, mut lost_timelines) = (mode != BackupMode::Complete, BTreeSet::new());
         if is_salvage {
             let status: ClusterStatus = self.ask_directory(DirectoryRequest::GetStatus).await?;
@@ -152,12 +110,19 @@ impl Pins {
         let is_cached = lost_timelines.contains(&TimelineId::DIRECTORY);
         let mut cut = Cut { timestamp: Timestamp::default(), timelines: Vec::new(), code: None };
         self.extend_catalog(&mut cut, is_cached).await?;
-        let refusal;
-        (cut.timestamp, refusal) = self.pin_nodes().await?;
+        let refusal = self.pin_nodes().await?;
+        cut.timestamp = match self.agree_on_timestamp(cut_number * HOLD_TIMEOUT_MS).await {
+            Ok(timestamp) => timestamp,
+            Err(error) => return Ok(Err(error)),
+        };
         let deadline = Instant::now() + SEAL_TIMEOUT;
         loop {
-            let has_new_rows = self.seal_timelines(&mut cut, &lost_timelines).await;
+            let has_new_rows = cut.update_sources(&self.request_seals().await, &lost_timelines);
             self.check_majorities(&cut, &lost_timelines, refusal.as_ref())?;
+            let late = cut.find_timelines(|_, timeline| timeline.is_late);
+            if !late.is_empty() {
+                return Ok(Err(anyhow!("a node that takes no part wrote to {}", describe_timelines(&late))));
+            }
             // An entry in the cut can depend only on timelines that had started when its own was sealed.
             if has_new_rows {
                 self.extend_catalog(&mut cut, is_cached).await?;
@@ -180,7 +145,7 @@ impl Pins {
                 }
                 sleep(SEAL_INTERVAL).await;
             } else if !has_new_rows {
-                return Ok(cut);
+                return self.check_decisions(cut, &lost_timelines).await;
             }
         }
     }
@@ -194,31 +159,12 @@ impl Pins {
             cut.code = cut.code.take().or(catalog.code);
             let deploy_number = cut.code.as_ref().map_or(DeployNumber(0), |code| code.number);
             ensure!(catalog.deploy_number == deploy_number, "deploy={} arrived meanwhile", catalog.deploy_number);
-            cut.timelines
-                .extend(catalog.timelines.into_iter().map(|entry| CutTimeline { entry, source: Source::Unknown }));
+            cut.timelines.extend(catalog.timelines.into_iter().map(CutTimeline::new));
             ensure!(!cut.timelines.is_empty(), "the node has no cluster map yet");
             if cut.timelines.len() >= catalog.timeline_count as usize {
                 return Ok(());
             }
         }
-    }
-
-    /// Returns the highest clock of the nodes that answered, and the error of one that did not.
-    async fn pin_nodes(&mut self) -> Result<(Timestamp, Option<Error>)> {
-        let members: Vec<Membership> = self.ask_directory(DirectoryRequest::ListMembers).await?;
-        let members = members.iter().filter(|membership| membership.state != MemberState::Removed);
-        self.nodes = members.map(|membership| membership.member.id).collect();
-        let (mut timestamp, mut refusal) = (Timestamp::default(), None);
-        for (node, reply) in self.broadcast(BackupRequest::Begin { id: self.id }).await {
-            match reply {
-                Ok(clock) => timestamp = timestamp.max(clock),
-                Err(error) => {
-                    self.nodes.retain(|other| *other != node);
-                    refusal = Some(error);
-                }
-            }
-        }
-        Ok((timestamp, refusal))
     }
 
     fn check_majorities(
@@ -230,7 +176,7 @@ impl Pins {
         let has_majority = |nodes: &[NodeId]| {
             nodes.is_empty() || 2 * nodes.iter().filter(|node| self.nodes.contains(node)).count() > nodes.len()
         };
-        let timelines = cut.find_timelines(|id, CutTimeline { entry, source }| {
+        let timelines = cut.find_timelines(|id, CutTimeline { entry, source, .. }| {
             let is_exempt = *source == Source::Uncreated || lost_timelines.contains(&id);
             !(is_exempt || (has_majority(&entry.replicas) && has_majority(&entry.destination)))
         });
@@ -239,125 +185,13 @@ impl Pins {
         Ok(())
     }
 
-    /// Asks each node once. Returns true if a timeline with rows has found its source.
-    async fn seal_timelines(&self, cut: &mut Cut, lost_timelines: &BTreeSet<TimelineId>) -> bool {
-        let replies = self.broadcast(BackupRequest::Seal { id: self.id, cut: cut.timestamp }).await;
-        cut.update_sources(replies.into_iter().map(|(node, reply)| (node, reply.ok())).collect(), lost_timelines)
-    }
-}
-
-impl Source {
-    pub fn has_rows(self) -> bool {
-        matches!(self, Self::Salvaged { .. } | Self::Sealed(_))
-    }
-}
-
-impl Cut {
-    /// Takes each node's answer to a `Seal`, if any. Returns true if a timeline with rows has found its source.
-    fn update_sources(
-        &mut self,
-        replies: Vec<(NodeId, Option<Vec<PinnedReplica>>)>,
-        lost_timelines: &BTreeSet<TimelineId>,
-    ) -> bool {
-        let count_sources = |cut: &Cut| cut.timelines.iter().filter(|timeline| timeline.source.has_rows()).count();
-        let previous_count = count_sources(self);
-        let mut states = vec![Vec::new(); self.timelines.len()];
-        let has_all_replies = replies.iter().all(|(_, reply)| reply.is_some());
-        for (node, reply) in replies {
-            for PinnedReplica { timeline, state } in reply.unwrap_or_default() {
-                states.get_mut(timeline.0 as usize).into_iter().for_each(|states| states.push((node, state)));
-            }
-        }
-        for ((id, timeline), states) in (0..).map(TimelineId).zip(&mut self.timelines).zip(states) {
-            let is_lost = lost_timelines.contains(&id);
-            timeline.update_source(&states, is_lost);
-            let is_unstarted = timeline.source == Source::Unknown
-                && has_all_replies
-                && states.iter().any(|(_, state)| *state == CutState::Uncreated);
-            if is_lost && (id == TimelineId::DIRECTORY || is_unstarted) {
-                timeline.source = timeline.source.max(Source::Lost);
-            }
-        }
-        count_sources(self) > previous_count
-    }
-
-    pub fn find_timelines(&self, is_match: impl Fn(TimelineId, &CutTimeline) -> bool) -> Vec<TimelineId> {
-        let timelines = (0..).map(TimelineId).zip(&self.timelines);
-        timelines.filter(|(id, timeline)| is_match(*id, timeline)).map(|(id, _)| id).collect()
-    }
-}
-
-impl CutTimeline {
-    fn update_source(&mut self, states: &[(NodeId, CutState)], is_lost: bool) {
-        let founders = &self.entry.replicas;
-        let is_waiting = |node: &&NodeId| states.contains(&(**node, CutState::Uncreated));
-        // The directory abandons a spare on the same evidence, which it may have had from nodes that are gone by now.
-        let is_uncreated = 2 * founders.iter().filter(is_waiting).count() >= founders.len()
-            || (self.entry.is_abandoned && states.iter().all(|(_, state)| *state == CutState::Uncreated));
-        if self.source <= Source::Uncreated {
-            self.source = if is_uncreated { Source::Uncreated } else { Source::Unknown };
-        }
-        for &(node, state) in states {
-            self.source = match state {
-                // Preferred leaders are spread evenly over the nodes.
-                CutState::Sealed if founders.first() == Some(&node) => Source::Sealed(node),
-                CutState::Sealed if !matches!(self.source, Source::Sealed(_)) => Source::Sealed(node),
-                CutState::Empty => Source::Empty,
-                CutState::Open { term, entry_index } if is_lost => {
-                    self.source.max(Source::Salvaged { term, entry_index, node })
-                }
-                _ => self.source,
-            };
-        }
-    }
-
-    /// Returns the nodes to read from, in order of preference.
-    pub fn list_source_nodes(&self) -> Vec<NodeId> {
-        match self.source {
-            Source::Unknown | Source::Uncreated | Source::Lost | Source::Empty => Vec::new(),
-            Source::Salvaged { node, .. } => vec![node],
-            Source::Sealed(node) => {
-                let hosts = self.entry.replicas.iter().chain(&self.entry.destination).copied();
-                std::iter::once(node).chain(hosts.filter(|host| *host != node)).collect()
-            }
-        }
+    async fn request_seals(&self) -> Vec<SealReply> {
+        let replies = self.broadcast(BackupRequest::Seal { id: self.id }).await;
+        replies.into_iter().map(|(node, reply)| (node, reply.ok())).collect()
     }
 }
 
 fn describe_timelines(timelines: &[TimelineId]) -> String {
     let listed: Vec<_> = timelines.iter().take(MAX_LISTED_TIMELINES).map(|timeline| timeline.0).collect();
     format!("timeline_count={}, such as {listed:?}", timelines.len())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SPARE: TimelineId = TimelineId(1);
-
-    /// The founders are nodes 1 to 3, and `replies` are those of the first ones.
-    fn find_source(replies: &[Option<&[CutState]>], is_lost: bool) -> Source {
-        let replicas = (1..=3).map(NodeId).collect();
-        let entry =
-            CatalogTimeline { replicas, destination: Vec::new(), requested_replica_count: 3, is_abandoned: false };
-        let timelines = (0..=SPARE.0).map(|_| CutTimeline { entry: entry.clone(), source: Source::Unknown }).collect();
-        let mut cut = Cut { timestamp: Timestamp(1), timelines, code: None };
-        let describe =
-            |states: &[CutState]| states.iter().map(|&state| PinnedReplica { timeline: SPARE, state }).collect();
-        let replies = (1..).map(NodeId).zip(replies.iter().map(|reply| reply.map(describe))).collect();
-        cut.update_sources(replies, &is_lost.then_some(SPARE).into_iter().collect());
-        cut.timelines[SPARE.0 as usize].source
-    }
-
-    #[test]
-    fn only_a_salvage_accepts_one_founder_as_evidence_that_a_spare_has_not_started() {
-        let uncreated = Some(&[CutState::Uncreated][..]);
-        assert_eq!(find_source(&[uncreated, uncreated], false), Source::Uncreated);
-        assert_eq!(find_source(&[uncreated], false), Source::Unknown);
-        assert_eq!(find_source(&[uncreated], true), Source::Lost);
-        // A silent node may have a replica, and an empty disk knows nothing.
-        assert_eq!(find_source(&[uncreated, None], true), Source::Unknown);
-        assert_eq!(find_source(&[Some(&[])], true), Source::Unknown);
-        assert!(find_source(&[uncreated, Some(&[CutState::Open { term: 1, entry_index: 1 }])], true).has_rows());
-    }
 }

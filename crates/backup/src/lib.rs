@@ -8,8 +8,10 @@ pub mod archive;
 mod cut;
 mod format;
 mod location;
+mod pins;
 mod restore;
 mod s3;
+mod sources;
 mod take;
 
 pub use cut::BackupMode;

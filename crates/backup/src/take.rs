@@ -1,7 +1,6 @@
 //! Copies the rows at a cut from the nodes to a location. Memory is bounded by the pages and chunks in flight.
 
 use std::{
-    cell::RefCell,
     collections::BTreeSet,
     fs::{self, DirBuilder, OpenOptions, Permissions},
     io::Write,
@@ -10,25 +9,20 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
-use vatline_client::{Client, Destination};
-use vatline_model::{
-    Key, NodeId, Row, TimelineId,
-    admin::{
-        AdminRequest,
-        backup::{BackupRequest, RowPage},
-    },
-};
+use vatline_client::Client;
+use vatline_model::{Key, Row, TimelineId};
 
 use crate::{
     CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
-    cut::{BackupMode, Cut, CutTimeline, Pins, Source},
+    cut::BackupMode,
     format::{CHUNK_DIRECTORY, MANIFEST_NAME, ManifestFile, Page, encode_chunk},
     location::convert_error,
+    pins::Pins,
+    sources::{Cut, CutTimeline, Source},
 };
 
 const MAX_ATTEMPT_COUNT: u32 = 3;
@@ -170,7 +164,7 @@ async fn read_timelines(
     sender: mpsc::Sender<Page>,
     report_progress: &dyn Fn(BackupProgress),
 ) -> Result<Vec<TimelineRecord>> {
-    let reader = &RowReader { pins, sender, failed_nodes: RefCell::default() };
+    let reader = &RowReader { pins, sender };
     let mut reads = stream::iter((0..).map(TimelineId).zip(&cut.timelines))
         .map(|(id, timeline)| async move { anyhow::Ok((id, reader.read_timeline(id, timeline).await?)) })
         .buffer_unordered(MAX_CONCURRENT_TIMELINES);
@@ -186,8 +180,6 @@ async fn read_timelines(
 struct RowReader<'a> {
     pins: &'a Pins,
     sender: mpsc::Sender<Page>,
-    /// These are asked last, so that a dead node costs one timeout and not one for each of its timelines.
-    failed_nodes: RefCell<BTreeSet<NodeId>>,
 }
 
 impl RowReader<'_> {
@@ -196,7 +188,7 @@ impl RowReader<'_> {
         let mut record = TimelineRecord { requested_replica_count, ..TimelineRecord::default() };
         let mut next_start = timeline.source.has_rows().then(Key::default);
         while let Some(start) = next_start {
-            let page = self.read_page(id, timeline, &start).await?;
+            let page = self.pins.read_page(id, timeline, &start).await?;
             ensure!(
                 start.is_empty() || page.position == record.position,
                 "the cut of timeline={id} was at {:?}, and is now at {:?}",
@@ -210,25 +202,6 @@ impl RowReader<'_> {
             self.sender.send((id, page.rows)).await?;
         }
         Ok(record)
-    }
-
-    /// All sealed replicas have the same rows, so any can continue where another has failed.
-    async fn read_page(&self, id: TimelineId, timeline: &CutTimeline, start: &Key) -> Result<RowPage> {
-        let is_salvage = matches!(timeline.source, Source::Salvaged { .. });
-        let start = Bytes::copy_from_slice(start);
-        let request =
-            AdminRequest::Backup(BackupRequest::ReadRows { id: self.pins.id, timeline: id, start, is_salvage });
-        let mut nodes = timeline.list_source_nodes();
-        nodes.sort_by_key(|node| self.failed_nodes.borrow().contains(node));
-        let mut causes = Vec::new();
-        for node in nodes {
-            match self.pins.client.send_admin_request(Destination::Node(node), &request).await {
-                Ok(page) => return Ok(page),
-                Err(error) => causes.push(format!("node={node}: {error}")),
-            }
-            self.failed_nodes.borrow_mut().insert(node);
-        }
-        Err(anyhow!("cannot read timeline={id}: {}", causes.join("; ")))
     }
 }
 

@@ -13,6 +13,7 @@
 
 mod api;
 mod frame;
+mod held_outputs;
 mod keys;
 mod node;
 mod request;

@@ -18,6 +18,7 @@ use vatline_value::KeyRing;
 use crate::{
     Config, Effect, FrameError, NodeReport, StartError, Storage,
     frame::{Message, Outbox, decode_frame},
+    held_outputs::HeldOutputs,
     keys::KeyTable,
     request::{
         AuthorizedRequest, authorize_request, build_absence_response, export_response, get_claimed_vat, get_target_vat,
@@ -43,6 +44,7 @@ pub struct Node {
     transactions: Transactions,
     engine: Box<dyn Engine>,
     outbox: Outbox,
+    held_outputs: HeldOutputs,
     /// Responses that were ready as soon as their requests arrived.
     responses: Vec<(ConnectionId, Response)>,
     export_jobs: Vec<(ConnectionId, u64, ExportJob)>,
@@ -88,6 +90,7 @@ impl Node {
             transactions: Transactions::new(node_id, settings.transaction, derive_seed(&seed, "transactions")),
             engine,
             outbox: Outbox::new(config.node_id),
+            held_outputs: HeldOutputs::default(),
             responses: Vec::new(),
             export_jobs: Vec::new(),
             deploy_check_tickets: Vec::new(),
@@ -165,9 +168,10 @@ impl Node {
                 reply.map_or_else(ResponseBody::Refused, |document| ResponseBody::Admin(document.to_string()))
             }
             Ok(AuthorizedRequest::Backup(request)) => {
-                let cut = if let BackupRequest::Seal { cut, .. } = request { cut } else { Timestamp::default() };
+                let cut = if let BackupRequest::SetCut { cut, .. } = request { cut } else { Timestamp::default() };
                 let clock = self.transactions.advance_clock(now, cut);
-                match self.replicator.handle_backup_request(now, clock, request) {
+                let check_cut = |timeline, cut| self.transactions.check_cut(now, timeline, cut);
+                match self.replicator.handle_backup_request(now, clock, request, check_cut) {
                     Ok(BackupReply::Export(job)) => return self.export_jobs.push((connection, request_id, job)),
                     Ok(BackupReply::Document(document)) => ResponseBody::Admin(document),
                     Err(failure) => ResponseBody::Refused(failure),
@@ -302,12 +306,15 @@ impl Node {
         self.replicator.flush(now);
         self.deliver_timeline_events(now);
 
+        self.held_outputs.release_effects(now, &self.replicator, &mut perform);
         self.drain_replicator(&mut perform);
         if self.drain_transactions(now, &mut perform) {
             self.directory.check_for_deploy(now);
             self.drain_directory(now, &mut perform);
         }
-        self.outbox.drain_frames(now.monotonic, |peer, frame| perform(Effect::SendFrame { peer, frame }));
+        self.outbox.drain_frames(now.monotonic, |peer, frame| {
+            self.held_outputs.pass_effect(now, &self.replicator, Effect::SendFrame { peer, frame }, &mut perform);
+        });
         self.responses.drain(..).for_each(|(connection, response)| perform(Effect::Respond { connection, response }));
     }
 
@@ -315,7 +322,11 @@ impl Node {
     pub fn get_deadline(&self) -> Duration {
         let layer_deadline = self.replicator.get_next_timeout().min(self.directory.get_next_timeout());
         let deploy_deadline = self.pending_deploy.as_ref().map_or(Duration::MAX, |pending| pending.next_poll_at);
-        layer_deadline.min(deploy_deadline).min(self.transactions.get_deadline()).min(self.outbox.get_deadline())
+        layer_deadline
+            .min(deploy_deadline)
+            .min(self.held_outputs.get_deadline())
+            .min(self.transactions.get_deadline())
+            .min(self.outbox.get_deadline())
     }
 
     /// Makes the cluster use this node's configured address, and tells it of the node's archive.
@@ -412,7 +423,12 @@ impl Node {
                 }
                 Output::Respond { requester: Requester { connection, request_id, key_id }, body } => {
                     let response = Response { request_id, body: export_response(self.keys.find_key(key_id), body) };
-                    perform(Effect::Respond { connection, response });
+                    self.held_outputs.pass_effect(
+                        now,
+                        &self.replicator,
+                        Effect::Respond { connection, response },
+                        perform,
+                    );
                 }
                 Output::StartJob(job) => perform(Effect::StartJob(job)),
                 Output::ResumeJob { job, fetched } => perform(Effect::ResumeJob { job, fetched }),

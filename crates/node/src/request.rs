@@ -60,7 +60,7 @@ pub(crate) fn authorize_request(
             match serde_json::from_str(&json).map_err(|error| create_failure(error.to_string()))? {
                 AdminRequest::Transaction(request) => ClientRequest::Admin(request),
                 // The cut advances the clock, which must not overflow.
-                AdminRequest::Backup(BackupRequest::Seal { cut, .. }) if cut.0 > u64::MAX / 2 => {
+                AdminRequest::Backup(BackupRequest::SetCut { cut, .. }) if cut.0 > u64::MAX / 2 => {
                     return Err(create_failure(format!("cut={} exceeds max_cut={}", cut.0, u64::MAX / 2)));
                 }
                 AdminRequest::Backup(request) => return Ok(AuthorizedRequest::Backup(request)),
@@ -251,8 +251,8 @@ mod tests {
             get_call_refusal(Call { arguments: Value::Null.encode().unwrap(), ..call.clone() }),
             invalid_request
         );
-        let seal = serde_json::json!({"backup": {"seal": {"id": 1, "cut": u64::MAX}}});
-        assert_eq!(get_refusal(true, RequestBody::Admin(seal.to_string())), invalid_request);
+        let set_cut = serde_json::json!({"backup": {"set_cut": {"id": 1, "cut": u64::MAX}}});
+        assert_eq!(get_refusal(true, RequestBody::Admin(set_cut.to_string())), invalid_request);
         let method = vatline_value::format_token(&call.target);
         assert_eq!(get_call_refusal(Call { method, ..call.clone() }), invalid_request);
         assert_eq!(get_call_refusal(Call { method: "m".repeat(2000), ..call }), Some(ErrorCode::LimitExceeded));

@@ -10,7 +10,7 @@ use std::{
 use indexmap::IndexSet;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use vatline_model::{MemoryPressure, TimelineEvent, TimelineId, admin::replication::ReplicationReport};
+use vatline_model::{MemoryPressure, TimelineEvent, TimelineId, Timestamp, admin::replication::ReplicationReport};
 use vatline_storage::{LogSequence, StateStore};
 
 use crate::{
@@ -60,6 +60,8 @@ pub(crate) struct Context {
     /// The disk was a copy at this start or an earlier one, and some replica has not finished its survey since.
     pub is_disk_copied: bool,
     pub is_disk_stalled: bool,
+    /// The highest fence that this node has put into an entry. No other entry of its own is ahead of its hybrid clock.
+    pub logged_fence: Timestamp,
     pub is_stopping: bool,
     /// The row reads and log records that the last tick has seen.
     operation_count: u64,
@@ -136,6 +138,7 @@ impl Context {
             is_ready: false,
             is_disk_copied: config.is_disk_copied,
             is_disk_stalled: false,
+            logged_fence: Timestamp::default(),
             is_stopping: false,
             operation_count: 0,
             idle_time: Duration::ZERO,

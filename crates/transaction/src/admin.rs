@@ -5,7 +5,7 @@ use std::{cmp::Reverse, time::Duration};
 use serde::Serialize;
 use vatline_model::{
     ErrorCode, Failure, InvocationKind, Now,
-    admin::transaction::{CutStatus, DeadLetterCount, TransactionReport, TransactionRequest},
+    admin::transaction::{DeadLetterCount, TransactionReport, TransactionRequest},
     client::ResponseBody,
 };
 
@@ -37,17 +37,6 @@ pub(crate) fn handle_admin_request(
             attempts.sort_by_key(|attempt| Reverse(attempt.age_ms));
             attempts.truncate(limit as usize);
             context.services.respond(requester, encode_answer(&attempts));
-        }
-        TransactionRequest::CheckCut { cut } => {
-            let mut attempts = context.leaders.values().flat_map(|leader| leader.list_prepared(context.host.now));
-            let status = if context.services.reversals.is_spanning(cut) {
-                CutStatus::Reverted
-            } else if attempts.any(|attempt| attempt.start <= cut) {
-                CutStatus::Undecided
-            } else {
-                CutStatus::Decided
-            };
-            context.services.respond(requester, encode_answer(&status));
         }
         TransactionRequest::ListDeadLetters { timeline, limit, after_id } => {
             if timeline.is_some_and(|timeline| context.require_leadership(requester, timeline).is_none()) {

@@ -29,7 +29,6 @@ mod prefetch;
 mod read_order;
 mod record;
 mod relay;
-mod reversals;
 mod router;
 mod services;
 mod snapshot;
@@ -47,7 +46,7 @@ pub use executor::{BackgroundJob, JobId, JobResult};
 
 use vatline_commit::Process;
 use vatline_model::{
-    NodeId, Now, TimelineEvent, TimelineId, Timestamp, admin::transaction::TransactionReport,
+    NodeId, Now, TimelineEvent, TimelineId, Timestamp, admin::backup::CutStatus, admin::transaction::TransactionReport,
     prefetch::PREFETCH_GROUP_SIZE,
 };
 pub use wire::PeerMessage;
@@ -180,6 +179,12 @@ impl Transactions {
     pub fn advance_clock(&mut self, now: Now, observed: Timestamp) -> Timestamp {
         self.services.clock.observe(now, observed);
         self.services.clock.tick(now)
+    }
+
+    /// Returns `None` unless this node has led `timeline` since `cut`. The result is valid once this leader has committed
+    /// an entry above `cut`, because a later leader then adds nothing to the cut.
+    pub fn check_cut(&self, now: Now, timeline: TimelineId, cut: Timestamp) -> Option<CutStatus> {
+        self.leaders.get(&timeline)?.check_cut(now, cut)
     }
 
     /// Returns true if this node leads `timeline`, and an attempt or an answer depends on that leader's memory.

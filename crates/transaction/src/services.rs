@@ -15,7 +15,6 @@ use crate::{
     clock::Clock,
     leader::{Gated, HistoryAccount},
     read_order::KnownClocks,
-    reversals::Reversals,
     router::Router,
     timeouts::Timeouts,
     timers::{Timer, Timers},
@@ -34,7 +33,6 @@ pub(crate) struct Services {
     /// All but the messages, which the router holds.
     pub outputs: Vec<Output>,
     pub counters: TransactionReport,
-    pub reversals: Reversals,
     pub history: HistoryAccount,
     pub backpressure: Backpressure,
     /// The leaders that may have a part of a large footprint to handle. They take turns, one in each run.
@@ -56,7 +54,6 @@ impl Services {
             random,
             outputs: Vec::new(),
             counters: TransactionReport::default(),
-            reversals: Reversals::default(),
             history: HistoryAccount::default(),
             backpressure: Backpressure::default(),
             stepping_leaders: VecDeque::new(),

@@ -1,7 +1,7 @@
 //! A backup is a state that the cluster passed through, with everything that was acknowledged before it began.
 
 use super::{Evidence, atomicity, messages};
-use crate::history::{Account, Backup, History};
+use crate::history::{Account, Backup, History, Operation};
 
 pub fn check_backups(evidence: &Evidence) -> Vec<String> {
     let describe = |(index, backup)| {
@@ -31,10 +31,13 @@ fn check_backup(live: &Evidence, backup: &Backup) -> Vec<String> {
             violations.push(format!("the calls of account={index} are no prefix of those in the live cluster"));
         }
     }
+    let restored_calls = history.operations.iter().filter(|operation| restored.is_applied(operation.number));
+    let latest_start = restored_calls.map(Operation::get_start).fold(backup.start, Ord::max);
     for operation in history.operations.iter().filter(|operation| operation.action.is_write()) {
         let (number, is_restored) = (operation.number, restored.is_applied(operation.number));
-        if !is_restored && operation.find_commit().is_some_and(|commit| commit.end < backup.start) {
-            violations.push(format!("operation={number} was acknowledged before the backup, and is missing"));
+        if !is_restored && operation.find_commit().is_some_and(|commit| commit.end < latest_start) {
+            violations
+                .push(format!("operation={number} was acknowledged before the backup or a call in it, and is missing"));
         } else if is_restored && !live.is_applied(number) {
             violations.push(format!("operation={number} never committed in the live cluster"));
         }

@@ -4,7 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{base64_encoding, replication::ChainPosition};
-use crate::{TimelineId, Timestamp};
+use crate::{NodeId, TimelineId, Timestamp};
+
+/// The command and the nodes must have the same. Releases up to 0.2.0 name none.
+pub const BACKUP_PROTOCOL_VERSION: u64 = 2;
 
 /// Chosen at random for each attempt to take a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -14,15 +17,32 @@ pub struct BackupId(pub u32);
 #[serde(rename_all = "snake_case")]
 pub enum BackupRequest {
     /// Pins the state of the node's replicas until [`Self::End`], or until no request has named `id` for 30 s.
-    /// Answered with a [`Timestamp`] that no pinned log entry exceeds.
+    /// Answered with the node's [`BACKUP_PROTOCOL_VERSION`].
     Begin {
         id: BackupId,
+        #[serde(default)]
+        protocol_version: u64,
     },
-    /// Makes some more of the led timelines commit an entry above `cut`, which is the maximum of the answers to [`Self::Begin`].
+    /// Until [`Self::Release`], or for `timeout_ms`, the node answers no call or query, and sends frames only to `nodes`.
+    /// Answered with a [`Timestamp`] that neither its clock nor any of its log entries exceeded when that began.
+    Hold {
+        id: BackupId,
+        nodes: Vec<NodeId>,
+        timeout_ms: u16,
+    },
+    /// Advances the node's clock past `cut`, which is the maximum of the answers to [`Self::Hold`].
+    SetCut {
+        id: BackupId,
+        cut: Timestamp,
+    },
+    /// Ends the hold, after every node has answered [`Self::SetCut`]. It is refused if the hold has timed out.
+    Release {
+        id: BackupId,
+    },
+    /// Makes some more of the led timelines commit an entry above the cut.
     /// Answered with a list of [`PinnedReplica`]; repeat the request until they are sealed.
     Seal {
         id: BackupId,
-        cut: Timestamp,
     },
     /// Only keeps the pin from expiring.
     Renew {
@@ -46,6 +66,19 @@ pub enum BackupRequest {
 pub struct PinnedReplica {
     pub timeline: TimelineId,
     pub state: CutState,
+    /// `None` unless the node has led the timeline without interruption since the cut.
+    pub status: Option<CutStatus>,
+}
+
+/// What has become of the attempts and batches that one timeline has prepared in the cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CutStatus {
+    /// All are decided, and the timeline has aborted none that a restore would commit. This is final.
+    Decided,
+    Undecided,
+    /// As its root or sequencer, the timeline has aborted one that a restore might commit.
+    Reverted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +94,8 @@ pub enum CutState {
     Sealed,
     /// Sealed, and no entry in the cut has a write or a turn.
     Empty,
+    /// Sealed, but the cut has an entry that a node outside the hold may have written after its release.
+    Late,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -30,18 +30,6 @@ pub enum TransactionRequest {
         #[serde(default)]
         entries: Option<EntryPage>,
     },
-    /// Answered with a [`CutStatus`].
-    CheckCut { cut: Timestamp },
-}
-
-/// What has become of the attempts that were running at the cut of a backup. The status of a cluster is the maximum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum CutStatus {
-    Decided,
-    Undecided,
-    /// A recovery has aborted one that a restore might commit.
-    Reverted,
 }
 
 /// Selects consecutive entries of a `PersistentMap` or `PersistentList`.

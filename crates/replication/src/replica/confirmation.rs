@@ -143,6 +143,7 @@ impl Replica {
         if let Some(leader) = self.leader.as_deref_mut().filter(|_| self.fence > self.raft.store().applied.clock) {
             let batch = leader.open_batch(&mut context.spare_batches);
             batch.clock = batch.clock.max(self.fence);
+            context.logged_fence = context.logged_fence.max(self.fence);
         }
     }
 }

@@ -9,15 +9,15 @@
 //! - Pinned runs are consecutive and hold only committed entries up to the first above the cut.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     mem,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use vatline_model::{
-    ErrorCode, Failure, Key, Now, TimelineId, Timelines, Timestamp, Urgency,
-    admin::backup::{BackupId, BackupRequest, CutState, PinnedReplica},
+    ErrorCode, Failure, Key, NodeId, Now, TimelineId, Timelines, Timestamp, Urgency,
+    admin::backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, CutStatus, PinnedReplica},
 };
 use vatline_storage::StateReader;
 
@@ -48,6 +48,7 @@ pub(crate) struct Pin {
     view: Arc<dyn StateReader>,
     /// No entry of the view has a higher clock.
     clock: Timestamp,
+    hold: Option<Hold>,
     cut: Option<Timestamp>,
     timelines: BTreeMap<TimelineId, PinnedTimeline>,
     /// The replicas that had no entry above the cut at the last `Seal`.
@@ -56,12 +57,21 @@ pub(crate) struct Pin {
     expiry_time: Duration,
 }
 
+/// See [`BackupRequest::Hold`].
+struct Hold {
+    nodes: BTreeSet<NodeId>,
+    /// `None` after a timely release.
+    deadline: Option<Duration>,
+}
+
 struct PinnedTimeline {
     /// False for a replica that was created after the view. Its runs start at the first entry.
     is_in_view: bool,
     runs: Vec<Arc<EntryRun>>,
     /// The state after `runs`.
     end: AppliedState,
+    /// A term and an index. The entries of the cut up to there were written before the hold was released.
+    held_position: (u64, u64),
     overlay: Arc<Mutex<Option<Overlay>>>,
 }
 
@@ -70,9 +80,18 @@ impl PinnedTimeline {
         cut.is_some_and(|cut| self.end.clock > cut)
     }
 
-    fn is_empty(&self, cut: Timestamp) -> bool {
+    fn describe_sealed(&self, cut: Timestamp) -> CutState {
         let has_content = |data| matches!(Payload::decode(data), Payload::Batch(batch) if !batch.is_empty());
-        self.runs[0].base.digest == 0 && !payloads_in_cut(&self.runs, cut).any(|payload| has_content(payload.data))
+        let iter_content = || payloads_in_cut(&self.runs, cut).filter(|payload| has_content(payload.data));
+        if self.runs[0].base.digest == 0 && iter_content().next().is_none() {
+            CutState::Empty
+        } else if (self.end.term, self.end.index) > self.held_position
+            && iter_content().any(|payload| (payload.term, payload.last_index) > self.held_position)
+        {
+            CutState::Late
+        } else {
+            CutState::Sealed
+        }
     }
 
     /// Returns true if the open run of `log` continues the pinned ones.
@@ -87,7 +106,8 @@ impl Pin {
         let runs: Vec<_> = log.sealed_runs().filter(|run| run.base.index >= base_index).cloned().collect();
         self.run_bytes += runs.iter().map(|run| run.get_memory_bytes()).sum::<usize>();
         let end = log.open_run().base.clone();
-        self.timelines.insert(timeline, PinnedTimeline { is_in_view, runs, end, overlay: Arc::default() });
+        self.timelines
+            .insert(timeline, PinnedTimeline { is_in_view, runs, end, held_position: (0, 0), overlay: Arc::default() });
     }
 }
 
@@ -100,21 +120,41 @@ fn encode_document(document: &impl serde::Serialize) -> String {
 }
 
 impl Replicator {
-    /// `clock` is a fresh reading of the node's hybrid clock, which has observed the `cut` of a `Seal`. Otherwise a
-    /// message could depend on an entry above the cut without carrying a clock above it.
+    /// `clock` is a fresh reading of the node's hybrid clock, which has observed the `cut` of a `SetCut`. Otherwise a
+    /// message could depend on an entry above the cut without carrying a clock above it. `check_cut` asks the leader of
+    /// a timeline in the transaction layer.
     pub fn handle_backup_request(
         &mut self,
         now: Now,
         clock: Timestamp,
         request: BackupRequest,
+        check_cut: impl Fn(TimelineId, Timestamp) -> Option<CutStatus>,
     ) -> Result<BackupReply, Failure> {
         self.begin_input(now);
         Ok(BackupReply::Document(match request {
-            BackupRequest::Begin { id } => encode_document(&self.create_pin(id, clock)?),
-            BackupRequest::Seal { id, cut } => {
-                let mut replicas = self.seal_pin(id, cut, clock)?;
+            BackupRequest::Begin { id, protocol_version: BACKUP_PROTOCOL_VERSION } => {
+                self.create_pin(id, clock).map(|()| encode_document(&BACKUP_PROTOCOL_VERSION))?
+            }
+            BackupRequest::Begin { protocol_version, .. } => {
+                return refuse_request(format!(
+                    "the command has backup_protocol_version={}, and the node has {BACKUP_PROTOCOL_VERSION}; run `vatline \
+                     backup` with the same binary as the nodes",
+                    protocol_version.max(1)
+                ));
+            }
+            BackupRequest::Hold { id, nodes, timeout_ms } => {
+                encode_document(&self.begin_hold(id, clock, nodes, Duration::from_millis(timeout_ms.into()))?)
+            }
+            BackupRequest::SetCut { id, cut } => self.set_cut(id, cut).map(|()| encode_document(&()))?,
+            BackupRequest::Release { id } => self.release_hold(id).map(|()| encode_document(&()))?,
+            BackupRequest::Seal { id } => {
+                let mut replicas = self.seal_pin(id, clock, check_cut)?;
                 let uncreated = self.creations.timelines().filter(|timeline| self.is_uncreated(*timeline));
-                replicas.extend(uncreated.map(|timeline| PinnedReplica { timeline, state: CutState::Uncreated }));
+                replicas.extend(uncreated.map(|timeline| PinnedReplica {
+                    timeline,
+                    state: CutState::Uncreated,
+                    status: None,
+                }));
                 encode_document(&replicas)
             }
             BackupRequest::Renew { id } => self.renew_pin(id).map(|_| encode_document(&()))?,
@@ -130,15 +170,16 @@ impl Replicator {
         }))
     }
 
-    fn create_pin(&mut self, id: BackupId, mut clock: Timestamp) -> Result<Timestamp, Failure> {
-        if let Some(pin) = self.pins.get(&id) {
-            return Ok(pin.clock);
-        }
-        if self.pins.len() >= MAX_PIN_COUNT {
-            let message = format!("node={} is serving max_backup_count={MAX_PIN_COUNT}", self.context.config.node);
-            return Err(Failure::new(ErrorCode::Overloaded, message));
-        }
-        // An acknowledged entry is in the logs of a majority, which may not know that it is committed.
+    /// Returns the time until which a backup holds the frames for `peer`, or without one, the answers to calls and queries.
+    pub fn get_hold_deadline(&self, now: Now, peer: Option<NodeId>) -> Option<Duration> {
+        let holds = self.pins.values().filter_map(|pin| pin.hold.as_ref());
+        let holds = holds.filter(|hold| peer.is_none_or(|peer| !hold.nodes.contains(&peer)));
+        holds.filter_map(|hold| hold.deadline).max().filter(|deadline| now.monotonic < *deadline)
+    }
+
+    /// An acknowledged entry is in the logs of a majority, which may not know that it is committed.
+    fn find_highest_clock(&self, clock: Timestamp) -> Timestamp {
+        let mut clock = clock.max(self.context.logged_fence);
         for log in self.replicas.values().map(|replica| replica.log()) {
             clock = clock.max(log.applied.clock);
             for payload in log.unapplied_payloads() {
@@ -147,10 +188,22 @@ impl Replicator {
                 }
             }
         }
+        clock
+    }
+
+    fn create_pin(&mut self, id: BackupId, clock: Timestamp) -> Result<(), Failure> {
+        if self.pins.contains_key(&id) {
+            return Ok(());
+        }
+        if self.pins.len() >= MAX_PIN_COUNT {
+            let message = format!("node={} is serving max_backup_count={MAX_PIN_COUNT}", self.context.config.node);
+            return Err(Failure::new(ErrorCode::Overloaded, message));
+        }
         let (view, expiry_time) = (self.context.store.open_view().into(), self.context.now + PIN_TIMEOUT);
         let mut pin = Pin {
             view,
-            clock,
+            clock: self.find_highest_clock(clock),
+            hold: None,
             cut: None,
             timelines: BTreeMap::new(),
             open_count: usize::MAX,
@@ -163,7 +216,65 @@ impl Replicator {
             }
         }
         self.pins.insert(id, pin);
-        Ok(clock)
+        Ok(())
+    }
+
+    fn begin_hold(
+        &mut self,
+        id: BackupId,
+        clock: Timestamp,
+        nodes: Vec<NodeId>,
+        timeout: Duration,
+    ) -> Result<Timestamp, Failure> {
+        let (clock, deadline) = (self.find_highest_clock(clock), Some(self.context.now + timeout));
+        let pin = self.renew_pin(id)?;
+        if pin.hold.is_none() {
+            (pin.clock, pin.hold) = (pin.clock.max(clock), Some(Hold { nodes: nodes.into_iter().collect(), deadline }));
+        }
+        Ok(pin.clock)
+    }
+
+    fn set_cut(&mut self, id: BackupId, cut: Timestamp) -> Result<(), Failure> {
+        self.renew_pin(id)?;
+        let pin = self.pins.get_mut(&id).expect("the pin was just renewed");
+        if pin.cut == Some(cut) {
+            return Ok(());
+        }
+        let Some(hold) = pin.hold.as_ref().filter(|_| cut >= pin.clock && pin.cut.is_none()) else {
+            return refuse_request(format!(
+                "cut={} follows no hold, is below its clock, or differs from an earlier one",
+                cut.0
+            ));
+        };
+        if self.context.logged_fence > cut {
+            // The entries after the fence are outside the cut, and may have caused messages with a clock below it.
+            return refuse_request(format!("a timeline has begun to move, and has logged a clock above cut={}", cut.0));
+        }
+        pin.cut = Some(cut);
+        for (timeline, pinned) in &mut pin.timelines {
+            let Some(replica) = self.replicas.get(timeline) else { continue };
+            let last_index = replica.log().last_index();
+            pinned.held_position = if *timeline == TimelineId::DIRECTORY {
+                // Most of its entries have no clock, and none starts a transaction.
+                (u64::MAX, u64::MAX)
+            } else if replica.get_live_leader(&self.context).is_some_and(|leader| hold.nodes.contains(&leader.node)) {
+                // The clock of that leader passes the cut before the release.
+                (replica.raft.term, u64::MAX)
+            } else {
+                (replica.log().get_term(last_index).unwrap_or_default(), last_index)
+            };
+        }
+        Ok(())
+    }
+
+    fn release_hold(&mut self, id: BackupId) -> Result<(), Failure> {
+        let now = self.context.now;
+        let hold = self.renew_pin(id)?.hold.as_mut();
+        let Some(hold) = hold.filter(|hold| hold.deadline.is_none_or(|deadline| now < deadline)) else {
+            return refuse_request(format!("the hold of backup id={} has timed out", id.0));
+        };
+        hold.deadline = None;
+        Ok(())
     }
 
     fn renew_pin(&mut self, id: BackupId) -> Result<&mut Pin, Failure> {
@@ -175,12 +286,16 @@ impl Replicator {
         Ok(pin)
     }
 
-    fn seal_pin(&mut self, id: BackupId, cut: Timestamp, clock: Timestamp) -> Result<Vec<PinnedReplica>, Failure> {
+    fn seal_pin(
+        &mut self,
+        id: BackupId,
+        clock: Timestamp,
+        check_cut: impl Fn(TimelineId, Timestamp) -> Option<CutStatus>,
+    ) -> Result<Vec<PinnedReplica>, Failure> {
+        let Some(cut) = self.renew_pin(id)?.cut else {
+            return refuse_request(format!("backup id={} has no cut", id.0));
+        };
         assert!(clock > cut, "clock={clock:?} has not observed cut={cut:?}");
-        let pin = self.renew_pin(id)?;
-        if cut < pin.clock || *pin.cut.get_or_insert(cut) != cut {
-            return refuse_request(format!("cut={} is below the pinned clock, or differs from an earlier one", cut.0));
-        }
         let pin = self.pins.get_mut(&id).expect("the pin was just renewed");
         let (mut unsealed_leaders, mut open_count, mut needs_checkpoint) = (Vec::new(), 0, false);
         for (&timeline, replica) in &self.replicas {
@@ -200,12 +315,17 @@ impl Replicator {
         self.checkpoints.is_requested |= needs_checkpoint && !is_advancing;
         let describe_replica = |(&timeline, pinned): (&TimelineId, &PinnedTimeline)| {
             let state = if pinned.is_sealed(Some(cut)) {
-                if pinned.is_empty(cut) { CutState::Empty } else { CutState::Sealed }
+                pinned.describe_sealed(cut)
             } else {
                 let log = self.replicas.get(&timeline)?.log();
                 CutState::Open { term: log.get_term(log.last_index())?, entry_index: log.last_index() }
             };
-            Some(PinnedReplica { timeline, state })
+            let is_past_cut = self
+                .replicas
+                .get(&timeline)
+                .is_some_and(|replica| replica.leader.is_some() && replica.log().applied.clock > cut);
+            let status = check_cut(timeline, cut).map(|status| if is_past_cut { status } else { CutStatus::Undecided });
+            Some(PinnedReplica { timeline, state, status })
         };
         let replicas = pin.timelines.iter().filter_map(describe_replica).collect();
         let leader_count = self.context.queues.eviction_order.len();

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use vatline_model::{
     Timestamp,
-    admin::backup::{BackupId, BackupRequest, CutState, PinnedReplica, RowPage},
+    admin::backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, PinnedReplica, RowPage},
 };
 use vatline_replication::BackupReply;
 
@@ -14,12 +14,12 @@ const CUT: Timestamp = Timestamp(1_000_000);
 
 fn send_request(cluster: &mut Cluster, node: NodeId, request: BackupRequest) -> BackupReply {
     let (now, clock) = (cluster.get_now(), Timestamp(CUT.0 + u64::from(matches!(request, BackupRequest::Seal { .. }))));
-    cluster.get_replicator(node).handle_backup_request(now, clock, request).unwrap()
+    cluster.get_replicator(node).handle_backup_request(now, clock, request, |_, _| None).unwrap()
 }
 
 /// Returns true if all replicas of `node` are sealed.
 fn request_seal(cluster: &mut Cluster, node: NodeId) -> bool {
-    let BackupReply::Document(document) = send_request(cluster, node, BackupRequest::Seal { id: ID, cut: CUT }) else {
+    let BackupReply::Document(document) = send_request(cluster, node, BackupRequest::Seal { id: ID }) else {
         panic!("a seal is answered with a document");
     };
     let replicas: Vec<PinnedReplica> = serde_json::from_str(&document).unwrap();
@@ -37,7 +37,14 @@ fn begin_backup(timeline_count: u32) -> Cluster {
     cluster.step_probability = 0.0;
     cluster.run_for(ms(1_000));
     for node in [NODE_1, NODE_2] {
-        send_request(&mut cluster, node, BackupRequest::Begin { id: ID });
+        for request in [
+            BackupRequest::Begin { id: ID, protocol_version: BACKUP_PROTOCOL_VERSION },
+            BackupRequest::Hold { id: ID, nodes: vec![NODE_1, NODE_2], timeout_ms: 500 },
+            BackupRequest::SetCut { id: ID, cut: CUT },
+            BackupRequest::Release { id: ID },
+        ] {
+            send_request(&mut cluster, node, request);
+        }
     }
     cluster
 }
@@ -68,4 +75,15 @@ fn follower_without_a_checkpoint_has_the_same_rows_at_the_cut() {
     let expected = read_page(&mut cluster, NODE_1);
     assert!(expected.position.turn_count > 0);
     assert_eq!([(); 2].map(|()| read_page(&mut cluster, NODE_2)), [expected.clone(), expected]);
+}
+
+#[test]
+fn cut_below_a_fence_that_was_logged_during_the_hold_is_refused() {
+    let mut cluster = start_idle_cluster(4, 1, |_| {});
+    send_request(&mut cluster, NODE_1, BackupRequest::Begin { id: ID, protocol_version: BACKUP_PROTOCOL_VERSION });
+    send_request(&mut cluster, NODE_1, BackupRequest::Hold { id: ID, nodes: vec![NODE_1], timeout_ms: 500 });
+    assert!(cluster.request_confirmation(NODE_1, TIMELINE) > CUT);
+    start_move(&mut cluster, 1, &[1, 2, 4]);
+    let (now, request) = (cluster.get_now(), BackupRequest::SetCut { id: ID, cut: CUT });
+    assert!(cluster.get_replicator(NODE_1).handle_backup_request(now, CUT, request, |_, _| None).is_err());
 }

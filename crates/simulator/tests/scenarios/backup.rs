@@ -1,7 +1,10 @@
 //! The cut of a backup, under skewed clocks, a noisy network and a crash. Real processes on one machine share a clock,
 //! so only these runs test that the clocks in entries and messages make the cut consistent.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rand::Rng;
@@ -11,9 +14,8 @@ use vatline_model::{
     Key, KeySpace, NodeId, Row, TimelineId, Timestamp,
     admin::{
         AdminRequest,
-        backup::{BackupId, BackupRequest, CutState, PinnedReplica, RowPage},
+        backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, CutStatus, PinnedReplica, RowPage},
         directory::{Catalog, DirectoryRequest},
-        transaction::{CutStatus, TransactionRequest},
     },
     client::ResponseBody,
 };
@@ -38,6 +40,8 @@ pub struct Backup {
     cut: Timestamp,
     catalog: Catalog,
     pages: BTreeMap<TimelineId, RowPage>,
+    /// Whether the hold was complete, and no replica is late. The cut must be consistent in any case.
+    is_ordered: bool,
 }
 
 /// Returns `None` if `node` is down or refuses.
@@ -87,38 +91,54 @@ pub fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Back
             simulation.cluster.crash_node(node, Crash::Process);
         }
     };
-    take_disturbed_backup(simulation, catalog, disturb_cluster)
+    take_disturbed_backup(simulation, &nodes, catalog, disturb_cluster)
 }
 
 fn take_disturbed_backup(
     simulation: &mut Simulation,
+    reachable_nodes: &[NodeId],
     catalog: Catalog,
     mut disturb_cluster: impl FnMut(&mut Simulation),
 ) -> Result<Backup, Violation> {
-    let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
-    let mut cut = Timestamp::default();
-    for &node in &nodes {
-        cut = cut.max(ask_node(simulation, node, BackupRequest::Begin { id: ID })?.unwrap_or_default());
-        disturb_cluster(simulation);
-    }
+    let mut broadcast = |nodes: &[NodeId], request: BackupRequest| {
+        let mut replies = BTreeMap::<_, serde_json::Value>::new();
+        for &node in nodes {
+            replies.extend(ask_node(simulation, node, request.clone())?.map(|reply| (node, reply)));
+            disturb_cluster(simulation);
+        }
+        Ok::<_, Violation>(replies)
+    };
+    let request = BackupRequest::Begin { id: ID, protocol_version: BACKUP_PROTOCOL_VERSION };
+    let nodes: Vec<_> = broadcast(reachable_nodes, request)?.into_keys().collect();
+    let clocks = broadcast(&nodes, BackupRequest::Hold { id: ID, nodes: nodes.clone(), timeout_ms: 400 })?;
+    let cut = Timestamp(clocks.values().filter_map(serde_json::Value::as_u64).max().unwrap());
+    broadcast(&nodes, BackupRequest::SetCut { id: ID, cut })?;
+    let mut is_ordered = broadcast(&nodes, BackupRequest::Release { id: ID })?.len() == nodes.len();
     let (mut pages, deadline) = (BTreeMap::new(), simulation.time() + TIMEOUT);
-    while pages.len() < catalog.timelines.len() {
-        assert!(simulation.time() < deadline, "only sealed_count={} timelines", pages.len());
+    let mut sealed_timelines = BTreeSet::new();
+    while sealed_timelines.len() < catalog.timelines.len() {
+        assert!(simulation.time() < deadline, "only sealed_count={} timelines", sealed_timelines.len());
+        let mut is_late = BTreeMap::new();
         for &node in &nodes {
-            let replicas: Option<Vec<_>> = ask_node(simulation, node, BackupRequest::Seal { id: ID, cut })?;
-            for PinnedReplica { timeline, state } in replicas.unwrap_or_default() {
-                if matches!(state, CutState::Sealed | CutState::Empty) {
+            let replicas: Option<Vec<_>> = ask_node(simulation, node, BackupRequest::Seal { id: ID })?;
+            for PinnedReplica { timeline, state, .. } in replicas.unwrap_or_default() {
+                *is_late.entry(timeline).or_insert(true) &= state == CutState::Late;
+                if matches!(state, CutState::Sealed | CutState::Empty | CutState::Late) {
                     let request = BackupRequest::ReadRows { id: ID, timeline, start: Bytes::new(), is_salvage: false };
                     let page: RowPage = ask_node(simulation, node, request)?.expect("a sealed replica answers");
-                    assert!(page.is_last && (state == CutState::Sealed || *page.rows == [0]));
+                    assert!(page.is_last && (state != CutState::Empty || *page.rows == [0]));
                     assert_eq!(*pages.entry(timeline).or_insert_with(|| page.clone()), page, "replicas differ");
+                    sealed_timelines.extend((state != CutState::Late).then_some(timeline));
                 }
             }
             disturb_cluster(simulation);
         }
+        for (timeline, _) in is_late.into_iter().filter(|(_, is_late)| *is_late) {
+            is_ordered &= !sealed_timelines.insert(timeline);
+        }
         simulation.run_for(Duration::from_millis(20))?;
     }
-    Ok(Backup { cut, catalog, pages })
+    Ok(Backup { cut, catalog, pages, is_ordered })
 }
 
 fn read_catalog(simulation: &mut Simulation) -> Result<Catalog, Violation> {
@@ -131,7 +151,7 @@ fn decode_rows(page: &RowPage) -> Vec<(Key, Row)> {
 }
 
 /// The new cluster's wall clocks are behind the cut.
-pub fn restore_backup(seed: u64, Backup { cut, catalog, pages }: Backup) -> Result<Simulation, Violation> {
+pub fn restore_backup(seed: u64, Backup { cut, catalog, pages, .. }: Backup) -> Result<Simulation, Violation> {
     let mut simulation = Simulation::new(seed, ClusterOptions::new(1 + seed as u32 % 6));
     let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
     let members: Vec<_> = nodes.iter().copied().map(get_member).collect();
@@ -201,30 +221,123 @@ fn a_restored_cut_has_whole_transactions_and_every_acknowledged_one() {
     assert!((0..seed_count).map(check_seed).sum::<u64>() > 0, "no cut had a prepared attempt");
 }
 
-#[test]
-fn nodes_report_a_cut_whose_restore_commits_a_call_that_they_have_aborted() {
-    let reverted_count = std::cell::Cell::new(0);
-    sweep_frames(submit_transfer, |simulation, &Interruption { program, sender, .. }| {
-        simulation.cluster.crash_node(sender, Crash::PowerLoss);
-        let task = simulation.clients.submit_outcome_request(simulation.time(), program);
-        // The catalog is that of an equal cluster, because the directory may have no leader now.
-        let backup = take_disturbed_backup(simulation, read_catalog(&mut start_cluster()?)?, |_| {})?;
-        let outcome = simulation.wait_for_task(task, TIMEOUT)?;
-        simulation.run_for(Duration::from_secs(2))?;
+/// Returns the answer of the leader of each timeline that has prepared rows in the cut.
+fn read_statuses(
+    simulation: &mut Simulation,
+    backup: &Backup,
+) -> Result<BTreeMap<TimelineId, Option<CutStatus>>, Violation> {
+    let mut statuses = BTreeMap::new();
+    for node in simulation.cluster.list_nodes() {
+        let replicas: Option<Vec<PinnedReplica>> = ask_node(simulation, node, BackupRequest::Seal { id: ID })?;
+        statuses.extend(replicas.into_iter().flatten().filter_map(|replica| Some((replica.timeline, replica.status?))));
+    }
+    let is_prepared = |page: &RowPage| decode_rows(page).iter().any(|(key, _)| key.is_in(KeySpace::Prepared));
+    let prepared = backup.pages.iter().filter(|(_, page)| is_prepared(page));
+    Ok(prepared.map(|(timeline, _)| (*timeline, statuses.get(timeline).copied())).collect())
+}
 
-        let request = AdminRequest::Transaction(TransactionRequest::CheckCut { cut: backup.cut });
-        let mut status = CutStatus::Decided;
-        for node in simulation.cluster.list_nodes().filter(|&node| node != sender) {
-            status = status.max(simulation.request_admin(Route::Node(node), &request)?);
+#[test]
+fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
+    let (reverted_count, silent_count) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
+    for is_root_killed in [false, true] {
+        sweep_frames(submit_transfer, |simulation, &Interruption { program, sender, .. }| {
+            simulation.cluster.crash_node(sender, Crash::PowerLoss);
+            let task = simulation.clients.submit_outcome_request(simulation.time(), program);
+            let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
+            // The catalog is that of an equal cluster, because the directory may have no leader now.
+            let backup = take_disturbed_backup(simulation, &nodes, read_catalog(&mut start_cluster()?)?, |_| {})?;
+            let outcome = simulation.wait_for_task(task, TIMEOUT)?;
+            simulation.run_for(Duration::from_secs(2))?;
+            if is_root_killed {
+                let leader = simulation.find_leader(A)?;
+                simulation.cluster.start_node(sender);
+                simulation.run_for(Duration::from_secs(1))?;
+                simulation.cluster.crash_node(leader, Crash::Process);
+                simulation.run_for(Duration::from_secs(3))?;
+            }
+
+            let statuses = read_statuses(simulation, &backup)?;
+            assert!(statuses.values().all(|status| *status != Some(CutStatus::Undecided)));
+            let mut restored = restore_backup(2, backup)?;
+            restored.run_for(Duration::from_secs(3))?;
+            if get_length(&mut restored, B, 0)? == 1 && outcome == (ResponseBody::Outcome { is_committed: false }) {
+                assert_ne!(statuses[&A], Some(CutStatus::Decided));
+                let is_reverted = statuses[&A] == Some(CutStatus::Reverted);
+                if is_reverted { &reverted_count } else { &silent_count }.update(|count| count + 1);
+            }
+            Ok(())
+        });
+    }
+    assert!(reverted_count.get() > 0 && silent_count.get() > 0, "counts={:?}", [reverted_count, silent_count]);
+}
+
+#[test]
+fn leaders_vouch_for_a_cut_under_conflicts_without_faults() -> TestResult {
+    for delay_ms in 1..20 {
+        let mut simulation = start_cluster()?;
+        let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(&mut simulation)?);
+        for (index, root) in (0..90).zip([A, B].into_iter().cycle()) {
+            let program = simulation.generator.create_program(vec![append(root, index), append(C, index / 2)]);
+            let time = simulation.time() + Duration::from_micros(300) * index.into();
+            simulation.clients.submit_call(&simulation.cluster, time, root, &program);
         }
-        assert_ne!(status, CutStatus::Undecided);
-        let mut restored = restore_backup(2, backup)?;
-        restored.run_for(Duration::from_secs(3))?;
-        if get_length(&mut restored, B, 0)? == 1 && outcome == (ResponseBody::Outcome { is_committed: false }) {
-            assert_eq!(status, CutStatus::Reverted);
-            reverted_count.update(|count| count + 1);
+        simulation.run_for(Duration::from_millis(delay_ms))?;
+        let backup = take_disturbed_backup(&mut simulation, &nodes, catalog, |_| {})?;
+        simulation.run_for(Duration::from_secs(1))?;
+        let statuses = read_statuses(&mut simulation, &backup)?;
+        let is_decided = statuses.values().all(|status| *status == Some(CutStatus::Decided));
+        assert!(backup.is_ordered && is_decided && !statuses.is_empty(), "delay_ms={delay_ms}, statuses={statuses:?}");
+    }
+    Ok(())
+}
+
+/// One client alternates between `A`, whose leader's clock is ahead, and `B`. The command may not reach either leader.
+#[test]
+fn an_ordered_cut_has_no_call_without_one_that_was_acknowledged_before_it_began() -> TestResult {
+    for (unreachable_timeline, delay_ms) in [None, Some(A), Some(B)].into_iter().flat_map(|id| [(id, 3), (id, 10)]) {
+        let mut simulation = start_cluster()?;
+        let (catalog, fast_node) = (read_catalog(&mut simulation)?, simulation.find_leader(A)?);
+        let unreachable_node = unreachable_timeline.map(|timeline| simulation.find_leader(timeline)).transpose()?;
+        let nodes: Vec<_> = simulation.cluster.list_nodes().filter(|node| Some(*node) != unreachable_node).collect();
+        simulation.set_wall_clock_origin(fast_node, WALL_CLOCK_ORIGIN + Duration::from_millis(200));
+        let (mut call_count, mut step_count, mut task) = (0, 0, None);
+        let run_client = |simulation: &mut Simulation| {
+            for _ in 0..delay_ms {
+                if task.is_none_or(|task| simulation.clients.get_task(task).result.is_some()) {
+                    let root = [A, B][call_count % 2];
+                    (call_count, task) = (call_count + 1, Some(simulation.submit_call(root, vec![append(root, 0)]).1));
+                }
+                simulation.run_for(Duration::from_millis(1)).unwrap();
+            }
+            step_count += 1;
+            // Its idle timelines are sealed only by their next leaders.
+            if let Some(node) = unreachable_node.filter(|_| step_count == 5 * nodes.len()) {
+                simulation.cluster.crash_node(node, Crash::Process);
+            }
+        };
+        let backup = take_disturbed_backup(&mut simulation, &nodes, catalog, run_client)?;
+        assert!(backup.is_ordered || unreachable_timeline == Some(B), "{unreachable_timeline:?}, delay_ms={delay_ms}");
+        if backup.is_ordered {
+            let mut restored = restore_backup(2, backup)?;
+            let lengths = [get_length(&mut restored, A, 0)?, get_length(&mut restored, B, 0)?];
+            assert!(
+                lengths[1] > 0 && (lengths[1]..=lengths[1] + 1).contains(&lengths[0]),
+                "unreachable_timeline={unreachable_timeline:?}, delay_ms={delay_ms}, lengths={lengths:?}"
+            );
         }
-        Ok(())
-    });
-    assert!(reverted_count.get() > 0, "no restore differed from its cluster");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_backup_command_of_an_earlier_release_is_refused() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let request = serde_json::from_str(r#"{"backup": {"begin": {"id": 1}}}"#).unwrap();
+    let task = simulation.submit_admin(Route::AnyNode, &request);
+    let body = simulation.wait_for_task(task, TIMEOUT)?;
+    assert!(
+        matches!(&body, ResponseBody::Refused(failure) if failure.message.contains("same binary")),
+        "body={body:?}"
+    );
+    Ok(())
 }

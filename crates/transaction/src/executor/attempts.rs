@@ -169,6 +169,12 @@ impl Executor {
         if let Conclusion::Committed(timestamp) = conclusion {
             context.services.clock.observe(context.host.now, timestamp);
         }
+        if conclusion == Conclusion::Aborted
+            && let Some(root) =
+                descriptor.as_ref().and_then(|descriptor| context.leaders.get_mut(&descriptor.get_root()))
+        {
+            root.record_refusal(id);
+        }
         if let Some((message, recipients)) = descriptor.map(|descriptor| descriptor.create_announcement(conclusion)) {
             for timeline in recipients {
                 context.services.router.send_request(context.host, timeline, Request::Commit(message.clone()), false);

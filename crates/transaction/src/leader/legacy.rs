@@ -95,6 +95,9 @@ impl Leader {
                         *footprint = Arc::new(apply_linked_amendment(footprint, &amendment?));
                         None
                     });
+                    if !is_committed {
+                        self.record_reversal(services, host, attempt.start);
+                    }
                 }
             }
         }

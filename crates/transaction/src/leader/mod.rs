@@ -23,6 +23,7 @@ mod prefetch;
 mod purge;
 mod ranges;
 mod read_validation;
+mod reversals;
 mod snapshot_reads;
 mod validate;
 
@@ -94,6 +95,7 @@ pub(crate) struct Leader {
     recovery_deadlines: BTreeMap<AttemptId, Duration>,
     /// The latest step of each recent reservation.
     reservation_steps: BTreeMap<Priority, fetch::ReservationStep>,
+    reversals: Option<Box<reversals::Reversals>>,
     history: History,
     pub contention: Contention,
     gated: VecDeque<(LogEntryNumber, Gated)>,
@@ -150,6 +152,7 @@ impl Leader {
             large_footprints: None,
             recovery_deadlines: BTreeMap::new(),
             reservation_steps: BTreeMap::new(),
+            reversals: None,
             history: History::new(clock),
             contention: Contention::default(),
             gated: VecDeque::new(),
@@ -217,6 +220,7 @@ impl Leader {
 
     pub fn handle_commit(&mut self, services: &mut Services, host: &mut Host, entry: LogEntryNumber) {
         self.committed_entry = Some(entry);
+        self.reversals.iter_mut().for_each(|reversals| reversals.handle_commit(services, host.now, entry));
         let committed_count = self.commit_requests.partition_point(|request| request.entry <= entry);
         self.commit_requests.drain(..committed_count).for_each(|request| self.committed_clock = request.clock);
         self.release_snapshot_replies(services);

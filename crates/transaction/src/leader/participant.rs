@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use vatline_commit::{
     Admission, AttemptId, CommitMessage, Conclusion, Decision, Descriptor, Effect, Gate, HolderMessage, Outgoing,
-    PreparedVote, RecordState,
+    PreparedVote,
 };
 use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, admin::transaction::PreparedAttempt};
 
@@ -306,11 +306,6 @@ impl Leader {
                 }
                 Effect::StoreRecord { record, is_new } => {
                     let (attempt, key) = (record.attempt, get_record_key(record.attempt));
-                    if let RecordState::Accepting(acceptor) = &record.state
-                        && let Some((_, Decision::Abort)) = acceptor.accepted
-                    {
-                        services.reversals.record_abort(attempt.start, services.clock.tick(host.now));
-                    }
                     if is_new {
                         host.timelines.insert_row(self.timeline, key, encode_row(&record));
                         self.schedule(services, host, services.timeouts().inquiry, LeaderTimer::Inquire(attempt));
@@ -324,8 +319,12 @@ impl Leader {
                 }
                 Effect::ApplyDecision { attempt, decision } => {
                     self.recovery_deadlines.remove(&attempt);
+                    let is_reversal = decision == Decision::Abort && self.classify_abort(host, attempt);
                     host.timelines.write_row(self.timeline, get_prepared_key(attempt), Row::default());
                     self.release_prepared(services, host, attempt, decision.get_timestamp(), |_| None);
+                    if is_reversal {
+                        self.record_reversal(services, host, attempt.start);
+                    }
                 }
             }
         }

@@ -487,6 +487,23 @@ fn detects_defective_backup() {
 }
 
 #[test]
+fn detects_backup_with_only_the_later_of_two_calls() {
+    assert_detected("backups", |builder, is_corrupted| {
+        let mut restored = Builder::new();
+        builder.commit(transfer(&[(1, 0)], None));
+        if is_corrupted {
+            restored.abandon(transfer(&[(1, 0)], None), Answer::Unknown);
+        } else {
+            restored.commit(transfer(&[(1, 0)], None));
+        }
+        for builder in [&mut *builder, &mut restored] {
+            builder.commit(transfer(&[(2, 0)], None));
+        }
+        builder.0.backups.push(Backup { accounts: restored.finish().accounts, ..Backup::default() });
+    });
+}
+
+#[test]
 fn detects_misuse_of_licenses() {
     assert_detected("revocation", |builder, is_corrupted| {
         builder.commit(purchase());

@@ -378,10 +378,12 @@ impl SequencingTimeline {
                         host.timelines.close_full_entry(timeline);
                     } else {
                         services.counters.refused_batches_total += 1;
-                        services.reversals.record_abort(grant.start, services.clock.tick(host.now));
                     }
                     host.timelines.write_row(timeline, get_pending_key(grant), Row::default());
                     leader.release_prepared(services, host, grant, is_applied.then_some(grant.start), |_| None);
+                    if !is_applied {
+                        leader.record_reversal(services, host, grant.start);
+                    }
                 }
                 SequencerEffect::DeleteBatch { stream, number } => {
                     let key = get_batch_key(stream, number);

@@ -1,0 +1,179 @@
+//! What the nodes' answers say about each timeline of a cut.
+
+use std::collections::BTreeSet;
+
+use vatline_model::{
+    NodeId, TimelineId, Timestamp,
+    admin::{
+        backup::{CutState, CutStatus, PinnedReplica},
+        directory::{CatalogTimeline, DeployedCode},
+    },
+};
+
+/// A node's answer to a `Seal`, if it gave one.
+pub(crate) type SealReply = (NodeId, Option<Vec<PinnedReplica>>);
+
+pub(crate) struct Cut {
+    pub timestamp: Timestamp,
+    /// Indexed by timeline id.
+    pub timelines: Vec<CutTimeline>,
+    pub code: Option<DeployedCode>,
+}
+
+pub(crate) struct CutTimeline {
+    pub entry: CatalogTimeline,
+    pub source: Source,
+    /// Every replica that answers is [`CutState::Late`].
+    pub is_late: bool,
+    /// The final answer of a leader, or else the latest one.
+    pub status: Option<CutStatus>,
+}
+
+/// Where the rows of a timeline are read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    Unknown,
+    /// No majority has a replica yet, so nothing is committed. Unlike the later variants, this can change.
+    Uncreated,
+    /// No node that answers has a replica. A salvage accepts that for the directory, since every node has a copy of the
+    /// map, for a timeline that a surviving founder has never seen start, and with [`crate::BackupMode::SalvageAndOmit`].
+    Lost,
+    /// The replica whose log ends at the highest term and index. Only for a timeline without a majority.
+    Salvaged {
+        term: u64,
+        entry_index: u64,
+        node: NodeId,
+    },
+    /// Any replica that is sealed. This is one.
+    Sealed(NodeId),
+    /// There are no rows.
+    Empty,
+}
+
+impl Source {
+    pub fn has_rows(self) -> bool {
+        matches!(self, Self::Salvaged { .. } | Self::Sealed(_))
+    }
+}
+
+impl Cut {
+    pub fn update_statuses(&mut self, replies: &[SealReply]) {
+        for timeline in &mut self.timelines {
+            timeline.status.take_if(|status| *status == CutStatus::Undecided);
+        }
+        for replica in replies.iter().flat_map(|(_, reply)| reply).flatten() {
+            if let Some(timeline) = self.timelines.get_mut(replica.timeline.0 as usize) {
+                timeline.status = timeline.status.or(replica.status);
+            }
+        }
+    }
+
+    /// Returns true if a timeline with rows has found its source.
+    pub fn update_sources(&mut self, replies: &[SealReply], lost_timelines: &BTreeSet<TimelineId>) -> bool {
+        self.update_statuses(replies);
+        let count_sources = |cut: &Cut| cut.timelines.iter().filter(|timeline| timeline.source.has_rows()).count();
+        let previous_count = count_sources(self);
+        let mut states = vec![Vec::new(); self.timelines.len()];
+        let has_all_replies = replies.iter().all(|(_, reply)| reply.is_some());
+        for (node, reply) in replies {
+            for &PinnedReplica { timeline, state, .. } in reply.iter().flatten() {
+                states.get_mut(timeline.0 as usize).into_iter().for_each(|states| states.push((*node, state)));
+            }
+        }
+        for ((id, timeline), states) in (0..).map(TimelineId).zip(&mut self.timelines).zip(states) {
+            let is_lost = lost_timelines.contains(&id);
+            timeline.update_source(&states, is_lost);
+            let is_unstarted = timeline.source == Source::Unknown
+                && has_all_replies
+                && states.iter().any(|(_, state)| *state == CutState::Uncreated);
+            if is_lost && (id == TimelineId::DIRECTORY || is_unstarted) {
+                timeline.source = timeline.source.max(Source::Lost);
+            }
+        }
+        count_sources(self) > previous_count
+    }
+
+    pub fn find_timelines(&self, is_match: impl Fn(TimelineId, &CutTimeline) -> bool) -> Vec<TimelineId> {
+        let timelines = (0..).map(TimelineId).zip(&self.timelines);
+        timelines.filter(|(id, timeline)| is_match(*id, timeline)).map(|(id, _)| id).collect()
+    }
+}
+
+impl CutTimeline {
+    pub fn new(entry: CatalogTimeline) -> Self {
+        Self { entry, source: Source::Unknown, is_late: false, status: None }
+    }
+
+    fn update_source(&mut self, states: &[(NodeId, CutState)], is_lost: bool) {
+        let founders = &self.entry.replicas;
+        let is_waiting = |node: &&NodeId| states.contains(&(**node, CutState::Uncreated));
+        // The directory abandons a spare on the same evidence, which it may have had from nodes that are gone by now.
+        let is_uncreated = 2 * founders.iter().filter(is_waiting).count() >= founders.len()
+            || (self.entry.is_abandoned && states.iter().all(|(_, state)| *state == CutState::Uncreated));
+        if self.source <= Source::Uncreated {
+            self.source = if is_uncreated { Source::Uncreated } else { Source::Unknown };
+        }
+        for &(node, state) in states {
+            self.source = match state {
+                // Preferred leaders are spread evenly over the nodes.
+                CutState::Sealed if founders.first() == Some(&node) => Source::Sealed(node),
+                CutState::Sealed if !matches!(self.source, Source::Sealed(_)) => Source::Sealed(node),
+                CutState::Empty => Source::Empty,
+                CutState::Open { term, entry_index } if is_lost => {
+                    self.source.max(Source::Salvaged { term, entry_index, node })
+                }
+                _ => self.source,
+            };
+        }
+        // A follower that lagged during the hold takes an entry for late that another replica had by then.
+        self.is_late = !matches!(self.source, Source::Sealed(_))
+            && !states.is_empty()
+            && states.iter().all(|(_, state)| *state == CutState::Late);
+    }
+
+    /// Returns the nodes to read from, in order of preference.
+    pub fn list_source_nodes(&self) -> Vec<NodeId> {
+        match self.source {
+            Source::Unknown | Source::Uncreated | Source::Lost | Source::Empty => Vec::new(),
+            Source::Salvaged { node, .. } => vec![node],
+            Source::Sealed(node) => {
+                let hosts = self.entry.replicas.iter().chain(&self.entry.destination).copied();
+                std::iter::once(node).chain(hosts.filter(|host| *host != node)).collect()
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SPARE: TimelineId = TimelineId(1);
+
+    /// The founders are nodes 1 to 3, and `replies` are those of the first ones.
+    fn find_source(replies: &[Option<&[CutState]>], is_lost: bool) -> Source {
+        let replicas = (1..=3).map(NodeId).collect();
+        let entry =
+            CatalogTimeline { replicas, destination: Vec::new(), requested_replica_count: 3, is_abandoned: false };
+        let timelines = (0..=SPARE.0).map(|_| CutTimeline::new(entry.clone())).collect();
+        let mut cut = Cut { timestamp: Timestamp(1), timelines, code: None };
+        let describe = |states: &[CutState]| {
+            states.iter().map(|&state| PinnedReplica { timeline: SPARE, state, status: None }).collect()
+        };
+        let replies: Vec<_> = (1..).map(NodeId).zip(replies.iter().map(|reply| reply.map(describe))).collect();
+        cut.update_sources(&replies, &is_lost.then_some(SPARE).into_iter().collect());
+        cut.timelines[SPARE.0 as usize].source
+    }
+
+    #[test]
+    fn only_a_salvage_accepts_one_founder_as_evidence_that_a_spare_has_not_started() {
+        let uncreated = Some(&[CutState::Uncreated][..]);
+        assert_eq!(find_source(&[uncreated, uncreated], false), Source::Uncreated);
+        assert_eq!(find_source(&[uncreated], false), Source::Unknown);
+        assert_eq!(find_source(&[uncreated], true), Source::Lost);
+        // A silent node may have a replica, and an empty disk knows nothing.
+        assert_eq!(find_source(&[uncreated, None], true), Source::Unknown);
+        assert_eq!(find_source(&[Some(&[])], true), Source::Unknown);
+        assert!(find_source(&[uncreated, Some(&[CutState::Open { term: 1, entry_index: 1 }])], true).has_rows());
+    }
+}
