@@ -9,18 +9,7 @@ vatline=$(realpath "$1")
 base_port=${2:-7400}
 fixture_directory=$(realpath "$(dirname "$0")/../crates/cli/tests/fixtures/undecided")
 node_count=24
-work_directory=$(mktemp -d)
-cd "$work_directory"
-export VATLINE_CLUSTER=$work_directory/cluster
-trap '"$vatline" cluster stop; rm -rf "$work_directory"' EXIT
-
-# Arguments: node index, calls per second, target, method, references. It ends when the node does.
-repeat_call() {
-  local arguments
-  arguments=$(printf "{\"\$ref\":\"%s\"}," "${@:5}")
-  curl --silent --fail-early --rate "$2/s" --write-out '\n' "http://127.0.0.1:$((base_port + 2 * $1 + 1))/v1/call#[1-9999]" \
-    --json "{\"ref\":\"$3\",\"method\":\"$4\",\"args\":[${arguments%,}]}" || true
-}
+source "$(dirname "$0")/fixture-functions.sh"
 
 start_load() {
   local accounts index buyer seller
@@ -31,19 +20,7 @@ start_load() {
     repeat_call "$index" 15 "$seller" buy "${accounts[0]}" "$buyer" >"serials.reverse.$index" &
     repeat_call "$index" 4 "$buyer" pay "$seller" >/dev/null &
   done
-  until (($(cat serials.* | wc -l) >= 300)); do sleep 0.05; done
-}
-
-print_highest_acknowledged_serial() {
-  cat serials.* | sed -n 's/.*"result":\([0-9][0-9]*\).*/\1/p' | sort -n | tail -1
-}
-
-kill_cluster() {
-  local pids
-  mapfile -t pids < <(sed -n 's/.*"pid": \([0-9]*\).*/\1/p' cluster/cluster.json)
-  kill -KILL "${pids[@]}"
-  wait
-  "$vatline" cluster stop
+  wait_for_answers 300
 }
 
 "$vatline" cluster start --nodes $node_count --base-port "$base_port"

@@ -10,6 +10,7 @@ mod compatibility;
 mod founding;
 mod harness;
 mod http_api;
+mod killed_cluster;
 mod lifecycle;
 mod membership;
 #[cfg(target_os = "linux")]
