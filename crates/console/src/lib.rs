@@ -48,7 +48,9 @@ pub struct ConsoleConfig {
 /// Returns the routes under `/console`, and a redirect to them from `/`.
 pub fn build_router(config: ConsoleConfig) -> Router {
     let sessions = Arc::new(Sessions::new(config));
-    let api = endpoints::build_router().layer(middleware::from_fn_with_state(sessions, session::authenticate_request));
+    let api = endpoints::build_router()
+        .layer(middleware::map_response(response::convert_rejection))
+        .layer(middleware::from_fn_with_state(sessions, session::authenticate_request));
     // The locations are relative, so that they work behind a proxy that adds a path prefix.
     let redirect = get(async || Redirect::temporary("console/"));
     assets::build_router()

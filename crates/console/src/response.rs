@@ -57,6 +57,17 @@ impl IntoResponse for ApiError {
     }
 }
 
+/// Converts the refusal of a malformed URL, which is plain text that quotes it, into an [`ApiError`].
+pub async fn convert_rejection(response: Response) -> Response {
+    let is_text =
+        response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value.as_bytes().starts_with(b"text/"));
+    if !is_text || response.status() != StatusCode::BAD_REQUEST {
+        return response;
+    }
+    let text = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
+    ApiError(Failure::new(ErrorCode::InvalidRequest, String::from_utf8_lossy(&text))).into_response()
+}
+
 /// Names an object without granting any right to it.
 pub fn describe_reference(reference: &Reference, class_names: &HashMap<ClassId, String>) -> Json {
     json!({

@@ -1,5 +1,11 @@
 //! Output that must not show a token.
 
+use std::{
+    fs,
+    io::{self, Write},
+    net::TcpStream,
+};
+
 use serde_json::json;
 
 use super::start_market;
@@ -25,4 +31,15 @@ fn the_record_hides_a_token_in_a_string_with_a_lone_surrogate() {
     wait_until(|| read_record().contains("$utf16"));
     let text = read_record();
     assert_eq!([&root, "vt1_(hidden)"].map(|token| text.contains(&build_string(token).to_string())), [false, true]);
+}
+
+#[test]
+fn the_console_hides_a_token_in_a_malformed_url() {
+    let (cluster, root) = start_market();
+    let credential = fs::read_to_string(cluster.path.join("operator.credential")).unwrap();
+    let headers = format!("Host: test\r\nConnection: close\r\nAuthorization: Bearer {}", credential.trim());
+    let mut stream = TcpStream::connect(cluster.read_node(1)["http_address"].as_str().unwrap()).unwrap();
+    write!(stream, "GET /console/api/timelines/{root} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+    let response = io::read_to_string(stream).unwrap();
+    assert!(response.starts_with("HTTP/1.1 400") && response.contains("vt1_(hidden)"), "{response}");
 }
