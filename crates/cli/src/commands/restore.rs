@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use vatline_backup::{Backup, CLUSTER_KEY_FILE, Location, RestoredNode};
 use vatline_script::layout::{HEADER_COLUMN, Header};
 use vatline_server::{ClusterDirectory, config::Config, read_key_ring, read_text_file};
@@ -39,7 +39,7 @@ pub struct Arguments {
     /// The first port. Each node takes two.
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
-    /// The cluster.key of the backed-up cluster, best the latest [default: the one in the backup].
+    /// The latest cluster.key of the backed-up cluster. The one in the backup undoes every later rotation.
     #[arg(long = "cluster-key", value_name = "FILE")]
     cluster_key_path: Option<PathBuf>,
     /// Generate a key, so that old tokens do not work, and new ones do not work on the old cluster.
@@ -86,6 +86,13 @@ fn find_key_ring(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Optio
         Location::Directory(path) if !is_key_replaced => Some(path.join(CLUSTER_KEY_FILE)).filter(|path| path.exists()),
         _ => None,
     };
+    if let Some(path) = stored_path.as_ref().filter(|_| cluster_key_path.is_none() && !is_verification) {
+        bail!(
+            "the key in the backup would accept the tokens that `vatline rotate` has replaced since. Pass the cluster's \
+             latest {CLUSTER_KEY_FILE} with --cluster-key. If nothing was rotated after the backup, that can be {}",
+            path.display()
+        );
+    }
     let Some(path) = cluster_key_path.clone().or(stored_path) else {
         ensure!(
             *is_key_replaced || *is_verification,

@@ -44,10 +44,13 @@ fn get_backup_path(cluster: &TestCluster, name: &str) -> String {
     cluster.temporary_directory.path().join(name).to_str().unwrap().to_owned()
 }
 
+/// Uses the key in the backup, unless `extra_arguments` choose one.
 pub fn restore_cluster(backup_path: &str, node_count: u16, extra_arguments: &[&str]) -> TestCluster {
     let (cluster, base_port) = (TestCluster::new(), reserve_ports(2 * node_count).to_string());
     let arguments = ["restore", backup_path, "--nodes", &node_count.to_string(), "--base-port", &base_port];
-    cluster.run(&[&arguments, extra_arguments].concat());
+    let key_argument = format!("--cluster-key={backup_path}/cluster.key");
+    let has_key = extra_arguments.iter().any(|argument| argument.ends_with("cluster-key"));
+    cluster.run(&[&arguments, extra_arguments, (!has_key).then_some(key_argument.as_str()).as_slice()].concat());
     cluster
 }
 
@@ -243,10 +246,11 @@ fn damaged_backups_and_wrong_keys_are_refused() {
     assert_eq!(directory.join("cluster.key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
     cluster.assert_failure(&["backup", &path], "already holds a backup");
     cluster.assert_failure(&["backup", cluster.path.to_str().unwrap()], "is not empty");
-    cluster.assert_failure(&["restore", &path], "needs an empty --cluster directory");
+    cluster.assert_failure(&["restore", &path, "--new-cluster-key"], "needs an empty --cluster directory");
 
     let (restored, base_port) = (TestCluster::new(), reserve_ports(2).to_string());
-    let restore = ["restore", &path, "--nodes", "1", "--base-port", &base_port];
+    let key_argument = format!("--cluster-key={path}/cluster.key");
+    let restore = ["restore", &path, "--nodes", "1", "--base-port", &base_port, &key_argument];
     let assert_edit_is_refused = |file: &Path, edit: &dyn Fn(&mut Vec<u8>), expected| {
         let original = fs::read(file).unwrap();
         let mut edited = original.clone();

@@ -43,8 +43,15 @@ impl Load {
         let [location, hosts, cluster] = ["backup", "hosts", "cluster"].map(|name| files.directory.path().join(name));
         fs::write(&hosts, format!("127.0.0.1:{}", reserve_ports(2)))?;
         let operator = Operator::new(self.operator.binary.clone(), cluster);
+        let key_argument = format!("--cluster-key={}/cluster.key", location.display());
         operator
-            .run_command(&["restore", &location.to_string_lossy(), "--hosts-file", &hosts.to_string_lossy()])
+            .run_command(&[
+                "restore",
+                &location.to_string_lossy(),
+                "--hosts-file",
+                &hosts.to_string_lossy(),
+                &key_argument,
+            ])
             .await?;
         let _node = operator.spawn_node(1)?;
 

@@ -79,3 +79,15 @@ fn a_token_is_converted_whatever_follows_it() {
     let truncated = &old_root[..old_root.len() - 1];
     assert_eq!(convert_tokens(&cluster, truncated), Err(truncated.into()));
 }
+
+#[test]
+fn a_restore_needs_an_explicit_key_so_that_it_revives_no_replaced_token() {
+    let (cluster, leaked_root) = start_market();
+    let backup = take_backup(&cluster, "backup");
+    let root = cluster.run(&["rotate", "token", "root"]);
+    let base_port = crate::harness::reserve_ports(2).to_string();
+    TestCluster::new().assert_failure(&["restore", &backup, "--nodes=1", "--base-port", &base_port], "--cluster-key");
+    let restored = restore_backup(&backup, &["--cluster-key", cluster.path.join("cluster.key").to_str().unwrap()]);
+    assert_refused(&restored, &leaked_root);
+    restored.run(&["query", &root, "getSaleCount"]);
+}

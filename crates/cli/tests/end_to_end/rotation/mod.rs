@@ -142,9 +142,7 @@ fn take_backup(cluster: &TestCluster, name: &str) -> String {
 }
 
 fn restore_backup(path: &str, options: &[&str]) -> TestCluster {
-    let cluster = TestCluster::new();
-    cluster.run(&[&["restore", path, "--nodes=1", "--base-port", &reserve_ports(2).to_string()], options].concat());
-    cluster
+    crate::backup::restore_cluster(path, 1, options)
 }
 
 #[test]
