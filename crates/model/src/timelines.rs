@@ -142,6 +142,11 @@ pub trait Timelines {
     /// or because the node's [`crate::MemoryBudget`] is exhausted.
     fn is_backlogged(&self, timeline: TimelineId) -> bool;
 
+    /// Like [`Self::is_backlogged`], for an execution that frees memory and therefore ignores the budget.
+    fn is_log_backlogged(&self, timeline: TimelineId) -> bool {
+        self.is_backlogged(timeline)
+    }
+
     fn get_failure_detector(&self) -> &FailureDetector;
 
     fn get_failure_detector_mut(&mut self) -> &mut FailureDetector;

@@ -122,6 +122,10 @@ pub struct Settings {
     /// The number of undelivered messages to one timeline at which senders are refused.
     pub max_outbox_messages: i64,
     pub max_delivery_messages: u32,
+    /// The messages that a node has in transit, over all its channels.
+    pub max_shipped_bytes: usize,
+    /// The messages that wait for their handlers on a node. It is lowered to a sixteenth of `memory`.
+    pub max_inbox_bytes: usize,
     /// The number of runs in a session's outcome record above which the oldest move to an archive row.
     pub max_outcome_runs: usize,
     /// A footprint of a higher cost is sent, validated and applied in parts. The unit is about a microsecond.
@@ -153,6 +157,8 @@ impl Default for Settings {
             max_inline_rounds: 8,
             max_outbox_messages: 10_000_000,
             max_delivery_messages: 2048,
+            max_shipped_bytes: 8 << 20,
+            max_inbox_bytes: 256 << 20,
             max_outcome_runs: 48,
             max_step_cost: 4096,
         }

@@ -246,6 +246,11 @@ impl Transactions {
             }
             this.call_executor(host, Executor::run_transaction)
         });
+        while let Some((source, destination)) = self.services.channel_memory.pop_channel(&self.services.settings) {
+            if let Some(leader) = self.leaders.get_mut(&source) {
+                leader.ship_queued_messages(&mut self.services, host, destination);
+            }
+        }
         let has_backlog = self.executor.has_ready_work() || self.sequencers.has_ready_work();
         self.interrupted_at = has_backlog.then_some(host.now.monotonic);
         self.services.router.detour_packets(host);

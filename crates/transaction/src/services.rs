@@ -11,7 +11,7 @@ use vatline_model::{NodeId, Now, TimelineId, Timestamp, admin::transaction::Tran
 
 use crate::{
     Host, Output, Requester, Settings,
-    admission::Backpressure,
+    admission::{Backpressure, ChannelMemory},
     clock::Clock,
     leader::{Gated, HistoryAccount},
     read_order::KnownClocks,
@@ -35,6 +35,7 @@ pub(crate) struct Services {
     pub counters: TransactionReport,
     pub history: HistoryAccount,
     pub backpressure: Backpressure,
+    pub channel_memory: ChannelMemory,
     /// The leaders that may have a part of a large footprint to handle. They take turns, one in each run.
     pub stepping_leaders: VecDeque<TimelineId>,
 }
@@ -56,6 +57,7 @@ impl Services {
             counters: TransactionReport::default(),
             history: HistoryAccount::default(),
             backpressure: Backpressure::default(),
+            channel_memory: ChannelMemory::default(),
             stepping_leaders: VecDeque::new(),
         }
     }

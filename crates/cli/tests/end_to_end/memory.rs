@@ -10,21 +10,28 @@ const APPLICATION_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_t
 const LIMIT_BYTES: usize = 512 << 20;
 const MEGABYTE: usize = 1_000_000;
 
-/// One node with a budget of [`LIMIT_BYTES`]. Dropping it checks the node's peak resident size.
+/// A node with a budget of [`LIMIT_BYTES`], and any peers with the same. Dropping it checks their peak resident sizes.
 struct LimitedNode {
     cluster: TestCluster,
     root: Json,
+    node_count: u16,
 }
 
 impl LimitedNode {
     fn start() -> Self {
-        let cluster = TestCluster::start(1);
+        Self::start_nodes(1)
+    }
+
+    fn start_nodes(node_count: u16) -> Self {
+        let cluster = TestCluster::start(node_count);
         cluster.run(&["cluster", "stop"]);
-        let config_path = cluster.path.join("nodes/1/node.toml");
-        let config = format!("memory_limit_bytes = {LIMIT_BYTES}\n{}", fs::read_to_string(&config_path).unwrap());
-        fs::write(config_path, config).unwrap();
+        for node in 1..=node_count {
+            let config_path = cluster.path.join(format!("nodes/{node}/node.toml"));
+            let config = format!("memory_limit_bytes = {LIMIT_BYTES}\n{}", fs::read_to_string(&config_path).unwrap());
+            fs::write(config_path, config).unwrap();
+        }
         cluster.run(&["cluster", "start"]);
-        Self { root: cluster.run_json(&["deploy", APPLICATION_PATH])["root"].take(), cluster }
+        Self { root: cluster.run_json(&["deploy", APPLICATION_PATH])["root"].take(), cluster, node_count }
     }
 
     /// Repeats the request while it is refused as `overloaded`, and returns the document of the response.
@@ -44,6 +51,18 @@ impl LimitedNode {
         document["result"].take()
     }
 
+    /// Polls the query `method` for as long as its result keeps growing, until it is `expected_count`.
+    fn wait_for_count(&self, target: &Json, method: &str, expected_count: u64) {
+        let mut count = 0;
+        while count != expected_count {
+            let previous_count = count;
+            wait_until(|| {
+                count = self.send_request("/v1/query", target, method, json!([]))["result"].as_u64().unwrap_or(count);
+                count > previous_count
+            });
+        }
+    }
+
     fn assert_limit_exceeded(&self, path: &str, method: &str, arguments: Json, limit_name: &str) {
         let error = self.send_request(path, &self.root, method, arguments)["error"].take();
         assert!(error["code"] == "limit_exceeded" && error["message"].to_string().contains(limit_name), "{error}");
@@ -57,8 +76,8 @@ impl LimitedNode {
 
 impl Drop for LimitedNode {
     fn drop(&mut self) {
-        if !thread::panicking() {
-            let status = fs::read_to_string(format!("/proc/{}/status", self.cluster.read_node(1)["pid"])).unwrap();
+        for node in (1..=self.node_count.into()).filter(|_| !thread::panicking()) {
+            let status = fs::read_to_string(format!("/proc/{}/status", self.cluster.read_node(node)["pid"])).unwrap();
             let peak_text = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
             let peak_bytes = peak_text.trim().parse::<usize>().unwrap() << 10;
             assert!(peak_bytes < LIMIT_BYTES, "peak_bytes={peak_bytes}");
@@ -91,6 +110,23 @@ fn large_writers_and_handlers_all_commit() {
     run_concurrently(150, |index| drop(node.call(&items[index], "overwrite", json!([4 * MEGABYTE]))));
     node.call(&node.root, "sendOverwrites", json!([items[0], 600, MEGABYTE]));
     wait_until(|| node.send_request("/v1/query", &items[0], "getCount", json!([]))["result"] == 601);
+}
+
+#[test]
+fn large_messages_of_many_vats_for_one_are_all_handled() {
+    let node = LimitedNode::start();
+    let collector = node.call(&node.root, "createItems", json!([0, 200, 0, true]))[0].take();
+    node.call(&node.root, "requestReports", json!([collector, 3 * MEGABYTE]));
+    node.wait_for_count(&collector, "getCount", 200);
+}
+
+#[test]
+fn handlers_that_fetch_a_large_row_and_then_wait_for_a_thread_all_commit() {
+    let node = LimitedNode::start_nodes(3);
+    node.call(&node.root, "createItems", json!([0, 600, 0, true]));
+    node.call(&node.root, "setEntries", json!([0, 1, 3 * MEGABYTE]));
+    node.call(&node.root, "requestEntryReads", json!([]));
+    node.wait_for_count(&node.root, "sumCounts", 600);
 }
 
 #[test]

@@ -20,6 +20,21 @@ export class Item extends Persistent {
   overwrite(byteCount: number) {
     this.content = new Uint8Array(byteCount).fill(++this.count);
   }
+
+  sendReport(collector: Ref<Item>, length: number) {
+    send(collector).processText("x".repeat(length), 4);
+  }
+
+  /** It exceeds the budget of the protocol thread. */
+  processText(text: string, stride: number) {
+    let sum = 0;
+    for (let index = 0; index < text.length; index += stride) sum += text.charCodeAt(index);
+    this.count += Math.sign(sum);
+  }
+
+  async processEntry(root: Ref<Root>) {
+    this.processText((await root.getFirstEntry()) ?? "", 1);
+  }
 }
 
 export default class Root extends Persistent {
@@ -61,6 +76,18 @@ export default class Root extends Persistent {
 
   sendOverwrites(item: Ref<Item>, messageCount: number, byteCount: number) {
     for (let index = 0; index < messageCount; index++) send(item).overwrite(byteCount);
+  }
+
+  async requestReports(collector: Ref<Item>, length: number) {
+    for (const [, item] of await this.items.scan({})) send(item).sendReport(collector, length);
+  }
+
+  async requestEntryReads() {
+    for (const [, item] of await this.items.scan({})) send(item).processEntry(getRef(this));
+  }
+
+  getFirstEntry() {
+    return this.entries.get(0);
   }
 
   setEntries(firstKey: number, entryCount: number, length: number) {

@@ -77,5 +77,7 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(settings.replication.fragment_bytes, [64, 500]);
     vary!(settings.replication.max_replayed_write_count, [16, 200]);
     vary!(settings.transaction.max_step_cost, [4, 12]);
+    vary!(settings.transaction.max_shipped_bytes, [100, 1000]);
+    vary!(settings.transaction.max_inbox_bytes, [200, 1000]);
     settings
 }

@@ -105,3 +105,42 @@ fn messages_and_timers_wait_for_memory() -> TestResult {
     assert_eq!(get_length(&mut simulation, B, 1)?, 40);
     simulation.verify()
 }
+
+/// Returns a program of the background lane that runs `step`, and whose encoding has at least `byte_count` bytes.
+fn pad_step(step: Step, byte_count: usize) -> Vec<Step> {
+    std::iter::repeat_n(Step::ExceedBudget, byte_count).chain([step]).collect()
+}
+
+#[test]
+fn queued_jobs_run_at_any_pressure_since_they_hold_memory() -> TestResult {
+    let (mut simulation, usage) = start_cluster_with_memory()?;
+    let tasks: Vec<_> = (0..30).map(|index| simulation.submit_call(A, pad_step(append(A, index), 200_000)).1).collect();
+    let count_executions = |simulation: &Simulation| sum_reports(simulation, None, |report| report.executions_total);
+    let expected_count = count_executions(&simulation) + 30;
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_executions(simulation) >= expected_count)?);
+    assert!(sum_reports(&simulation, None, |report| report.background_executions_total) < 20);
+    usage.store(90, Ordering::Relaxed);
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.clients.pending_task_count() <= 5)?);
+    usage.store(0, Ordering::Relaxed);
+    tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
+    simulation.verify()
+}
+
+#[test]
+fn handler_of_a_large_message_runs_at_any_pressure_since_it_holds_memory() -> TestResult {
+    let (mut simulation, usage) = start_cluster_with_memory()?;
+    let steps = pad_step(append(B, 1), 1_100_000);
+    let handler = simulation.generator.create_program(steps);
+    let send = Step::Send { sender: get_field(A, 0).object, destination: B, delay_ms: 0, handler };
+    let receiver = simulation.find_leader(B)?;
+    simulation.cluster.set_paused(receiver, true);
+    let (_, task) = simulation.submit_call(A, vec![send]);
+    expect_commit(&mut simulation, task)?;
+    usage.store(90, Ordering::Relaxed);
+    simulation.cluster.set_paused(receiver, false);
+    let is_delivered =
+        |simulation: &Simulation| sum_reports(simulation, None, |report| report.messages_delivered_total) == 1;
+    assert!(simulation.run_until(TIMEOUT, is_delivered)?);
+    usage.store(0, Ordering::Relaxed);
+    simulation.verify()
+}

@@ -64,3 +64,21 @@ fn sender_is_refused_while_its_handlers_are_behind() -> TestResult {
     assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; 20]);
     simulation.verify()
 }
+
+#[test]
+fn handler_that_waits_for_a_lost_timeline_leaves_its_room_to_other_channels() -> TestResult {
+    let mut simulation = start_cluster_with(|settings| settings.transaction.max_inbox_bytes = 1000)?;
+    let lost_nodes = simulation.move_to_exclusive_majority(C)?;
+    lost_nodes.into_iter().for_each(|node| simulation.cluster.crash_node(node, Crash::Process));
+    let steps = (0..50).map(|_| create_cross_timeline_send(&mut simulation, C)).collect();
+    simulation.submit_call(A, steps);
+    simulation.run_for(Duration::from_secs(5))?;
+    let handler = simulation.generator.create_program(vec![append(B, 2)]);
+    simulation
+        .submit_call(B, vec![Step::Send { sender: get_field(B, 0).object, destination: B, delay_ms: 0, handler }]);
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!((get_length(&mut simulation, B, 2)?, count_undelivered(&simulation)), (1, 50));
+    simulation.verify()?;
+    assert_eq!(get_length(&mut simulation, C, 1)?, 50);
+    Ok(())
+}

@@ -12,9 +12,12 @@
 //! | Calls that wait for locks | Older calls of the vat | `executor::backlog` |
 //!
 //! A shortage of anything else, such as replication bandwidth or memory, pauses a queue and so becomes delay. Work that
-//! has no client to refuse, such as a message, waits instead.
+//! has no client to refuse, such as a message, waits instead. What waits in memory counts against a bound in bytes, and
+//! one handler and one job run at any pressure, so that no queue holds the memory that it waits for.
 
 mod backpressure;
+mod byte_share;
+mod channel_memory;
 mod fair_queue;
 mod rule;
 #[cfg(test)]
@@ -22,6 +25,8 @@ mod tests;
 mod window;
 
 pub(crate) use backpressure::{Backpressure, PROGRESS_INTERVAL};
+pub(crate) use byte_share::ByteShare;
+pub(crate) use channel_memory::{ChannelMemory, MAX_SMALL_SHIPMENT_BYTES};
 pub(crate) use fair_queue::{FairQueue, FlowId, REVIEW_INTERVAL};
 pub(crate) use rule::{AdmissionRule, Overload};
 pub(crate) use window::CongestionWindow;

@@ -1,12 +1,14 @@
 //! The limits of one transaction that the engine cannot enforce. `docs/api.md` documents them.
 
-use vatline_model::{ErrorCode, Exemption, Failure, Invocation, MemoryBudget};
+use vatline_model::{ErrorCode, Exemption, Failure, Invocation, MemoryBudget, MemoryPressure};
 
 /// The vats that a call reads or writes. Each takes part in its commit.
 pub(crate) const MAX_PARTICIPANT_COUNT: usize = 4096;
 pub(crate) const MAX_NEW_VAT_COUNT: usize = 2048;
 /// An execution that reads more from this node's timelines moves to the background lane, where its rows are accounted.
 pub(crate) const MAX_INLINE_READ_BYTES: usize = 16 << 20;
+/// Under memory pressure, only an execution that has a background thread keeps more fetched rows than this.
+const MAX_SMALL_FETCHED_BYTES: usize = 64 << 10;
 
 /// The rows that leaders have sent for one execution.
 #[derive(Clone, Debug, Default)]
@@ -16,6 +18,16 @@ pub(crate) struct FetchAccount {
 }
 
 impl FetchAccount {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Returns true if memory is too short for any number of executions to wait with this many rows.
+    pub fn needs_thread(&self, memory: &MemoryBudget) -> bool {
+        self.byte_count > MAX_SMALL_FETCHED_BYTES
+            && memory.predict_pressure(memory.get_limit_bytes() / 16) == MemoryPressure::Exhausted
+    }
+
     pub fn remove_bytes(&mut self, removed_bytes: usize) {
         self.byte_count = self.byte_count.saturating_sub(removed_bytes);
     }

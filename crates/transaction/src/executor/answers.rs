@@ -147,7 +147,9 @@ impl Executor {
             return false;
         };
         let leader = context.leaders.get(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
-        leader.is_some_and(|leader| leader.read_inbox_position(context.host, source) < position)
+        leader.is_some_and(|leader| {
+            leader.has_inbox(source) && leader.read_inbox_position(context.host, source) < position
+        })
     }
 
     pub(super) fn release_reservations(&mut self, context: &mut Context, transaction: &mut Transaction) {

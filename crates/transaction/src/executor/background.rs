@@ -112,6 +112,10 @@ impl BackgroundJob {
         self.id
     }
 
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.invocation.arguments.len() + self.cache.account.get_byte_count()
+    }
+
     /// Runs the job on an engine of the background lane. `fetch` passes its argument to
     /// [`crate::Transactions::handle_job_fetch`] and blocks until the matching [`Output::ResumeJob`]. A driver that cannot
     /// block may instead return `None` at once; the job then ends, and is started again when the rows are there.
@@ -138,6 +142,9 @@ impl BackgroundJob {
 impl Executor {
     pub(super) fn start_job(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
         let (root, claim) = (transaction.get_root(), transaction.get_claim());
+        if !self.jobs.can_keep_rows(&context.services.settings.memory, transaction.cache.account.get_byte_count()) {
+            transaction.invalidate_cache();
+        }
         let mut cache = transaction.cache.take_contents();
         if let Some(Claim::Inbox { source, .. }) = claim {
             let key = get_inbox_key(source);

@@ -3,16 +3,10 @@
 //! The rounds that run at one time share a small credit. The fetches whose replies exceed it, and those that a wide round
 //! has not sent in its first step, take turns here. See `journal/fetch-flow-control.md`.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-};
+use std::collections::VecDeque;
 
 use super::{Executor, Phase};
-use crate::{context::Context, wire::TaskId};
+use crate::{admission::ByteShare, context::Context, wire::TaskId};
 
 /// An eighth of what the transport queues for one peer.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -26,32 +20,22 @@ const STEPS_PER_TURN: u32 = 16;
 
 /// A part of the window. It is free again when it is dropped, however its round ends.
 #[derive(Debug, Default)]
-pub(super) struct FetchShare {
-    total_bytes: Arc<AtomicUsize>,
-    byte_count: usize,
-}
+pub(super) struct FetchShare(ByteShare);
 
 impl FetchShare {
     pub fn create_share(&self, byte_count: usize) -> Self {
-        self.total_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        Self { total_bytes: self.total_bytes.clone(), byte_count }
+        Self(self.0.create_share(byte_count))
     }
 
     pub fn is_window_full(&self) -> bool {
-        self.total_bytes.load(Ordering::Relaxed) >= WINDOW_BYTES
+        self.0.get_total_bytes() >= WINDOW_BYTES
     }
 
     /// Returns the credit of each of the `fetch_count` fetches of a new round. A node's only fetch has no limit.
     pub fn compute_credit_kib(&self, fetch_count: usize) -> Option<u16> {
-        let round_count = Arc::strong_count(&self.total_bytes);
+        let round_count = self.0.count_shares();
         let round_kib = (SHARED_CREDIT_KIB / round_count).max(MIN_ROUND_CREDIT_KIB);
         (round_count * fetch_count > 1).then(|| round_kib.div_ceil(fetch_count).max(MIN_FETCH_CREDIT_KIB) as u16)
-    }
-}
-
-impl Drop for FetchShare {
-    fn drop(&mut self) {
-        self.total_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
     }
 }
 

@@ -155,6 +155,14 @@ impl Executor {
                 let byte_count = rows.iter().chain(scanned_rows).map(Row::get_byte_count).sum();
                 let memory = &context.services.settings.memory;
                 match transaction.cache.account.add_bytes(memory, &transaction.invocation, byte_count) {
+                    Ok(()) if transaction.job.is_none() && transaction.cache.account.needs_thread(memory) => {
+                        transaction.invalidate_cache();
+                        transaction.lane = Lane::Background;
+                        if transaction.reserved.is_empty() || transaction.get_active_query().is_some() {
+                            return self.resume(context, transaction);
+                        }
+                        return self.continue_round(context, transaction, round);
+                    }
                     Ok(()) => {}
                     // The execution may never use the prefetched rows, so it is repeated without them.
                     Err(failure) if failure.code == ErrorCode::LimitExceeded && transaction.is_prefetching => {

@@ -228,6 +228,8 @@ pub(crate) struct Executor {
     /// Transactions that have not run yet, and resumed ones whose vat has exceeded its share.
     turns: FairQueue<QueuedTurn>,
     jobs: JobQueue,
+    /// The latest handler that has started although memory was exhausted.
+    draining_handler: Option<TaskId>,
     next_review_at: Duration,
     /// Transactions that have run.
     waiting: FxHashMap<TaskId, Box<Transaction>>,
@@ -257,6 +259,7 @@ impl Executor {
             seeds: BufReader::with_capacity(SEED_BUFFER_BYTES, seeds),
             turns: create_turn_queue(settings),
             jobs: JobQueue::new(),
+            draining_handler: None,
             next_review_at: Duration::ZERO,
             waiting: FxHashMap::default(),
             resumed: VecDeque::new(),

@@ -113,13 +113,27 @@ impl Executor {
             return true;
         }
         let has_room = self.waiting.len() < context.services.settings.max_running_transactions;
-        let can_start = |flow: FlowId, turn: &QueuedTurn| {
-            matches!(turn, QueuedTurn::Resumed(_)) || (has_room && !context.host.timelines.is_backlogged(flow.timeline))
+        let Context { host, services, .. } = &*context;
+        let can_drain = services.channel_memory.inboxes.must_drain(&services.settings.memory)
+            && self.draining_handler.is_none_or(|task| !self.waiting.contains_key(&task));
+        let is_paused = |FlowId { timeline, is_message }| {
+            if is_message && can_drain {
+                host.timelines.is_log_backlogged(timeline)
+            } else {
+                host.timelines.is_backlogged(timeline)
+            }
         };
+        let can_start =
+            |flow: FlowId, turn: &QueuedTurn| matches!(turn, QueuedTurn::Resumed(_)) || (has_room && !is_paused(flow));
         let Some((flow, turn)) = self.turns.pop(can_start) else {
             self.turns.end_backlog();
             return false;
         };
+        if let QueuedTurn::New(handler) = &turn
+            && can_drain
+        {
+            self.draining_handler = Some(handler.id);
+        }
         let transaction = match turn {
             QueuedTurn::New(transaction) => Some(transaction),
             QueuedTurn::Resumed(id) => self.waiting.remove(&id),

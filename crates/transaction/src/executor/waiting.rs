@@ -3,6 +3,7 @@
 use super::{Executor, JobId, Origin, Phase, Transaction};
 use crate::{
     Output,
+    claim::Claim,
     context::Context,
     timers::Timer,
     wire::{Reply, TaskId},
@@ -84,6 +85,19 @@ impl Executor {
         }
     }
 
+    /// A handler can sleep for as long as a timeline is lost, so it ends if other channels need the room of its inbox.
+    fn end_sleep(&mut self, context: &mut Context, transaction: Box<Transaction>) {
+        let leader =
+            context.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
+        if let (Some(leader), Some(Claim::Inbox { source, .. })) = (leader, transaction.get_claim())
+            && context.services.channel_memory.must_evict_inboxes(&context.services.settings)
+        {
+            leader.evict_inbox(source);
+            return self.interrupt(context, transaction);
+        }
+        self.resume(context, transaction);
+    }
+
     pub(crate) fn handle_task_timer(&mut self, context: &mut Context, id: TaskId) {
         let Some(mut transaction) = self.waiting.remove(&id) else { return };
         transaction.has_timer = false;
@@ -97,7 +111,7 @@ impl Executor {
             return self.refuse(context, transaction, failure);
         }
         match std::mem::replace(&mut transaction.phase, Phase::Ready) {
-            Phase::Sleeping => self.resume(context, transaction),
+            Phase::Sleeping => self.end_sleep(context, transaction),
             Phase::Fetching(round) => self.poll_fetches(context, transaction, round),
             Phase::Streaming(streamed) => self.poll_streamed_attempt(context, transaction, streamed),
             phase => self.suspend(context, transaction, phase),

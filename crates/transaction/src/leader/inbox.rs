@@ -8,7 +8,7 @@ use vatline_model::{Message, TimelineId, Urgency};
 use super::{Gated, Leader};
 use crate::{
     Host,
-    admission::PROGRESS_INTERVAL,
+    admission::{ByteShare, MAX_SMALL_SHIPMENT_BYTES, PROGRESS_INTERVAL},
     claim::{Claim, get_inbox_key},
     codec::decode_row,
     services::Services,
@@ -19,12 +19,13 @@ use crate::{
 #[derive(Debug)]
 pub(super) struct Inbox {
     running: Position,
-    waiting: VecDeque<(Position, Message)>,
+    running_share: Option<ByteShare>,
+    waiting: VecDeque<(Position, Message, ByteShare)>,
     acknowledged_at: Duration,
 }
 
 impl Leader {
-    /// Returns the message to start, if the channel was idle.
+    /// Returns the message to start, if the channel was idle. Those for which the node has no room are shipped again.
     pub fn handle_deliver(
         &mut self,
         services: &mut Services,
@@ -36,11 +37,21 @@ impl Leader {
         let running = self.read_inbox_position(host, source);
         let inbox = self.inboxes.entry(source).or_insert(Inbox {
             running,
+            running_share: None,
             waiting: VecDeque::new(),
             acknowledged_at: host.now.monotonic,
         });
-        let last = inbox.waiting.back().map_or(inbox.running, |(position, _)| *position);
-        inbox.waiting.extend(messages.into_iter().filter(|(position, _)| *position > last));
+        let last = inbox.waiting.back().map_or(inbox.running, |(position, ..)| *position);
+        let (mut added_bytes, was_empty) = (0, inbox.waiting.is_empty());
+        for (position, message) in messages.into_iter().filter(|(position, _)| *position > last) {
+            let byte_count = size_of::<Message>() + message.method.len() + message.arguments.len();
+            added_bytes += byte_count;
+            let is_small = was_empty && added_bytes <= MAX_SMALL_SHIPMENT_BYTES;
+            if !services.channel_memory.can_receive(&services.settings, is_small) {
+                break;
+            }
+            inbox.waiting.push_back((position, message, services.channel_memory.inboxes.create_share(byte_count)));
+        }
         if is_idle { self.take_next_message(services, host, source) } else { None }
     }
 
@@ -52,7 +63,8 @@ impl Leader {
         source: TimelineId,
     ) -> Option<(Claim, Message)> {
         let inbox = self.inboxes.get_mut(&source)?;
-        let next = inbox.waiting.pop_front().map(|(position, message)| {
+        let next = inbox.waiting.pop_front().map(|(position, message, share)| {
+            inbox.running_share = Some(share);
             let previous = std::mem::replace(&mut inbox.running, position);
             (Claim::Inbox { source, previous, position, deploy: message.deploy }, message)
         });
@@ -72,6 +84,15 @@ impl Leader {
             Gated::Send { timeline: source, request, is_deferrable: false },
         );
         next
+    }
+
+    /// Drops the messages of `source`, which ships them again. The caller ends the running one.
+    pub fn evict_inbox(&mut self, source: TimelineId) {
+        self.inboxes.remove(&source);
+    }
+
+    pub fn has_inbox(&self, source: TimelineId) -> bool {
+        self.inboxes.contains_key(&source)
     }
 
     pub fn read_inbox_position(&self, host: &mut Host, source: TimelineId) -> Position {

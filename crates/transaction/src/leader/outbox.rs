@@ -12,6 +12,7 @@ use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, TimelineId, Tim
 use super::{Gated, Leader};
 use crate::{
     Host,
+    admission::{ByteShare, MAX_SMALL_SHIPMENT_BYTES},
     cells::{Footprint, Sending},
     codec::{decode_row, encode_row},
     router::Health,
@@ -41,6 +42,20 @@ pub(super) struct Channel {
     shipped: Vec<Position>,
     reship_at: Duration,
     reship_count: u32,
+    flow_state: FlowState,
+}
+
+/// A channel's part in [`crate::admission::ChannelMemory`].
+#[derive(Debug, Default)]
+enum FlowState {
+    #[default]
+    Idle,
+    Queued,
+    /// The shipment counts until its first acknowledgement or `expires_at`, so that a stalled receiver keeps no room.
+    InTransit {
+        _share: ByteShare,
+        expires_at: Duration,
+    },
 }
 
 pub(super) fn append_position(key: Key, position: Position) -> Key {
@@ -130,7 +145,7 @@ impl Leader {
             return;
         }
         channel.acknowledged = channel.shipped[delivered_count - 1];
-        channel.reship_count = 0;
+        (channel.reship_count, channel.flow_state) = (0, FlowState::Idle);
         let age = Duration::from_nanos(services.clock.tick(host.now).0.saturating_sub(channel.shipped[0].timestamp.0));
         services.backpressure.record_delivery(host.now.monotonic, destination, delivered_count, age);
         for position in channel.shipped.drain(..delivered_count) {
@@ -151,6 +166,9 @@ impl Leader {
         let Some(channel) = self.channels.get_mut(&destination).filter(|channel| !channel.shipped.is_empty()) else {
             return self.ship_messages(services, host, destination);
         };
+        if matches!(channel.flow_state, FlowState::InTransit { expires_at, .. } if host.now.monotonic >= expires_at) {
+            channel.flow_state = FlowState::Idle;
+        }
         if host.now.monotonic < channel.reship_at {
             return;
         }
@@ -162,9 +180,8 @@ impl Leader {
                 LeaderTimer::Reship(destination),
             );
         }
-        channel.shipped.clear();
         channel.reship_count += 1;
-        self.ship_messages(services, host, destination);
+        self.send_shipment(services, host, destination, services.channel_memory.can_ship(&services.settings, false));
     }
 
     fn resize_channel(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId, delta: i64) {
@@ -184,10 +201,30 @@ impl Leader {
         }
     }
 
+    /// Ships on a channel that has left the queue of the node.
+    pub fn ship_queued_messages(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId) {
+        let channel = self.channels.get_mut(&destination);
+        if let Some(channel) = channel.filter(|channel| matches!(channel.flow_state, FlowState::Queued)) {
+            channel.flow_state = FlowState::Idle;
+            self.send_shipment(services, host, destination, true);
+        }
+    }
+
     fn ship_messages(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId) {
-        let Some(channel) = self.channels.get_mut(&destination).filter(|channel| channel.shipped.is_empty()) else {
-            return;
-        };
+        if self.channels.get(&destination).is_some_and(|channel| channel.shipped.is_empty()) {
+            self.send_shipment(
+                services,
+                host,
+                destination,
+                services.channel_memory.can_ship(&services.settings, false),
+            );
+        }
+    }
+
+    /// Unless the node `has_room`, the channel is queued instead, or sends only if its whole shipment is small.
+    fn send_shipment(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId, has_room: bool) {
+        let is_ready = |channel: &&mut Channel| !matches!(channel.flow_state, FlowState::Queued);
+        let Some(channel) = self.channels.get_mut(&destination).filter(is_ready) else { return };
         let undecided = self.locks.iter_prepared().map(|(_, grant)| grant);
         let senders = undecided.filter(|grant| grant.footprint.iter_destinations().any(|other| other == destination));
         let barrier = senders.map(|grant| grant.timestamp).min().unwrap_or(Timestamp(u64::MAX));
@@ -196,17 +233,32 @@ impl Leader {
             end: get_outbox_key(destination, Position { timestamp: barrier, index: 0 }),
         };
         if range.is_empty() {
-            return;
+            return channel.shipped.clear();
         }
         let limit = services.settings.max_delivery_messages.min(channel.message_count.try_into().unwrap_or(u32::MAX));
-        let page = host.timelines.scan_page(self.timeline, &Scan::forward(range, limit), MAX_DELIVERY_BYTES);
+        // A receiver that has ignored two shipments is stalled, and needs only the first messages until it continues.
+        let max_bytes =
+            if has_room && channel.reship_count < 2 { MAX_DELIVERY_BYTES } else { MAX_SMALL_SHIPMENT_BYTES };
+        let page = host.timelines.scan_page(self.timeline, &Scan::forward(range, limit), max_bytes);
+        if !(has_room
+            || services.channel_memory.can_ship(&services.settings, page.byte_count < MAX_SMALL_SHIPMENT_BYTES))
+        {
+            channel.flow_state = FlowState::Queued;
+            return services.channel_memory.queued_channels.push_back((self.timeline, destination));
+        }
         let messages: Vec<(Position, Message)> = page.rows.iter().filter_map(|(_, row)| decode_row(row)).collect();
+        channel.shipped = messages.iter().map(|(position, _)| *position).collect();
         if messages.is_empty() {
             return;
         }
-        channel.shipped = messages.iter().map(|(position, _)| *position).collect();
         let timeout = get_reship_timeout(services, channel);
         channel.reship_at = host.now.monotonic + timeout;
+        let (share, transit_time) =
+            (services.channel_memory.shipments.create_share(page.byte_count), services.timeouts().delivery_interval);
+        channel.flow_state = FlowState::InTransit { _share: share, expires_at: host.now.monotonic + transit_time };
+        if transit_time < timeout {
+            self.schedule(services, host, transit_time, LeaderTimer::Reship(destination));
+        }
         self.schedule(services, host, timeout, LeaderTimer::Reship(destination));
         let request = Request::Deliver { source: self.timeline, messages };
         self.after_commit(

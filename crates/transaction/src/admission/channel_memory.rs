@@ -1,0 +1,55 @@
+//! Bounds the messages that a node keeps in memory, over all its channels. The others wait in their senders' rows.
+
+use std::collections::VecDeque;
+
+use vatline_model::TimelineId;
+
+use super::ByteShare;
+use crate::Settings;
+
+/// Shipments up to this size may use each bound twice over, so that large messages do not delay ordinary ones.
+pub(crate) const MAX_SMALL_SHIPMENT_BYTES: usize = 16 << 10;
+
+#[derive(Debug, Default)]
+pub(crate) struct ChannelMemory {
+    pub inboxes: ByteShare,
+    pub shipments: ByteShare,
+    /// The source and the destination of each channel that waits for room in `shipments`. Any item can be stale.
+    pub queued_channels: VecDeque<(TimelineId, TimelineId)>,
+}
+
+fn get_max_inbox_bytes(settings: &Settings) -> usize {
+    settings.max_inbox_bytes.min(settings.memory.get_limit_bytes() / 16)
+}
+
+impl ChannelMemory {
+    /// Returns true if a shipment need not wait in `queued_channels`.
+    pub fn can_ship(&self, settings: &Settings, is_small: bool) -> bool {
+        let byte_count = self.shipments.get_total_bytes();
+        if is_small {
+            byte_count < 2 * settings.max_shipped_bytes
+        } else {
+            byte_count < settings.max_shipped_bytes && self.queued_channels.is_empty()
+        }
+    }
+
+    /// Returns the next queued channel, if there is room for its shipment.
+    pub fn pop_channel(&mut self, settings: &Settings) -> Option<(TimelineId, TimelineId)> {
+        self.queued_channels.pop_front_if(|_| self.shipments.get_total_bytes() < settings.max_shipped_bytes)
+    }
+
+    /// Returns true if an inbox may take another message. Its own size does not count, so a large one cannot starve.
+    pub fn can_receive(&self, settings: &Settings, is_small: bool) -> bool {
+        let (byte_count, max_bytes) = (self.inboxes.get_total_bytes(), get_max_inbox_bytes(settings));
+        if is_small {
+            byte_count < 2 * max_bytes
+        } else {
+            byte_count < max_bytes && !self.inboxes.must_drain(&settings.memory)
+        }
+    }
+
+    /// Returns true if an inbox whose handler cannot continue must leave its room to others.
+    pub fn must_evict_inboxes(&self, settings: &Settings) -> bool {
+        self.inboxes.get_total_bytes() > get_max_inbox_bytes(settings) / 2 || self.inboxes.must_drain(&settings.memory)
+    }
+}
