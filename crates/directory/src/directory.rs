@@ -69,7 +69,7 @@ enum DeployCheck {
 
 pub struct Directory {
     context: Context,
-    /// The nodes that a joining node knows, until it has a map.
+    /// The members that are known from outside the data directory, while the map lacks them.
     seed_members: Vec<Member>,
     witness_count: u32,
     accepted_credentials: Vec<CredentialId>,
@@ -145,7 +145,7 @@ impl Directory {
         } else {
             directory.context.events.push_back(Event::MembersChanged);
         }
-        if directory.context.map.get_nodes() == [node_id] {
+        if directory.context.map.get_nodes() == [node_id] && directory.seed_members.is_empty() {
             directory.hosting.handle_map_verified(&directory.context, replicator);
         }
         Ok(directory)
@@ -356,7 +356,7 @@ impl Directory {
         }
     }
 
-    /// Returns the nodes that can be sent messages, in ascending order of id.
+    /// Returns the nodes that can be sent messages: those of the map in ascending order of id, and then the others.
     pub fn get_members(&self) -> impl Iterator<Item = &Member> {
         let members = self.context.map.members().filter(|membership| membership.state != MemberState::Removed);
         members.map(|membership| &membership.member).chain(&self.seed_members)
@@ -381,6 +381,11 @@ impl Directory {
     /// Returns true once this node is a member in its map and has compared that map with a peer's, or has tried for 1 s.
     pub fn is_ready(&self) -> bool {
         self.gossip.has_started() && self.context.map.get_member(self.context.node_id).is_some()
+    }
+
+    /// Returns true if the map gives this node a timeline that no other node is known to have.
+    pub fn has_sole_replica(&self) -> bool {
+        self.hosting.has_sole_replica()
     }
 
     pub fn get_report(&self) -> DirectoryReport {
@@ -424,7 +429,9 @@ impl Directory {
     fn handle_changes(&mut self, replicator: &mut Replicator, changes: &Changes) {
         let context = &mut self.context;
         if changes.contains(|key| matches!(key, RecordKey::Members(_) | RecordKey::Copysets | RecordKey::Archives)) {
-            self.seed_members = Vec::new();
+            self.seed_members.retain(|member| context.map.get_member(member.id).is_none());
+            let unmapped_nodes: Vec<_> = self.seed_members.iter().map(|member| member.id).collect();
+            replicator.set_members(&context.map.get_nodes(), &unmapped_nodes);
             self.gossip.handle_members_changed(context);
             context.events.push_back(Event::MembersChanged);
         }
@@ -432,6 +439,7 @@ impl Directory {
             let bundle = deploy.application.bundle.clone();
             context.events.push_back(Event::InstallDeploy { deploy: deploy.number, bundle });
         }
+        self.hosting.registration.update_coverage(context, replicator);
         for &timeline in &changes.timelines {
             self.hosting.handle_assignment(context, replicator, timeline);
         }

@@ -23,7 +23,7 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const TREE_FANOUT: usize = 12;
 
 pub struct Gossip {
-    /// The nodes to ask while this node has no map.
+    /// Nodes that are known from outside the map, and that it lacks.
     seeds: Vec<NodeId>,
     peers: Vec<NodeId>,
     next_gossip: Duration,
@@ -56,6 +56,7 @@ impl Gossip {
     pub fn handle_members_changed(&mut self, context: &Context) {
         let peers = get_copyset_peers(&context.map, &[context.node_id]);
         self.peers = peers.into_iter().filter(|&node| node != context.node_id).collect();
+        self.seeds.retain(|&node| context.map.get_member(node).is_none());
     }
 
     pub fn request_fetch(&mut self, context: &mut Context) {
@@ -124,9 +125,7 @@ impl Gossip {
         if candidates.is_empty() || context.rng.random_ratio(1, 16) {
             candidates = context.map.get_nodes_in(&[MemberState::Active, MemberState::Draining]);
         }
-        if context.map.version() == Version(0) {
-            candidates.clone_from(&self.seeds);
-        }
+        candidates.extend(&self.seeds);
         candidates.retain(|&node| node != context.node_id);
         candidates.choose(&mut context.rng).copied()
     }

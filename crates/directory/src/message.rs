@@ -129,8 +129,14 @@ pub enum Command {
     DedicateNode(TimelineId),
     /// Ends the sender's dedication.
     ReleaseNode,
-    /// The sender runs on this disk, and asks which vats no earlier disk of it can have hosted.
-    RegisterDisk(Incarnation),
+    /// The sender runs on this disk.
+    RegisterDisk {
+        incarnation: Incarnation,
+        /// What a restore or an earlier release has established. It counts only if the map has no disk of the sender.
+        stored_first_covered_vat: Option<TimelineId>,
+    },
+    /// This disk of the sender has all of its replicas.
+    FinishRecovery(Incarnation),
     /// Replaces that of the sender.
     SetProfile(NodeProfile),
 }
@@ -142,10 +148,6 @@ pub enum Reply {
     Progress(Progress),
     /// Another deploy came first, or timelines were added after the search.
     DeployConflict,
-    Registered {
-        incarnation: Incarnation,
-        first_covered_vat: TimelineId,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -121,7 +121,7 @@ fn main() {
         let mut replicator =
             Replicator::open(now, Config::new(NodeId(id as u32), id), store.clone(), &writer.get_handle()).unwrap();
         replicator.cover_directory();
-        replicator.cover_vats(TimelineId(1));
+        replicator.set_covered_vats(Some(TimelineId(1)..TimelineId(u32::MAX)));
         Node { replicator, store, writer, frames: Default::default() }
     });
 

@@ -98,7 +98,9 @@ impl Marketplace {
         let mut latencies: Vec<_> =
             replies.map(|(index, reply)| reply.result.map(|_| reply.time - interval * index).unwrap()).collect();
         latencies.sort_unstable();
-        runner.run_for(CLEANUP_TIME);
+        // Each node gossips once a second, so the idle traffic of two periods is equal only if they are whole seconds.
+        let subsecond_time = Duration::from_nanos((runner.cluster.time() - start).subsec_nanos().into());
+        runner.run_for(CLEANUP_TIME + Duration::from_secs(1) - subsecond_time);
         let loaded = runner.count_traffic().unwrap();
         runner.run_for(runner.cluster.time() - start);
         let totals = [initial, loaded, runner.count_traffic().unwrap()];

@@ -11,17 +11,20 @@ mod suspects;
 use leadership::LeadershipReturn;
 use moves::Mover;
 pub use registration::Registration;
+use rustc_hash::FxHashSet;
 use shedding::Shedder;
 use suspects::SuspectReporter;
 use vatline_model::TimelineId;
 use vatline_replication::Replicator;
 
-use crate::{context::Context, exchanges::Exchanges, message::Load};
+use crate::{context::Context, exchanges::Exchanges, map::Assignment, message::Load};
 
 pub struct Hosting {
-    registration: Registration,
+    pub registration: Registration,
     /// Whether the map is known not to be a relic of an empty or old disk.
     is_map_verified: bool,
+    /// The timelines whose only replica is, or is about to be, on this node.
+    sole_timelines: FxHashSet<TimelineId>,
     mover: Mover,
     leadership_return: LeadershipReturn,
     shedder: Shedder,
@@ -35,6 +38,7 @@ impl Hosting {
         Self {
             registration,
             is_map_verified: false,
+            sole_timelines: FxHashSet::default(),
             mover,
             leadership_return,
             shedder,
@@ -55,6 +59,10 @@ impl Hosting {
         self.shedder.meter.record_writes(timeline, write_count);
     }
 
+    pub fn has_sole_replica(&self) -> bool {
+        !self.sole_timelines.is_empty()
+    }
+
     pub fn is_map_verified(&self) -> bool {
         self.is_map_verified
     }
@@ -69,9 +77,16 @@ impl Hosting {
     /// Called when the assignment of `timeline` has changed.
     pub fn handle_assignment(&mut self, context: &Context, replicator: &mut Replicator, timeline: TimelineId) {
         self.leadership_return.handle_assignment(context, timeline);
+        let is_sole =
+            |assignment: &Assignment| [assignment.replicas(), assignment.goal()].contains(&&[context.node_id][..]);
+        if context.map.get_assignment(timeline).is_some_and(is_sole) {
+            self.sole_timelines.insert(timeline);
+        } else {
+            self.sole_timelines.remove(&timeline);
+        }
         let Some(assignment) = context.map.get_assignment(timeline).filter(|_| self.is_map_verified) else { return };
         if let Some(nodes) = assignment.founding_replicas().filter(|nodes| nodes.contains(&context.node_id)) {
-            replicator.create_replica(timeline, nodes);
+            replicator.create_replica_on_disks(timeline, nodes, context.map.find_founding_disks(timeline, nodes));
         } else if !assignment.hosts().contains(&context.node_id) && assignment.generation().0 > 0 {
             // If the map is stale and a later move has added this node again, the generation protects the replica.
             replicator.remove_replica(timeline, assignment.generation().0);
@@ -98,9 +113,16 @@ impl Hosting {
         replicator: &mut Replicator,
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
-        self.registration.tick(context, exchanges, replicator);
+        let has_all_replicas = |context: &Context| {
+            let mut assigned =
+                context.map.live_assignments().filter(|entry| entry.1.hosts().contains(&context.node_id));
+            let is_voter = |timeline| replicator.get_replica_status(timeline).is_some_and(|status| status.is_voter);
+            self.is_map_verified
+                && assigned.all(|(timeline, _)| is_voter(timeline) || replicator.is_uncreated(timeline))
+        };
+        self.registration.tick(context, exchanges, replicator, has_all_replicas);
         // A node is activated only after its registration, so that its disk covers the vats that it is then given.
-        if self.registration.is_complete() {
+        if registration::find_own_disks(context, replicator).is_some() {
             self.suspect_reporter.tick(context, exchanges, replicator);
         }
         if !self.is_stopping {

@@ -1,7 +1,9 @@
-//! Registers this node's disk with the directory, once per incarnation.
+//! Keeps this node's disk registered in the map, and tells replication which vats it covers.
 //!
-//! The reply names the first vat that no earlier disk of the node can have hosted. Without that, the empty disks of all
-//! replicas of a vat would create it a second time. `leader/disks.rs` is the other side.
+//! The map decides, because a disk cannot know whether its node has run on another one meanwhile. `leader/disks.rs` is
+//! the other side.
+
+use std::time::Duration;
 
 use vatline_model::{Key, TimelineId};
 use vatline_replication::{Incarnation, Replicator};
@@ -9,17 +11,20 @@ use vatline_replication::{Incarnation, Replicator};
 use crate::{
     context::{BUSY_TICK, Context},
     exchanges::{CALL_TIMEOUT, Exchanges},
-    message::{Command, ExchangeId, Reply},
+    map::NodeDisks,
+    message::{Command, ExchangeId},
     planning::ROOT_TIMELINE,
 };
 
-/// The key of the node value that holds the incarnation and its first covered vat.
+/// The key of the node value that holds [`Registration::stored_coverage`].
 const REGISTRATION_KEY: &[u8] = b"r";
+/// Each check of a recovering disk scans the map.
+const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Registration {
-    incarnation: Incarnation,
-    /// `None` until the directory has answered.
-    first_covered_vat: Option<TimelineId>,
+    /// An incarnation with the first vat that it covered before the map had any disk of this node.
+    stored_coverage: (Incarnation, Option<TimelineId>),
+    next_recovery_check: Duration,
     call: Option<ExchangeId>,
 }
 
@@ -27,47 +32,63 @@ impl Registration {
     /// `node_values` are those that existed at startup. It must precede the first write of the map.
     pub fn load(replicator: &mut Replicator, node_values: &[(Key, bytes::Bytes)]) -> postcard::Result<Self> {
         let stored = node_values.iter().find(|(key, _)| **key == *REGISTRATION_KEY);
-        let (incarnation, first_covered_vat) = match stored {
+        let stored_coverage = match stored {
             Some((_, encoded)) => postcard::from_bytes(encoded)?,
             // A restore, or a release without registrations, wrote the map. Such a disk has all of its node's replicas.
             None => (replicator.get_incarnation(), (!node_values.is_empty()).then_some(ROOT_TIMELINE)),
         };
-        let registration = Self { incarnation, first_covered_vat, call: None };
-        registration.apply_to_replicator(replicator);
-        Ok(registration)
+        let encoded = postcard::to_stdvec(&stored_coverage).expect("ids are serializable");
+        replicator.put_node_value(Key::from(REGISTRATION_KEY), Some(encoded.into()));
+        Ok(Self { stored_coverage, next_recovery_check: Duration::ZERO, call: None })
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.first_covered_vat.is_some()
+    /// Follows every change of the map.
+    pub fn update_coverage(&self, context: &Context, replicator: &mut Replicator) {
+        let first_vat = match context.map.get_disks(context.node_id) {
+            Some(_) => find_own_disks(context, replicator).map(|disks| disks.first_covered_vat),
+            None => self.get_stored_first_covered_vat(replicator),
+        };
+        replicator.set_covered_vats(first_vat.map(|first_vat| first_vat..TimelineId(context.map.timeline_count())));
     }
 
-    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &mut Replicator) {
-        if self.incarnation != replicator.get_incarnation() {
-            (self.incarnation, self.first_covered_vat) = (replicator.get_incarnation(), None);
-        }
-        if let Some(Ok(Reply::Registered { incarnation, first_covered_vat })) =
-            exchanges.poll_call(context, &mut self.call)
-            && incarnation == self.incarnation
-        {
-            self.first_covered_vat = Some(first_covered_vat);
-            self.apply_to_replicator(replicator);
-        }
-        if self.is_complete() || self.call.is_some() {
+    /// `has_all_replicas` returns true if the disk has every replica that the map assigns to this node.
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        exchanges: &mut Exchanges,
+        replicator: &Replicator,
+        has_all_replicas: impl FnOnce(&Context) -> bool,
+    ) {
+        exchanges.poll_call(context, &mut self.call);
+        if self.call.is_some() {
             return;
         }
-        // Before replication is ready, the incarnation is not durable, and a crash would turn this disk into a second one.
-        if replicator.is_ready() {
-            self.call = Some(exchanges.start_call(context, Command::RegisterDisk(self.incarnation), CALL_TIMEOUT));
-        } else {
-            context.wake_after(BUSY_TICK);
-        }
+        let incarnation = replicator.get_incarnation();
+        let command = match find_own_disks(context, replicator).map(|disks| disks.is_recovering) {
+            // Before replication is ready, the incarnation is not durable, and a crash would turn this disk into a second one.
+            None if !replicator.is_ready() => return context.wake_after(BUSY_TICK),
+            None => Command::RegisterDisk {
+                incarnation,
+                stored_first_covered_vat: self.get_stored_first_covered_vat(replicator),
+            },
+            Some(true)
+                if context.poll_timer(&mut self.next_recovery_check, RECOVERY_CHECK_INTERVAL)
+                    && has_all_replicas(context) =>
+            {
+                Command::FinishRecovery(incarnation)
+            }
+            Some(_) => return,
+        };
+        self.call = Some(exchanges.start_call(context, command, CALL_TIMEOUT));
     }
 
-    fn apply_to_replicator(&self, replicator: &mut Replicator) {
-        let encoded = postcard::to_stdvec(&(self.incarnation, self.first_covered_vat)).expect("ids are serializable");
-        replicator.put_node_value(Key::from(REGISTRATION_KEY), Some(encoded.into()));
-        if let Some(first_vat) = self.first_covered_vat.filter(|_| self.incarnation == replicator.get_incarnation()) {
-            replicator.cover_vats(first_vat);
-        }
+    fn get_stored_first_covered_vat(&self, replicator: &Replicator) -> Option<TimelineId> {
+        let (incarnation, first_covered_vat) = self.stored_coverage;
+        first_covered_vat.filter(|_| incarnation == replicator.get_incarnation())
     }
+}
+
+/// Returns the map's entry of this node, if the disk on which it runs is registered.
+pub fn find_own_disks<'a>(context: &'a Context, replicator: &Replicator) -> Option<&'a NodeDisks> {
+    context.map.get_disks(context.node_id).filter(|disks| disks.is_current(replicator.get_incarnation()))
 }

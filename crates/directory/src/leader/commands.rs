@@ -7,7 +7,10 @@ use vatline_model::{
     admin::directory::{Application, Member, MemberState, Membership, Progress},
 };
 
-use super::{Leader, disks::register_disk};
+use super::{
+    Leader,
+    disks::{finish_recovery, register_disk},
+};
 use crate::{
     config::check_node_id,
     context::Context,
@@ -16,7 +19,7 @@ use crate::{
     operations::{check_application, refuse_request},
     planning::{
         Balancing, DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node,
-        find_domain_violation, limit_replica_count, plan_moves,
+        can_move_to, find_domain_violation, limit_replica_count, plan_moves,
     },
     pool::MAX_GRANT_SIZE,
     profile::write_profile,
@@ -26,6 +29,8 @@ use crate::{
 const MAX_TIMELINE_COUNT: u32 = 10_000_000;
 /// How long a deploy that must repeat its search keeps further timelines from being added.
 const MAX_GRANT_PAUSE: Duration = Duration::from_secs(2);
+const RECOVERING_MAJORITY_MESSAGE: &str = "most of its nodes would be on replaced disks that still lack replicas; repeat \
+                                           this when `vatline status` lists no lost or under-replicated timelines";
 
 impl Leader {
     pub(super) fn execute_command(
@@ -37,10 +42,10 @@ impl Leader {
     ) -> Result<Reply, Failure> {
         match command {
             Command::Synchronize => {}
-            Command::RegisterDisk(incarnation) => {
-                let first_covered_vat = register_disk(&self.map, timelines, sender, incarnation);
-                return Ok(Reply::Registered { incarnation, first_covered_vat });
+            Command::RegisterDisk { incarnation, stored_first_covered_vat } => {
+                register_disk(&mut self.map, timelines, sender, incarnation, stored_first_covered_vat);
             }
+            Command::FinishRecovery(incarnation) => finish_recovery(&mut self.map, sender, incarnation),
             Command::GrantSpares { requested_replica_count, count } => {
                 return self.grant_spares(context, requested_replica_count, count as usize);
             }
@@ -95,11 +100,15 @@ impl Leader {
         let mut timelines = self.spares.take_free(requested_replica_count, count, |timeline| {
             let is_healthy =
                 |&node: &NodeId| is_reachable(node) && self.map.get_state(node) == Some(MemberState::Active);
-            self.map.get_hosts(timeline).iter().all(is_healthy)
+            let hosts = self.map.get_hosts(timeline);
+            hosts.iter().all(is_healthy) && !self.map.has_recovering_majority(hosts)
         });
         let new_count = (count - timelines.len()).min((MAX_TIMELINE_COUNT - self.map.timeline_count()) as usize);
         if new_count > 0 {
             timelines.extend(add_timelines(&mut self.map, new_count, requested_replica_count, is_reachable));
+        }
+        if timelines.is_empty() && new_count > 0 {
+            return refuse_request(format!("cannot place a new vat: {RECOVERING_MAJORITY_MESSAGE}"));
         }
         if timelines.is_empty() {
             let message = format!("the cluster has reached max_timeline_count={MAX_TIMELINE_COUNT}");
@@ -165,6 +174,9 @@ impl Leader {
             return refuse_request(format!(
                 "node={node} would put too many replicas of timeline={timeline} into failure_domain={domain:?}"
             ));
+        }
+        if !can_move_to(&self.map, assignment, replicas) {
+            return refuse_request(format!("cannot move timeline={timeline}: {RECOVERING_MAJORITY_MESSAGE}"));
         }
         // A repeated request leaves the order alone, since leaderships may have been shed in the meantime.
         let is_repeated = assignment.destination().is_some_and(|destination| is_same_set(destination, replicas));

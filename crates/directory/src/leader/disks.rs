@@ -1,13 +1,16 @@
-//! The first disk of each founding member.
+//! Records in the map on which disk each node runs.
 //!
 //! A founder has replicas assigned before it first runs, so its first disk covers every vat. Any other disk covers only
-//! the vats that are added after its registration. A founder's row is written when the cluster is founded, so the
-//! absence of a row never lets a disk pass for the first.
+//! the vats that are added after its latest registration. A founder's row is written when the cluster is founded, so
+//! the absence of a row never lets a disk pass for the first.
 
 use vatline_model::{Key, NodeId, Row, TimelineId, Timelines};
 use vatline_replication::Incarnation;
 
-use crate::{map::ClusterMap, planning::ROOT_TIMELINE};
+use crate::{
+    map::{ClusterMap, NodeDisks},
+    planning::{Balancing, ROOT_TIMELINE, plan_moves},
+};
 
 /// A row's key is this byte and the big-endian node id. Its value is an `Option<Incarnation>`.
 const DISK_KEY_PREFIX: u8 = b'd';
@@ -19,20 +22,47 @@ pub fn expect_first_disks(map: &ClusterMap, timelines: &mut impl Timelines) {
     }
 }
 
-/// Returns the first vat that no disk of `node` before `incarnation` can have hosted.
+/// Makes `incarnation` the current disk of `node`. See [`crate::message::Command::RegisterDisk`].
 pub fn register_disk(
-    map: &ClusterMap,
+    map: &mut ClusterMap,
     timelines: &mut impl Timelines,
     node: NodeId,
     incarnation: Incarnation,
-) -> TimelineId {
-    let (stored_row, own_row) =
-        (timelines.read_row(TimelineId::DIRECTORY, &encode_key(node)), encode_row(Some(incarnation)));
-    if stored_row != encode_row(None) && stored_row != own_row {
-        return TimelineId(map.timeline_count());
+    stored_first_covered_vat: Option<TimelineId>,
+) {
+    let next_timeline = TimelineId(map.timeline_count());
+    let mut disks = match map.get_disks(node) {
+        Some(disks) if disks.is_current(incarnation) => return,
+        Some(disks) => NodeDisks { first_covered_vat: next_timeline, is_recovering: true, ..disks.clone() },
+        None => {
+            let first_covered_vat = stored_first_covered_vat
+                .or_else(|| is_first_disk(timelines, node, incarnation).then_some(ROOT_TIMELINE));
+            NodeDisks {
+                registrations: Vec::new(),
+                first_covered_vat: first_covered_vat.unwrap_or(next_timeline),
+                is_recovering: first_covered_vat != Some(ROOT_TIMELINE) && map.count_hosted_timelines(node) > 0,
+            }
+        }
+    };
+    disks.registrations.push((next_timeline, incarnation));
+    let is_recovering = disks.is_recovering;
+    map.set_disks(node, disks);
+    if is_recovering {
+        plan_moves(map, Balancing::RepairOnly);
     }
-    timelines.write_row(TimelineId::DIRECTORY, encode_key(node), own_row);
-    ROOT_TIMELINE
+}
+
+/// Plans the moves that had to wait for `node`.
+pub fn finish_recovery(map: &mut ClusterMap, node: NodeId, incarnation: Incarnation) {
+    if let Some(disks) = map.get_disks(node).filter(|disks| disks.is_recovering && disks.is_current(incarnation)) {
+        map.set_disks(node, NodeDisks { is_recovering: false, ..disks.clone() });
+        plan_moves(map, Balancing::Level);
+    }
+}
+
+/// Release 0.2.0 wrote the first disk into the row instead of the map.
+fn is_first_disk(timelines: &mut impl Timelines, node: NodeId, incarnation: Incarnation) -> bool {
+    [None, Some(incarnation)].map(encode_row).contains(&timelines.read_row(TimelineId::DIRECTORY, &encode_key(node)))
 }
 
 fn encode_key(node: NodeId) -> Key {

@@ -1,4 +1,4 @@
-//! The cluster map: members, copysets, the assignment of each timeline, and the deployed code.
+//! The cluster map: members, their disks, copysets, the assignment of each timeline, and the deployed code.
 //!
 //! The map is a set of records, each stamped with the version in which it last changed. Records are never deleted, so
 //! any node can compute the delta from any older version without a change log.
@@ -8,6 +8,7 @@
 //! - Timeline ids are dense.
 
 mod assignment;
+mod disks;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use std::{
 
 pub use assignment::*;
 use bytes::Bytes;
+pub use disks::NodeDisks;
 pub use record::*;
 use rustc_hash::FxHashSet;
 use vatline_model::{
@@ -44,6 +46,7 @@ pub struct ClusterMap {
     dedications: BTreeMap<NodeId, TimelineId>,
     /// See [`crate::NodeProfile::archive`].
     archives: BTreeMap<NodeId, String>,
+    disks: BTreeMap<NodeId, NodeDisks>,
     /// Records that were edited since the last [`Self::seal_edits`].
     edited_records: BTreeSet<RecordKey>,
 }
@@ -153,6 +156,16 @@ impl ClusterMap {
         self.archives.extend(archive.map(|archive| (node, archive)));
     }
 
+    /// Returns `None` until `node` has registered a disk.
+    pub fn get_disks(&self, node: NodeId) -> Option<&NodeDisks> {
+        self.disks.get(&node)
+    }
+
+    pub fn set_disks(&mut self, node: NodeId, disks: NodeDisks) {
+        self.edited_records.insert(RecordKey::Disks(node.0 / MEMBERS_PER_PAGE));
+        self.disks.insert(node, disks);
+    }
+
     pub fn set_member(&mut self, membership: Membership) {
         self.edited_records.insert(RecordKey::Members(membership.member.id.0 / MEMBERS_PER_PAGE));
         self.members.insert(membership.member.id, membership);
@@ -241,6 +254,7 @@ impl ClusterMap {
                 Record::Deploy(deploy) => self.deploy = Some(deploy),
                 Record::Dedications(dedications) => self.dedications = dedications,
                 Record::Archives(archives) => self.archives = archives,
+                Record::Disks { disks, .. } => self.disks.extend(disks),
                 Record::Timelines { page, assignments } => {
                     for (timeline, assignment) in (page * TIMELINES_PER_PAGE..).map(TimelineId).zip(assignments) {
                         if self.get_assignment(timeline) != Some(&assignment) {
@@ -282,11 +296,12 @@ impl ClusterMap {
     }
 
     fn encode_record(&self, key: RecordKey) -> Bytes {
+        let get_ids = |page: u32| NodeId(page * MEMBERS_PER_PAGE)..NodeId((page + 1) * MEMBERS_PER_PAGE);
         let record = match key {
-            RecordKey::Members(page) => {
-                let ids = NodeId(page * MEMBERS_PER_PAGE)..NodeId((page + 1) * MEMBERS_PER_PAGE);
-                Record::Members { page, members: self.members.range(ids).map(|entry| entry.1.clone()).collect() }
-            }
+            RecordKey::Members(page) => Record::Members {
+                page,
+                members: self.members.range(get_ids(page)).map(|entry| entry.1.clone()).collect(),
+            },
             RecordKey::Copysets => Record::Copysets(self.copysets.clone()),
             RecordKey::Timelines(page) => {
                 let shared = self.assignments[(page * TIMELINES_PER_PAGE) as usize..].iter();
@@ -296,6 +311,10 @@ impl ClusterMap {
             RecordKey::Deploy => Record::Deploy(self.deploy.clone().expect("a deploy record implies a deploy")),
             RecordKey::Dedications => Record::Dedications(self.dedications.clone()),
             RecordKey::Archives => Record::Archives(self.archives.clone()),
+            RecordKey::Disks(page) => {
+                let disks = self.disks.range(get_ids(page)).map(|(&node, disks)| (node, disks.clone())).collect();
+                Record::Disks { page, disks }
+            }
         };
         record.encode(self.record_versions[&key])
     }

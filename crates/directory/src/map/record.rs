@@ -10,7 +10,7 @@ use vatline_model::{
     admin::directory::{Application, Membership},
 };
 
-use super::{Assignment, Nodes};
+use super::{Assignment, NodeDisks, Nodes};
 
 /// The first byte of every record. A node refuses any other.
 const FORMAT_VERSION: u8 = 1;
@@ -41,6 +41,7 @@ pub enum Record {
     Deploy(Deploy),
     Dedications(BTreeMap<NodeId, TimelineId>),
     Archives(BTreeMap<NodeId, String>),
+    Disks { page: u32, disks: BTreeMap<NodeId, NodeDisks> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +52,7 @@ pub enum RecordKey {
     Deploy,
     Dedications,
     Archives,
+    Disks(u32),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +83,7 @@ impl RecordKey {
             Self::Deploy => (3, 0),
             Self::Dedications => (4, 0),
             Self::Archives => (5, 0),
+            Self::Disks(page) => (6, page),
         };
         Key::from(&[RECORD_KEY_PREFIX, kind][..]).with_suffix(&page.to_be_bytes())
     }
@@ -95,6 +98,7 @@ impl Record {
             Self::Deploy(_) => RecordKey::Deploy,
             Self::Dedications(_) => RecordKey::Dedications,
             Self::Archives(_) => RecordKey::Archives,
+            Self::Disks { page, .. } => RecordKey::Disks(page),
         }
     }
 

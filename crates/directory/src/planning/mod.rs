@@ -45,7 +45,8 @@ pub fn count_founding_vats(member_count: usize) -> usize {
 }
 
 /// Adds `count` timelines. Consecutive ids take turns over the leaders and, for each leader, over its copysets.
-/// Copysets with a node that is not `is_reachable` are used only if there are no others.
+/// Copysets with a node that is not `is_reachable` are used only if there are no others. It adds fewer timelines
+/// if the others would have a [recovering majority](ClusterMap::has_recovering_majority).
 pub fn add_timelines(
     map: &mut ClusterMap,
     count: usize,
@@ -60,30 +61,40 @@ pub fn add_timelines(
     let candidates = if healthy.nodes().len() >= replica_count { &healthy } else { &all };
 
     let count_unhealthy = |copyset: &Nodes| copyset.iter().filter(|&&node| !healthy.contains(node)).count();
-    let min_unhealthy_count = map.copysets().iter().map(count_unhealthy).min();
+    let usable_copysets = map.copysets().iter().filter(|copyset| !map.has_recovering_majority(copyset));
+    let min_unhealthy_count = usable_copysets.clone().map(count_unhealthy).min();
     let mut copysets_by_leader = BTreeMap::<NodeId, Vec<Nodes>>::new();
-    for copyset in map.copysets().iter().filter(|copyset| Some(count_unhealthy(copyset)) == min_unhealthy_count) {
+    for copyset in usable_copysets.filter(|copyset| Some(count_unhealthy(copyset)) == min_unhealthy_count) {
         let has_healthy_node = count_unhealthy(copyset) < copyset.len();
         for &leader in copyset.iter().filter(|&&node| healthy.contains(node) || !has_healthy_node) {
             copysets_by_leader.entry(leader).or_default().push(copyset.clone());
         }
     }
     let leaders: Vec<_> = copysets_by_leader.into_iter().collect();
-    let add_timeline = |_| {
-        let id = map.timeline_count() as usize;
-        let (round, leader_index) = (id / leaders.len(), id % leaders.len());
+    let first_position = map.timeline_count() as usize;
+    let add_timeline = |position: usize| {
+        let (round, leader_index) = (position.checked_div(leaders.len())?, position % leaders.len());
         let (leader, copysets) = &leaders[leader_index];
         let mut replicas = copysets[(round + leader_index) % copysets.len()].clone();
         extend_replicas(&mut replicas, replica_count, map, candidates);
         let goal = put_first(&replicas, *leader);
-        // A timeline starts only when all of its founding nodes are up, so the others join it through a move.
+        if map.has_recovering_majority(&goal) {
+            return None;
+        }
+        // Unless their disks are registered, all founding nodes must be up, so the others join through a move.
+        let has_registered_disks = map.find_founding_disks(TimelineId(map.timeline_count()), &goal).is_some();
         let mut founders: Nodes = goal.iter().copied().filter(|&node| healthy.contains(node)).collect();
-        if founders.len() < get_majority(goal.len()) {
+        if has_registered_disks || founders.len() < get_majority(goal.len()) {
             founders.clone_from(&goal);
         }
-        map.add_timeline(Assignment::new(founders, requested_replica_count).with_goal(&goal))
+        Some(map.add_timeline(Assignment::new(founders, requested_replica_count).with_goal(&goal)))
     };
-    (0..count).map(add_timeline).collect()
+    (first_position..first_position + count).filter_map(add_timeline).collect()
+}
+
+/// Returns false if a move to `goal` would make a timeline depend on recovering disks, which it does not yet.
+pub fn can_move_to(map: &ClusterMap, assignment: &Assignment, goal: &[NodeId]) -> bool {
+    !map.has_recovering_majority(goal) || map.has_recovering_majority(assignment.replicas())
 }
 
 /// Returns the highest odd count up to `requested_replica_count` that `node_count` nodes allow.
@@ -112,13 +123,19 @@ fn get_singletons(domains: &Domains) -> Vec<Nodes> {
 }
 
 /// Adds candidates to `replicas`, up to `replica_count`: from the least used domains, and preferably existing peers.
+/// Within a domain, recovering nodes are last.
 /// The choice depends only on `replicas`, so timelines that share nodes keep sharing them.
 fn extend_replicas(replicas: &mut Nodes, replica_count: usize, map: &ClusterMap, candidates: &Domains) {
     while replicas.len() < replica_count {
         let peers = get_copyset_peers(map, replicas);
         let salt = replicas.iter().map(|node| u64::from(node.0)).sum::<u64>() << 32;
         let best = candidates.nodes().iter().filter(|node| !replicas.contains(node)).min_by_key(|&&node| {
-            (candidates.count_in_domain(replicas, node), !peers.contains(&node), mix_bits(salt | u64::from(node.0)))
+            (
+                candidates.count_in_domain(replicas, node),
+                map.is_recovering(node),
+                !peers.contains(&node),
+                mix_bits(salt | u64::from(node.0)),
+            )
         });
         let Some(&node) = best else { return };
         replicas.push(node);

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
 
 use super::{
+    can_move_to,
     copysets::{COPYSET_SIZE, build_copysets, update_copysets},
     dedications::prune_dedications,
     domains::Domains,
@@ -197,8 +198,9 @@ impl Planner {
 
     fn write_goals(self, map: &mut ClusterMap) {
         for (timeline, goal) in (0..).map(TimelineId).zip(self.goals) {
-            let assignment = map.get_assignment(timeline).expect("the timeline exists").with_goal(&goal);
-            map.set_assignment(timeline, assignment);
+            let assignment = map.get_assignment(timeline).expect("the timeline exists");
+            let goal = [&goal[..], assignment.goal()].into_iter().find(|goal| can_move_to(map, assignment, goal));
+            map.set_assignment(timeline, assignment.with_goal(goal.unwrap_or(assignment.replicas())));
         }
     }
 }

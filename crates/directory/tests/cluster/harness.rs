@@ -37,6 +37,8 @@ pub struct Process {
     is_touched: bool,
 }
 
+pub struct DiskImage(SimulatedDisk, MemoryStore);
+
 struct Machine {
     disk: SimulatedDisk,
     store: Arc<MemoryStore>,
@@ -149,6 +151,15 @@ impl Cluster {
 
     pub fn erase_disk(&mut self, node: NodeId) {
         self.machines.remove(&node);
+    }
+
+    /// Returns an image of the disk of `node`. A node that starts on it cannot tell that it is a copy.
+    pub fn save_disk(&self, node: NodeId) -> DiskImage {
+        DiskImage(self.machines[&node].disk.duplicate(), self.machines[&node].store.duplicate())
+    }
+
+    pub fn restore_disk(&mut self, node: NodeId, DiskImage(disk, store): DiskImage) {
+        self.machines.insert(node, Machine { disk, store: Arc::new(store), process: None, side: 0 });
     }
 
     /// Cuts `nodes` off from all others. An empty list heals the network.

@@ -1,6 +1,7 @@
 //! The directory's behavior in a simulated cluster.
 
 mod deploys;
+mod disks;
 mod harness;
 mod leaders;
 mod moves;

@@ -2,13 +2,16 @@
 //!
 //! A node with an empty disk cannot tell a new timeline from one in which it has voted. So it first fixes the
 //! incarnations of all initial nodes, and then asks each whether its disk has ever had a replica, and whether that disk
-//! *covers* the timeline, which means that no earlier disk of the node can have had one. The timeline is new if no disk
+//! *covers* the timeline, which means that no other disk of the node can have had one. The timeline is new if no disk
 //! has had a replica and those that cover it meet every majority, because then no majority has ever voted. The initial
 //! membership names those incarnations, and any other joins as a learner.
 //!
-//! The price is that all initial nodes must be up once. Probes are batched, with one message per pair of nodes.
+//! The price is that all initial nodes must be up once. It is avoided if the caller names the founding disks: then only
+//! those can ever be initial members, so a majority of them suffices, and the absent ones are voters from the start.
+//!
+//! Probes are batched, with one message per pair of nodes.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use smallvec::SmallVec;
 use vatline_model::{NodeId, TimelineId, admin::directory::LOST_TIMELINES_MESSAGE};
@@ -17,6 +20,7 @@ use vatline_storage::LogSequence;
 use super::{Replicator, assert_distinct};
 use crate::{
     GroupMember, Incarnation, Membership, ReplicaId,
+    context::Context,
     entry_log::{AppliedState, EntryRun},
     message::{NodeMessage, ProbeId},
     record::{HardState, NODE_VALUE_TIMELINE, ReplicaImage},
@@ -32,6 +36,8 @@ struct Creation {
     nodes: SmallVec<[NodeId; 5]>,
     /// The incarnations that were fixed before probe `first_probe_number`. Empty before the first probe.
     members: SmallVec<[GroupMember; 3]>,
+    /// The disk of each of `nodes`, if the caller has named them.
+    founding_disks: Option<Vec<Incarnation>>,
     first_probe_number: u64,
     unconfirmed_nodes: SmallVec<[NodeId; 5]>,
     /// The number of `members` that have confirmed with a disk that covers the timeline.
@@ -42,34 +48,43 @@ struct Creation {
     delay_tick_count: u32,
 }
 
+impl Creation {
+    /// Returns true if enough `members` have confirmed that they have no replica.
+    fn is_confirmed(&self, context: &Context) -> bool {
+        let mut unconfirmed = self.members.iter().filter(|member| self.unconfirmed_nodes.contains(&member.id.node));
+        2 * self.unconfirmed_nodes.len() < self.nodes.len()
+            && unconfirmed.all(|member| self.founding_disks.is_some() && !context.is_available(member))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Creations {
     pub is_probe_due: bool,
     pending: BTreeMap<TimelineId, Creation>,
     probe_count: u64,
     coverage: Coverage,
-    /// The latest probe of each peer that waits for [`Replicator::cover_vats`].
-    deferred_probes: BTreeMap<NodeId, (ProbeId, Vec<TimelineId>)>,
+    /// The latest probe by each peer of each timeline that waits for [`Replicator::set_covered_vats`].
+    deferred_probes: BTreeMap<(NodeId, TimelineId), ProbeId>,
     /// The creations that were refused since the last tick.
     refused_timelines: Vec<TimelineId>,
     /// The record of the first replica that this process installed on an empty disk.
     first_install_sequence: Option<LogSequence>,
 }
 
-/// The timelines of which no earlier disk of this node can have had a replica.
-#[derive(Clone, Copy, Default)]
+/// The timelines of which no other disk of this node can have had a replica.
+#[derive(Default)]
 struct Coverage {
     includes_directory: bool,
-    /// `None` while it is unknown.
-    first_vat: Option<TimelineId>,
+    /// See [`Replicator::set_covered_vats`].
+    vats: Option<Range<TimelineId>>,
 }
 
 impl Coverage {
     /// Returns `None` while it is unknown.
-    fn covers_timeline(self, timeline: TimelineId) -> Option<bool> {
+    fn covers_timeline(&self, timeline: TimelineId) -> Option<bool> {
         match timeline {
             TimelineId::DIRECTORY => Some(self.includes_directory),
-            vat => self.first_vat.map(|first_vat| vat >= first_vat),
+            vat => self.vats.as_ref().filter(|vats| vat < vats.end).map(|vats| vat >= vats.start),
         }
     }
 }
@@ -94,6 +109,7 @@ impl Creations {
     /// Follows the start of a new incarnation, which covers nothing yet.
     pub fn restart_probes(&mut self) {
         self.coverage = Coverage::default();
+        self.pending.retain(|_, creation| creation.founding_disks.is_none());
         self.pending.values_mut().for_each(|creation| creation.members.clear());
     }
 
@@ -120,12 +136,15 @@ impl Replicator {
         self.creations.coverage.includes_directory = true;
     }
 
-    /// Declares that no earlier disk of this node has had a replica of `first_vat` or of a later vat.
-    pub fn cover_vats(&mut self, first_vat: TimelineId) {
-        self.creations.coverage.first_vat = Some(first_vat);
+    /// Declares that no other disk of this node has had a replica of one of `vats`, and that any earlier vat may have been
+    /// on one. Nothing is known of later vats, or of any with `None`.
+    pub fn set_covered_vats(&mut self, vats: Option<Range<TimelineId>>) {
+        self.creations.coverage.vats = vats;
         self.creations.request_probes();
-        for (sender, (probe, timelines)) in std::mem::take(&mut self.creations.deferred_probes) {
-            self.handle_creation_probe(sender, probe, timelines);
+        let deferred = Vec::from_iter(std::mem::take(&mut self.creations.deferred_probes));
+        for group in deferred.chunk_by(|left, right| (left.0.0, left.1) == (right.0.0, right.1)) {
+            let ((sender, _), probe) = group[0];
+            self.handle_creation_probe(sender, probe, group.iter().map(|&((_, timeline), _)| timeline).collect());
         }
     }
 
@@ -154,14 +173,28 @@ impl Replicator {
     /// Creates the local initial replica of `timeline`, once all `nodes` have confirmed that this is safe. Idempotent,
     /// cheap, and safe on any disk. Every call for one timeline must pass the same set of `nodes`. The first campaigns first.
     pub fn create_replica(&mut self, timeline: TimelineId, nodes: &[NodeId]) {
+        self.create_replica_on_disks(timeline, nodes, None);
+    }
+
+    /// Like [`Self::create_replica`]. With `founding_disks`, one for each of `nodes`, it waits only for a majority, and has
+    /// no effect on any other disk. Every call for one timeline must name the same disks.
+    pub fn create_replica_on_disks(
+        &mut self,
+        timeline: TimelineId,
+        nodes: &[NodeId],
+        founding_disks: Option<Vec<Incarnation>>,
+    ) {
         assert_distinct(nodes);
         assert!(timeline != NODE_VALUE_TIMELINE, "timeline={timeline} is reserved");
         let own_node = self.context.config.node;
-        if nodes.contains(&own_node) && !self.has_hosted(timeline) {
+        let Some(own_index) = nodes.iter().position(|node| *node == own_node) else { return };
+        let is_founding_disk = founding_disks.as_ref().is_none_or(|disks| disks[own_index] == self.get_incarnation());
+        if is_founding_disk && !self.has_hosted(timeline) {
             self.context.peers.watch_nodes(nodes.iter().copied());
             self.creations.pending.entry(timeline).or_insert_with(|| Creation {
                 nodes: nodes.into(),
                 members: SmallVec::new(),
+                founding_disks,
                 first_probe_number: 0,
                 unconfirmed_nodes: SmallVec::new(),
                 covering_count: 0,
@@ -181,9 +214,10 @@ impl Replicator {
             return;
         }
         let (own_node, boot) = (self.context.config.node, self.boot_history.get_current_boot());
-        let get_member = |&node: &NodeId| {
+        let get_member = |node: NodeId, founding_disk: Option<Incarnation>| {
+            let own_disk = (node == own_node).then_some(boot.incarnation);
             let incarnation =
-                if node == own_node { boot.incarnation } else { self.context.peers.get_healthy_incarnation(node)? };
+                founding_disk.or(own_disk).or_else(|| self.context.peers.get_healthy_incarnation(node))?;
             Some(GroupMember { id: ReplicaId { node, serial: 0 }, incarnation, is_voter: true, generation: 0 })
         };
         self.creations.probe_count += 1;
@@ -194,7 +228,10 @@ impl Replicator {
             self.creations.pending.iter_mut().filter(|(_, creation)| creation.delay_tick_count == 0)
         {
             let Some(is_covered) = self.creations.coverage.covers_timeline(timeline) else { continue };
-            let Some(members) = creation.nodes.iter().map(get_member).collect::<Option<SmallVec<_>>>() else {
+            let get_founding_disk = |index: usize| creation.founding_disks.as_ref().map(|disks| disks[index]);
+            let members =
+                creation.nodes.iter().enumerate().map(|(index, &node)| get_member(node, get_founding_disk(index)));
+            let Some(members) = members.collect::<Option<SmallVec<_>>>() else {
                 continue;
             };
             if members != creation.members {
@@ -204,7 +241,7 @@ impl Replicator {
             }
             creation.delay_tick_count = 1;
             creation.unconfirmed_nodes.iter().for_each(|node| probed.entry(*node).or_default().push(timeline));
-            confirmed.extend(creation.unconfirmed_nodes.is_empty().then_some(timeline));
+            confirmed.extend(creation.is_confirmed(&self.context).then_some(timeline));
         }
         for (node, timelines) in probed {
             self.context.outbox.send_message(node, NodeMessage::CreationProbe { probe, timelines });
@@ -223,15 +260,12 @@ impl Replicator {
                 self.context.outbox.send_message(sender, message);
             }
         }
-        let (mut absent, mut deferred) = (Vec::new(), Vec::new());
+        let mut absent = Vec::new();
         for timeline in unhosted {
             match self.creations.coverage.covers_timeline(timeline) {
                 Some(is_covered) => absent.push((timeline, is_covered)),
-                None => deferred.push(timeline),
+                None => drop(self.creations.deferred_probes.insert((sender, timeline), probe)),
             }
-        }
-        if !deferred.is_empty() {
-            self.creations.deferred_probes.insert(sender, (probe, deferred));
         }
         let incarnation = self.get_incarnation();
         self.context.outbox.send_message(sender, NodeMessage::CreationReply { probe, incarnation, absent, existing });
@@ -259,7 +293,7 @@ impl Replicator {
             {
                 creation.covering_count += usize::from(is_covered);
                 creation.unconfirmed_nodes.retain(|node| *node != sender);
-                if creation.unconfirmed_nodes.is_empty() {
+                if creation.is_confirmed(&self.context) {
                     self.complete_creation(timeline);
                 }
             }
@@ -268,6 +302,7 @@ impl Replicator {
 
     fn complete_creation(&mut self, timeline: TimelineId) {
         if let Some(creation) = self.creations.pending.get_mut(&timeline)
+            && creation.founding_disks.is_none()
             && 2 * creation.covering_count < creation.nodes.len()
         {
             let was_refused = std::mem::replace(&mut creation.is_refused, true);

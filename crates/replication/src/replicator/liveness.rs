@@ -7,7 +7,7 @@ use std::{borrow::Cow, mem, time::Duration};
 use rustc_hash::FxHashSet;
 use vatline_model::{NodeId, Now, TimelineId};
 
-use super::Replicator;
+use super::{Replicator, disk_check::DiskCheck};
 use crate::{
     ReplicaId,
     cluster_clock::ClusterClock,
@@ -27,6 +27,7 @@ pub(super) struct Liveness {
     /// When the deferred messages leave if no tick has come first.
     pub deferral_deadline: Option<Duration>,
     pub clock: ClusterClock,
+    pub disk_check: DiskCheck,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
     inquiry_backlog: Vec<TimelineId>,
@@ -35,10 +36,10 @@ pub(super) struct Liveness {
 }
 
 impl Replicator {
-    /// Reports a new connection to `node`. Optional: it only shortens the handshake.
+    /// Reports a new connection to `node`. It shortens the handshake, and lets a former peer learn that its disk is old.
     pub fn handle_connect(&mut self, now: Now, node: NodeId) {
         self.begin_input(now);
-        if self.context.peers.get(node).is_some_and(|peer| peer.is_watched) {
+        if self.context.peers.get(node).is_some_and(|peer| peer.is_watched || !peer.stored.witnesses.is_empty()) {
             self.send_heartbeat(node, None);
         }
     }
@@ -133,6 +134,7 @@ impl Replicator {
         }
         self.tombstones.clear();
         self.creations.restart_probes();
+        self.end_disk_check();
         self.context.counters.old_disk_detections_total += 1;
         self.boot_history = BootHistory::new(&mut self.context.rng, self.context.outbox.record_count);
         for node in self.context.peers.iter().map(|(node, _)| node).collect::<Vec<_>>() {
@@ -176,13 +178,12 @@ impl Replicator {
     }
 
     pub(super) fn update_own_health(&mut self) {
+        let is_ready = self.context.is_ready
+            || (self.boot_sequence <= self.context.outbox.durable_sequence && self.is_disk_checked());
+        if is_ready {
+            self.end_disk_check();
+        }
         let context = &mut self.context;
-        let is_ready = context.is_ready
-            || (self.boot_sequence <= context.outbox.durable_sequence
-                && context
-                    .peers
-                    .iter()
-                    .all(|(node, peer)| !peer.is_watched || peer.boot.is_some() || context.peers.is_suspected(node)));
         let stall_duration = context.config.tick_interval * context.outbox.stalled_tick_count.saturating_sub(1);
         let is_disk_stalled = stall_duration >= context.config.disk_stall_timeout;
         if (is_ready, is_disk_stalled) != (context.is_ready, context.is_disk_stalled) {
@@ -273,6 +274,7 @@ impl Replicator {
             self.review_inherited_replicas();
         }
         self.creations.handle_tick();
+        self.tick_disk_check();
         self.tick_snapshots();
         self.tick_checkpoints();
         self.expire_pins();
@@ -290,7 +292,8 @@ impl Replicator {
 
     fn unwatch_unrelated_peers(&mut self) {
         let hosted = self.replicas.values().flat_map(|replica| replica.membership().nodes());
-        let related: FxHashSet<_> = hosted.chain(self.creations.nodes()).collect();
+        let consulted = self.liveness.disk_check.consulted_nodes.iter().copied();
+        let related: FxHashSet<_> = hosted.chain(self.creations.nodes()).chain(consulted).collect();
         self.context.peers.unwatch_nodes(self.context.now, |node| !related.contains(&node));
     }
 }

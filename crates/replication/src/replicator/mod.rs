@@ -4,6 +4,7 @@ mod admin;
 mod backup;
 mod checkpoint;
 mod creation;
+mod disk_check;
 mod history;
 mod liveness;
 mod recovery;
@@ -50,6 +51,8 @@ pub struct Replicator {
     boot_history: BootHistory,
     /// The record of the current boot, which heartbeats wait for.
     boot_sequence: LogSequence,
+    /// The record of the latest [`Self::put_node_value`].
+    node_value_sequence: LogSequence,
     liveness: liveness::Liveness,
     measurements: self_assessment::Measurements,
     creations: creation::Creations,
@@ -442,8 +445,13 @@ impl Replicator {
     /// atomically with the other values of the same flush.
     pub fn put_node_value(&mut self, key: Key, value: Option<Bytes>) {
         let row = value.map(|value| Row::from_value(&value)).unwrap_or_default();
-        self.context.outbox.append_record(&Record::NodeValue { key: key.clone(), row: row.clone() });
+        self.node_value_sequence =
+            self.context.outbox.append_record(&Record::NodeValue { key: key.clone(), row: row.clone() });
         self.checkpoints.node_values.insert(key, row);
+    }
+
+    pub fn are_node_values_durable(&self) -> bool {
+        self.node_value_sequence <= self.context.outbox.durable_sequence
     }
 
     /// Returns the values that existed at startup, in ascending order of key. Later calls return nothing.

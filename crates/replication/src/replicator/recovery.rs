@@ -168,6 +168,7 @@ impl Replicator {
             tombstones: FxHashMap::default(),
             inbox: Vec::new(),
             boot_sequence: LogSequence::default(),
+            node_value_sequence: LogSequence::default(),
             liveness: Default::default(),
             measurements: Default::default(),
             creations: Default::default(),

@@ -183,7 +183,7 @@ impl Cluster {
         let mut replicator = Replicator::open(now, config, machine.disk.store.clone(), &writer.get_handle()).unwrap();
         // No test of this layer loses all disks of a timeline, so the replicas that exist must prevent a second creation.
         replicator.cover_directory();
-        replicator.cover_vats(TimelineId(1));
+        replicator.set_covered_vats(Some(TimelineId(1)..TimelineId(u32::MAX)));
         for (timeline, history) in &self.timelines {
             replicator.create_replica(*timeline, &history.initial_nodes);
         }
@@ -240,7 +240,7 @@ impl Cluster {
         input(process);
         if process.replicator.get_incarnation() != incarnation {
             // The directory registers a disk that has turned out to be old as one that covers no existing timeline.
-            process.replicator.cover_vats(TimelineId(self.timelines.len() as u32));
+            process.replicator.set_covered_vats(Some(TimelineId(self.timelines.len() as u32)..TimelineId(u32::MAX)));
         }
         while let Some(event) = process.replicator.poll_event() {
             match event {

@@ -1,0 +1,121 @@
+//! Disks that are absent, replaced for a while, or old.
+
+use vatline_model::{
+    admin::directory::{DirectoryRequest, Progress},
+    *,
+};
+
+use crate::harness::{Cluster, DiskImage, SECOND, build_member};
+
+/// Returns a cluster with vats, and `count` nodes that share some of them and are a minority of the directory.
+fn start_cluster(count: usize, vat_count: usize) -> (Cluster, Vec<TimelineId>, Vec<NodeId>) {
+    let mut cluster = Cluster::start(6, 1);
+    let vats = cluster.create_vats(NodeId(1), vat_count, None);
+    let nodes = cluster.get_replicas(vats[0])[..count].to_vec();
+    let replicas = (1..=6).map(NodeId).filter(|node| !nodes.contains(node)).take(3).collect();
+    cluster.ask::<Progress>(DirectoryRequest::MoveTimeline { timeline: TimelineId::DIRECTORY, replicas }).unwrap();
+    cluster.wait_until_healthy(30 * SECOND);
+    (cluster, vats, nodes)
+}
+
+fn crash_nodes(cluster: &mut Cluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.crash_node(node));
+}
+
+/// Returns the original disks.
+fn start_on_empty_disks(cluster: &mut Cluster, nodes: &[NodeId]) -> Vec<DiskImage> {
+    let disks = nodes.iter().map(|&node| cluster.save_disk(node)).collect();
+    for &node in nodes {
+        cluster.erase_disk(node);
+        cluster.start_node(node);
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.run_for(20 * SECOND);
+    assert_ne!(cluster.get_status().lost_timelines, []);
+    disks
+}
+
+fn return_disks(cluster: &mut Cluster, nodes: &[NodeId], disks: Vec<DiskImage>) {
+    crash_nodes(cluster, nodes);
+    for (&node, disk) in nodes.iter().zip(disks) {
+        cluster.restore_disk(node, disk);
+        cluster.start_node(node);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.wait_until_healthy(60 * SECOND);
+}
+
+#[test]
+fn vats_that_were_created_while_disks_were_missing_survive_their_return() {
+    for (count, vat_count) in [(2, 1), (3, 1), (2, 60), (3, 60)] {
+        let (mut cluster, mut vats, nodes) = start_cluster(count, vat_count);
+        crash_nodes(&mut cluster, &nodes);
+        // The directory has not noticed the crash, so it also places spares on these nodes.
+        let gateway = *cluster.get_running_nodes().last().unwrap();
+        vats.extend(cluster.create_vats(gateway, 2 * (vat_count - 1), None));
+        let disks = start_on_empty_disks(&mut cluster, &nodes);
+        vats.extend(cluster.create_vats(gateway, 400, None));
+        vats.extend(cluster.create_vats(gateway, 20, Some(5)));
+        return_disks(&mut cluster, &nodes, disks);
+        cluster.check_vats(&vats);
+
+        let later_vats = cluster.create_vats(nodes[0], 1000, None);
+        assert!(later_vats.iter().any(|&vat| nodes.iter().all(|node| cluster.get_replicas(vat).contains(node))));
+    }
+}
+
+#[test]
+fn balancing_moves_no_majority_to_disks_that_replace_missing_ones() {
+    let (mut cluster, vats, nodes) = start_cluster(2, 60);
+    crash_nodes(&mut cluster, &nodes);
+    cluster.run_for(90 * SECOND);
+    let disks = start_on_empty_disks(&mut cluster, &nodes);
+    return_disks(&mut cluster, &nodes, disks);
+    cluster.check_vats(&vats);
+}
+
+#[test]
+fn vat_that_was_created_without_one_node_survives_the_loss_of_another() {
+    for (node_count, absent_ids, lost_ids) in [(3, &[3][..], &[1][..]), (5, &[4, 5], &[1, 2])] {
+        let mut cluster = Cluster::start(node_count, 2);
+        absent_ids.iter().for_each(|&id| cluster.crash_node(NodeId(id)));
+        cluster.run_for(5 * SECOND);
+        let vats = cluster.create_vats(NodeId(1), 30, Some(node_count as u8));
+        lost_ids.iter().for_each(|&id| cluster.crash_node(NodeId(id)));
+        absent_ids.iter().for_each(|&id| cluster.start_node(NodeId(id)));
+        for vat in vats {
+            assert_eq!(cluster.read_row(vat, &Key::new(KeySpace::VatClaim)), Row::from_value(&vat.0.to_le_bytes()));
+        }
+    }
+}
+
+#[test]
+fn disk_from_before_the_cluster_grew_never_leads() {
+    for are_peers_reachable in [true, false] {
+        let mut cluster = Cluster::start(1, 3);
+        let old_disk = cluster.save_disk(NodeId(1));
+        for id in 2..=4 {
+            cluster.ask::<Progress>(DirectoryRequest::AddNode(build_member(id))).unwrap();
+            cluster.start_node(NodeId(id));
+        }
+        cluster.run_for(10 * SECOND);
+        let vats = cluster.create_vats(NodeId(1), 10, None);
+        let old_incarnation = cluster.get_process(NodeId(1)).replicator.get_incarnation();
+        cluster.crash_node(NodeId(1));
+        cluster.run_for(90 * SECOND);
+
+        cluster.restore_disk(NodeId(1), old_disk);
+        cluster.start_node(NodeId(1));
+        cluster.partition(if are_peers_reachable { &[] } else { &[NodeId(1)] });
+        for _ in 0..5000 {
+            cluster.run_for(SECOND / 1000);
+            let replicator = &cluster.get_process(NodeId(1)).replicator;
+            let is_leader = replicator.replicas().any(|status| status.is_leader);
+            assert!(!is_leader || replicator.get_incarnation() != old_incarnation);
+        }
+        cluster.partition(&[]);
+        cluster.run_for(10 * SECOND);
+        cluster.wait_until_healthy(30 * SECOND);
+        cluster.check_vats(&vats);
+    }
+}
