@@ -187,10 +187,10 @@ fn query_of_a_hot_row_has_bounded_trips() {
         let selected = (0..).zip(&replies).filter(|(index, _)| is_query(*index) == selects_queries);
         let mut latencies: Vec<_> = selected.map(|(index, reply)| reply.time - HOT_INTERVAL * index).collect();
         latencies.sort_unstable();
-        [50, 99].map(|percent| latencies[latencies.len() * percent / 100].div_duration_f64(TRIP_TIME).round())
+        [50, 99].map(|percent| latencies[latencies.len() * percent / 100].div_duration_f64(TRIP_TIME))
     });
     println!("median={median} p99={p99} purchase_p99={purchase_p99}");
-    assert!(median <= 9.0 + VALIDATION_TRIP_COUNT && p99 <= purchase_p99 + VALIDATION_TRIP_COUNT);
+    assert!(median.round() <= 9.0 + VALIDATION_TRIP_COUNT && (p99 - purchase_p99).round() <= VALIDATION_TRIP_COUNT);
 }
 
 #[test]
