@@ -5,6 +5,7 @@ mod affinity;
 mod allocator;
 mod commands;
 mod heap;
+mod json_tree;
 mod local_cluster;
 mod options;
 mod output;

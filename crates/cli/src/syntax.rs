@@ -1,10 +1,13 @@
 //! The relaxed syntax of values on the command line. No error repeats its input, which can hold a token.
 
 use anyhow::{Context, bail};
+use serde::de::IgnoredAny;
 use serde_json::{Value as Json, json};
 use vatline_client::{Value, parse_token};
 use vatline_model::Token;
 use vatline_value::check_number_literals;
+
+use crate::json_tree::JsonTree;
 
 /// Parses a token, or the `{"$ref": ...}` of a result.
 pub fn parse_reference(text: &str) -> anyhow::Result<Token> {
@@ -26,16 +29,21 @@ pub fn parse_argument(text: &str) -> anyhow::Result<Value> {
             json!({"$bigint": digits})
         }
         _ if text.starts_with(['{', '[']) => {
-            let json = json5::from_str(text)
+            let JsonTree(json) = json5::from_str(text)
                 .context("invalid JSON5; put a string that starts with a bracket in double quotes")?;
             check_number_literals(text.as_bytes())?;
             json
         }
-        _ => match serde_json::from_str(text) {
+        _ => match serde_json::from_str(text).map(|JsonTree(json)| json) {
             Ok(Json::Number(_)) if check_number_literals(text.as_bytes()).is_err() => {
                 bail!("the integer is too large for a number; append n for a bigint, or put it in double quotes")
             }
             Ok(json) => check_number_literals(text.as_bytes()).map(|()| json)?,
+            // This checks only the syntax, and so accepts an overflowing number and a lone surrogate.
+            Err(error) if serde_json::from_str::<IgnoredAny>(text).is_ok() => bail!(
+                "the JSON cannot be kept exactly ({error}); put a string in double quotes, and write a lone surrogate \
+                 with the tag $utf16 and an infinity with the tag $number"
+            ),
             Err(_) => text.into(),
         },
     };
@@ -78,6 +86,12 @@ mod tests {
             ("+15550100".into(), json!("+15550100")),
             ("-12.5".into(), json!(-12.5)),
             (r#""42""#.into(), json!("42")),
+            (r#""1e999""#.into(), json!("1e999")),
+            (
+                "[{$utf16: [55357]}, {$number: 'Infinity'}]".into(),
+                json!([{"$utf16": [55357]}, {"$number": "Infinity"}]),
+            ),
+            ("{'$serde_json::private::RawValue': '[1]'}".into(), json!({"$serde_json::private::RawValue": "[1]"})),
             ("true".into(), json!(true)),
             ("undefined".into(), json!({"$undefined": true})),
             ("-12n".into(), json!({"$bigint": "-12"})),
@@ -98,6 +112,9 @@ mod tests {
             "{id: 9007199254740993}",
             " [18446744073709551617]",
             "[NaN]",
+            "{limit: 1e999}",
+            "1e999",
+            r#""\ud83d""#,
             &format!("{{title: '{token}'"),
             &token[..token.len() - 2],
         ] {

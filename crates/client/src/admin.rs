@@ -16,11 +16,7 @@ use vatline_model::{
     client::{CallKind, RequestBody, ResponseBody},
 };
 
-use crate::{
-    CallOptions, Client, Error,
-    client::{check_request_size, decode_result},
-    delivery::send_to_node,
-};
+use crate::{CallOptions, Client, Error, client::check_request_size, delivery::send_to_node};
 
 const DEPLOY_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_REQUESTS: usize = 64;
@@ -62,7 +58,7 @@ impl Client {
         check_request_size(json.len())?;
         let (router, request) = (&self.shared.router, RequestBody::Admin(json));
         let response = match destination {
-            Destination::AnyNode => send_to_node(router, None, &request, self.timeout).await?,
+            Destination::AnyNode => send_to_node(router, None, &request, self.timeout).await?.1,
             Destination::Leader(timeline) => self.send_to_leader(timeline, &request).await?,
             Destination::Node(node) => {
                 if router.get_connection(node).is_none() {
@@ -71,12 +67,14 @@ impl Client {
                 let connection = router.get_connection(node).ok_or_else(|| {
                     Error::Refused(Failure::new(ErrorCode::InvalidRequest, format!("node={node} is not a member")))
                 })?;
-                send_to_node(router, Some(&connection), &request, self.timeout).await?
+                send_to_node(router, Some(&connection), &request, self.timeout).await?.1
             }
         };
         match response {
             ResponseBody::Admin(json) => Ok(json),
-            ResponseBody::QueryResult(value) => Ok(decode_result(&value)?.to_json().to_string()),
+            ResponseBody::QueryResult(value) => {
+                serde_json::to_string(&vatline_value::JsonStream::new(&value)).map_err(Error::from_invalid_response)
+            }
             ResponseBody::Done => Ok("null".into()),
             response => Err(Error::from_response(response)),
         }

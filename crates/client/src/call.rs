@@ -2,12 +2,13 @@
 
 use std::{
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
 };
 
+use bytes::Bytes;
 use tokio::time::Instant;
 use vatline_model::{
     ErrorCode, Token, TransactionId,
@@ -19,6 +20,7 @@ use crate::{
     Client, Error,
     client::{check_request_size, decode_result, encode_timeout},
     delivery::Delivery,
+    progress::CallProgress,
     retry_budget::BudgetKey,
 };
 
@@ -52,7 +54,7 @@ pub struct PreparedCall {
     is_numbered_by_session: bool,
     /// The id is new or was refused. Any other may have an outcome.
     is_unstarted: bool,
-    may_be_proposed: bool,
+    progress: Arc<CallProgress>,
     is_answered: bool,
     /// The cluster drops an acknowledged result, and would answer a repeat as if it had been `undefined`.
     acknowledged_response: Option<ResponseBody>,
@@ -83,9 +85,30 @@ impl Client {
         arguments: &[Value],
         options: CallOptions,
     ) -> Result<PreparedCall, Error> {
-        let arguments = Value::encode_array(arguments)?;
+        self.prepare_encoded_call(target, method, Value::encode_array(arguments)?, options)
+    }
+
+    /// Like [`Self::prepare_call`], with an encoded array of `arguments`.
+    pub fn prepare_encoded_call(
+        &self,
+        target: Token,
+        method: &str,
+        arguments: Bytes,
+        mut options: CallOptions,
+    ) -> Result<PreparedCall, Error> {
         check_request_size(method.len() + arguments.len())?;
         options.id.iter().try_for_each(validate_transaction_id)?;
+        let progress = match &options.id {
+            Some(TransactionId::Keyed(key)) => self.shared.sent_keys.get_progress(&target.reference, key),
+            _ => Arc::default(),
+        };
+        if let Some(TransactionId::Numbered { .. }) = options.id {
+            // The id is that of an earlier call. Its owner may have sent it, and acknowledged its result.
+            progress.mark_proposed();
+            if options.kind == CallKind::Acknowledging {
+                options.kind = CallKind::Retained;
+            }
+        }
         let (id, acknowledged) = (TransactionId::Keyed(String::new()), Vec::new());
         let call = Call { kind: options.kind, id, target, method: method.to_owned(), arguments, acknowledged };
         let timeout = options.timeout.unwrap_or(self.timeout);
@@ -96,7 +119,7 @@ impl Client {
             is_unstarted: options.id.is_none(),
             is_numbered_by_session: options.id.is_none(),
             id: options.id.map(OnceLock::from).unwrap_or_default(),
-            may_be_proposed: false,
+            progress,
             is_answered: false,
             acknowledged_response: None,
             is_id_revealed: AtomicBool::new(false),
@@ -115,12 +138,17 @@ impl PreparedCall {
     /// `Ok` means committed. It holds `None` if the call had committed earlier and its result has expired. After an
     /// error that [`Error::is_retryable`], call this again. Dropping the future is like a timeout.
     pub async fn send(&mut self) -> Result<Option<Value>, Error> {
+        self.send_encoded().await?.map(|result| decode_result(&result)).transpose()
+    }
+
+    /// Like [`Self::send`], without decoding the result.
+    pub async fn send_encoded(&mut self) -> Result<Option<Bytes>, Error> {
         let response = match &self.acknowledged_response {
             Some(response) => response.clone(),
             None => self.fetch_response().await?,
         };
         match response {
-            ResponseBody::Committed { result, .. } => result.map(|result| decode_result(&result)).transpose(),
+            ResponseBody::Committed { result, .. } => Ok(result),
             response => Err(Error::from_response(response)),
         }
     }
@@ -139,7 +167,7 @@ impl PreparedCall {
             Error::Timeout { timeout, .. } => Error::Timeout { id: Some(self.id().clone()), timeout },
             error => error,
         })?;
-        self.may_be_proposed = true;
+        self.progress.mark_answered();
         self.is_answered = true;
         if let ResponseBody::Committed { is_retained: true, .. } | ResponseBody::Aborted { is_retained: true, .. } =
             response
@@ -155,26 +183,20 @@ impl PreparedCall {
     async fn deliver_request(&mut self) -> Result<ResponseBody, Error> {
         let (shared, timeline) = (&*self.client.shared, self.call().target.reference.timeline);
         let find_leader = &|timeline| shared.find_leader(timeline);
-        let (sent_ids, may_be_repeat) = (&shared.retry_budget.sent_ids, !self.is_unstarted);
-        let caller_id = self.id.get().filter(|_| !self.is_numbered_by_session);
-        let is_repeat =
-            self.may_be_proposed || caller_id.is_some_and(|id| sent_ids.contains(id) || shared.session.is_own_id(id));
+        let (is_repeat, may_be_repeat) = (self.progress.may_have_effect(), !self.is_unstarted);
         if !is_repeat {
             let key = BudgetKey { timeline, method: &self.call().method, may_be_repeat, find_leader };
             shared.retry_budget.acquire_token(Instant::now().into(), &key)?;
         }
-        caller_id.into_iter().for_each(|id| sent_ids.insert(id));
         let id = self.allocate_id().clone();
         let RequestBody::TimedCall { call, .. } = &mut self.request else { unreachable!("prepare_call creates one") };
         call.id = id;
         if self.is_numbered_by_session && !self.is_answered {
             shared.session.drain_acknowledgements(timeline, &mut call.acknowledged);
         }
-        let answer =
-            Delivery::new(&shared.router, timeline, &self.request, &mut self.may_be_proposed).run(self.timeout).await;
+        let answer = Delivery::new(&shared.router, timeline, &self.request, &self.progress).run(self.timeout).await;
         if !is_repeat && answer.as_ref().is_err_and(|error| error.get_retry_delay().is_some()) {
             self.is_unstarted = true;
-            caller_id.into_iter().for_each(|id| sent_ids.remove(id));
         }
         let key = BudgetKey { timeline, method: &self.call().method, may_be_repeat, find_leader };
         shared.retry_budget.record_result(Instant::now().into(), &key, answer.as_ref().err());
@@ -195,7 +217,7 @@ impl PreparedCall {
 
     fn release_unused_number(&mut self) {
         if let Some(number) = self.get_session_number()
-            && !self.may_be_proposed
+            && !self.progress.may_have_effect()
             && !self.is_id_revealed.load(Ordering::Relaxed)
         {
             self.id.take();

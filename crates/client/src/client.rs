@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
@@ -20,6 +21,7 @@ use crate::{
     CallOptions, ClientConfig, ConfigError, Error, Seed,
     connection::Connector,
     delivery::Delivery,
+    progress::{CallProgress, SentKeys},
     retry_budget::{BudgetKey, RetryBudget},
     router::Router,
     session::Session,
@@ -46,6 +48,7 @@ pub(crate) struct Shared {
     pub router: Arc<Router>,
     pub session: Session,
     pub retry_budget: RetryBudget,
+    pub sent_keys: Arc<SentKeys>,
     acknowledger_start: Once,
 }
 
@@ -73,6 +76,19 @@ impl Client {
     /// Like [`Self::new`]. An operator who proves the cluster's `key` is also served by a node that reaches no timeline's
     /// majority, and so cannot tell whether the credential has been retired.
     pub fn with_cluster_key(config: ClientConfig, key: Option<&ClusterKey>) -> Result<Self, ConfigError> {
+        Self::create_session(config, key, Arc::default())
+    }
+
+    /// Creates a client with a new session, which knows the keys that this one sends, and so refuses no repeat of them.
+    pub fn create_successor(&self, config: ClientConfig) -> Result<Self, ConfigError> {
+        Self::create_session(config, None, self.shared.sent_keys.clone())
+    }
+
+    fn create_session(
+        config: ClientConfig,
+        key: Option<&ClusterKey>,
+        sent_keys: Arc<SentKeys>,
+    ) -> Result<Self, ConfigError> {
         if config.seeds.is_empty() {
             return Err(ConfigError::NoSeeds);
         }
@@ -84,8 +100,13 @@ impl Client {
             RequestBody::Admin(serde_json::json!(request).to_string())
         });
         let router = Router::new(Connector { tls, hello, key_proof }, session.id, config.seeds);
-        let shared =
-            Arc::new(Shared { router, session, retry_budget: RetryBudget::default(), acknowledger_start: Once::new() });
+        let shared = Arc::new(Shared {
+            router,
+            session,
+            retry_budget: RetryBudget::default(),
+            sent_keys,
+            acknowledger_start: Once::new(),
+        });
         Ok(Self { shared, timeout: DEFAULT_TIMEOUT })
     }
 
@@ -120,8 +141,11 @@ impl Client {
     ///
     /// Each invocation has a new id. To send the same call again after a timeout, use [`Self::prepare_call`].
     pub async fn call(&self, target: Token, method: &str, arguments: &[Value]) -> Result<Value, Error> {
-        // The cluster keeps a result until it is acknowledged, unless it is `undefined`.
-        Ok(self.prepare_call(target, method, arguments, CallOptions::default())?.send().await?.unwrap_or_default())
+        let mut call = self.prepare_call(target, method, arguments, CallOptions::default())?;
+        // The cluster keeps a result until it is acknowledged, so only a delay of 24 hours loses it.
+        call.send()
+            .await?
+            .ok_or_else(|| Error::from_invalid_response("the call has committed, but its result has expired"))
     }
 
     /// Runs `method` of `target` without writes, on one consistent and fresh snapshot.
@@ -130,8 +154,12 @@ impl Client {
     }
 
     /// Like [`Self::query`], without decoding the result.
-    pub async fn query_encoded(&self, target: Token, method: &str, arguments: &[Value]) -> Result<bytes::Bytes, Error> {
-        let arguments = Value::encode_array(arguments)?;
+    pub async fn query_encoded(&self, target: Token, method: &str, arguments: &[Value]) -> Result<Bytes, Error> {
+        self.send_encoded_query(target, method, Value::encode_array(arguments)?).await
+    }
+
+    /// Like [`Self::query_encoded`], with an encoded array of `arguments`.
+    pub async fn send_encoded_query(&self, target: Token, method: &str, arguments: Bytes) -> Result<Bytes, Error> {
         check_request_size(method.len() + arguments.len())?;
         let (timeline, timeout_ms) = (target.reference.timeline, encode_timeout(self.timeout));
         let request = RequestBody::Query { target, method: method.to_owned(), arguments, timeout_ms };
@@ -177,7 +205,7 @@ impl Client {
         timeline: TimelineId,
         request: &RequestBody,
     ) -> Result<ResponseBody, Error> {
-        Delivery::new(&self.shared.router, timeline, request, &mut false).run(self.timeout).await
+        Delivery::new(&self.shared.router, timeline, request, &CallProgress::default()).run(self.timeout).await
     }
 
     pub(crate) fn acknowledge_result(&self, root: TimelineId, number: u64) {

@@ -17,6 +17,7 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
+use futures_util::future::select_ok;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustls::pki_types::ServerName;
@@ -140,6 +141,8 @@ impl State {
 
 pub(crate) struct Connection {
     pub node: NodeId,
+    /// It can be the only address that this client reaches, as with a forwarded port.
+    seed_address: Option<String>,
     connector: Arc<Connector>,
     router: Weak<Router>,
     state: Mutex<State>,
@@ -149,9 +152,16 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(node: NodeId, address: String, connector: Arc<Connector>, router: Weak<Router>) -> Arc<Self> {
+    pub fn new(
+        node: NodeId,
+        address: String,
+        is_seed: bool,
+        connector: Arc<Connector>,
+        router: Weak<Router>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             node,
+            seed_address: is_seed.then(|| address.clone()),
             connector,
             router,
             state: Mutex::new(State { address, ..State::default() }),
@@ -277,11 +287,19 @@ impl Connection {
     /// Performs the TLS handshake, and queues the hello.
     async fn open_stream(self: &Arc<Self>) -> io::Result<(TlsStream<TcpStream>, Option<Arc<DatagramSocket>>)> {
         let Connector { tls: Dialer { tls, datagram_sockets, losses }, hello, .. } = &*self.connector;
-        let socket = TcpStream::connect(self.get_address()).await?;
-        socket.set_nodelay(true)?;
         let server_name = format!("node-{}.vatline", self.node);
         let name = ServerName::try_from(server_name.clone()).expect("a valid DNS name");
-        let stream = TlsConnector::from(tls.clone()).connect(name, socket).await?;
+        let dial_address = |address: String| {
+            let (connector, name) = (TlsConnector::from(tls.clone()), name.clone());
+            Box::pin(async move {
+                let socket = TcpStream::connect(address).await?;
+                socket.set_nodelay(true)?;
+                connector.connect(name, socket).await
+            })
+        };
+        let address = self.get_address();
+        let seed_address = self.seed_address.clone().filter(|seed_address| *seed_address != address);
+        let (stream, _) = select_ok(seed_address.into_iter().chain([address]).map(dial_address)).await?;
 
         let ((socket, session), mut datagram_socket) = (stream.get_ref(), None);
         if session.alpn_protocol() == Some(ALPN_PROTOCOL) {

@@ -22,6 +22,7 @@ use crate::{
     Error,
     connection::{Connection, ConnectionError, PendingResponse},
     error::is_transient,
+    progress::CallProgress,
     router::{Router, Search, describe_failure},
 };
 
@@ -46,8 +47,7 @@ pub(crate) struct Delivery<'a> {
     router: &'a Arc<Router>,
     timeline: TimelineId,
     request: &'a RequestBody,
-    /// Set when a copy was interrupted or lost, or is abandoned while outstanding.
-    may_be_proposed: &'a mut bool,
+    progress: &'a CallProgress,
     start_time: Instant,
     outstanding: SmallVec<[(Arc<Connection>, PendingResponse); 1]>,
     copy_count: u32,
@@ -66,14 +66,14 @@ impl<'a> Delivery<'a> {
         router: &'a Arc<Router>,
         timeline: TimelineId,
         request: &'a RequestBody,
-        may_be_proposed: &'a mut bool,
+        progress: &'a CallProgress,
     ) -> Self {
         let now = Instant::now();
         Self {
             router,
             timeline,
             request,
-            may_be_proposed,
+            progress,
             start_time: now,
             outstanding: SmallVec::new(),
             copy_count: 0,
@@ -105,7 +105,7 @@ impl<'a> Delivery<'a> {
 
     /// Only a call has an effect that a refusal would deny.
     fn can_refuse(&self) -> bool {
-        self.request.get_call().is_none() || (!*self.may_be_proposed && self.outstanding.is_empty())
+        self.request.get_call().is_none() || !self.progress.may_have_effect()
     }
 
     /// Sends a copy or joins a search, and returns when to be called again if nothing else happens.
@@ -127,7 +127,7 @@ impl<'a> Delivery<'a> {
                 }
             } else if now < self.resend_time {
                 return Ok(Some(self.resend_time));
-            } else if let Some(response) = leader.send_request(self.request) {
+            } else if let Some(response) = self.send_copy(&leader) {
                 self.outstanding.push((leader, response));
                 self.copy_count += 1;
                 self.action_time = now;
@@ -140,6 +140,15 @@ impl<'a> Delivery<'a> {
             return Err(Error::Refused(self.router.describe_outage(self.timeline)));
         }
         Ok(None)
+    }
+
+    fn send_copy(&self, leader: &Connection) -> Option<PendingResponse> {
+        self.progress.start_copy();
+        let response = leader.send_request(self.request);
+        if response.is_none() {
+            self.progress.finish_copy(false);
+        }
+        response
     }
 
     /// Searches often if the leader commits nothing, as when it is cut off from its followers, and rarely if it is
@@ -187,10 +196,10 @@ impl<'a> Delivery<'a> {
         response: Option<ResponseBody>,
     ) -> Option<Result<ResponseBody, Error>> {
         let is_resend_delayed = self.copy_count >= IMMEDIATE_COPY_COUNT;
+        self.progress.finish_copy(!matches!(response, Some(ResponseBody::NotLeader { .. } | ResponseBody::Refused(_))));
         match response {
-            None => *self.may_be_proposed = true,
+            None => {}
             Some(ResponseBody::Interrupted { leader }) => {
-                *self.may_be_proposed = true;
                 self.router.redirect_route(self.timeline, connection.node, leader);
             }
             Some(ResponseBody::NotLeader { leader }) => {
@@ -221,6 +230,8 @@ impl<'a> Delivery<'a> {
             Some(answer) => {
                 if self.copy_count > 1 {
                     self.router.confirm_leader(self.timeline, connection);
+                } else {
+                    self.router.end_outage(self.timeline);
                 }
                 return Some(Ok(answer));
             }
@@ -235,17 +246,17 @@ impl<'a> Delivery<'a> {
 /// Also runs when the caller drops the request's future.
 impl Drop for Delivery<'_> {
     fn drop(&mut self) {
-        *self.may_be_proposed |= !self.outstanding.is_empty();
+        self.outstanding.iter().for_each(|_| self.progress.finish_copy(true));
     }
 }
 
-/// Sends a request that is safe to repeat to `target`, or to any node.
+/// Sends a request that is safe to repeat to `target`, or to any node. Returns the node that answered, and its answer.
 pub(crate) async fn send_to_node(
     router: &Router,
     target: Option<&Arc<Connection>>,
     request: &RequestBody,
     request_timeout: Duration,
-) -> Result<ResponseBody, Error> {
+) -> Result<(Arc<Connection>, ResponseBody), Error> {
     let mut was_sent = false;
     let describe_unreachable = || match target {
         Some(target) => describe_failure(format!("node={} is unreachable", target.node), std::slice::from_ref(target)),
@@ -263,7 +274,12 @@ pub(crate) async fn send_to_node(
                     None | Some(ResponseBody::NotLeader { .. } | ResponseBody::Interrupted { .. }) => {
                         sleep(RESEND_DELAY).await;
                     }
-                    Some(answer) => return Ok(answer),
+                    Some(answer) => {
+                        if let ResponseBody::Refused(Failure { code: ErrorCode::TimelineUnavailable, .. }) = answer {
+                            router.avoid_node(connection.node);
+                        }
+                        return Ok((connection, answer));
+                    }
                 }
             } else if let Some(error) = connection.get_error() {
                 if matches!(error, ConnectionError::Rejected(_))

@@ -10,7 +10,8 @@ pub enum Error {
     /// The transaction or query failed and had no effect. This is final for a call's id.
     #[error("aborted: {0}")]
     Aborted(Failure),
-    /// The request started nothing. If [`Error::is_retryable`], send it again later with the same id.
+    /// The request started nothing, nor did another call of this client with its id. It says nothing about a key that
+    /// another client has sent. If [`Error::is_retryable`], send it again later with the same id.
     #[error("refused: {0}")]
     Refused(Failure),
     /// No final answer arrived. A call, which has an `id`, may commit: send it again or ask for its outcome.

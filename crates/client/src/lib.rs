@@ -21,7 +21,7 @@
 //!
 //! # Invariants
 //! - Every copy of a call has the same id, so it takes effect at most once.
-//! - A call fails with [`Error::Refused`] only if none of its copies can have been proposed.
+//! - A call fails with [`Error::Refused`] only if no copy that this client sent with its id can have been proposed.
 
 mod admin;
 mod call;
@@ -30,6 +30,7 @@ mod config;
 mod connection;
 mod delivery;
 mod error;
+mod progress;
 mod record;
 mod retry_budget;
 mod router;

@@ -4,8 +4,6 @@
 //! delay. Other requests are refused without being sent. An answer earns a little more than its token and a refusal
 //! nothing, so the tokens are a congestion window, which settles where the node refuses one request in nine.
 
-mod sent_ids;
-
 use std::{
     hash::BuildHasher,
     time::{Duration, Instant},
@@ -15,7 +13,6 @@ use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use vatline_model::{Failure, NodeId, OverloadScope, TimelineId};
 
-use self::sent_ids::SentIds;
 use crate::Error;
 
 const INITIAL_TOKEN_COUNT: f64 = 8.0;
@@ -157,7 +154,6 @@ impl Throttles {
 #[derive(Default)]
 pub struct RetryBudget {
     throttles: Mutex<Throttles>,
-    pub(crate) sent_ids: SentIds,
 }
 
 impl RetryBudget {

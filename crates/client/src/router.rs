@@ -51,7 +51,11 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBES_PER_MOVED_LEADER: usize = 8;
 /// A timeline is unavailable after searches have failed for this long.
 const UNAVAILABILITY_DELAY: Duration = Duration::from_millis(1500);
-/// Failed searches that are further apart than this belong to different outages.
+/// The most that one search adds to an outage, beside its spacing. Any further time is a stall of this process.
+const MAX_SEARCH_DURATION: Duration = Duration::from_millis(350);
+/// For this long, a node that may be cut off is not preferred to those without a connection.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(5);
+/// An unavailable timeline stays so if the next failed search is within this time.
 const OUTAGE_EXPIRY: Duration = Duration::from_secs(60);
 /// The first and the longest delay between attempts to fetch the nodes after the loss of a connection.
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -63,8 +67,17 @@ pub(crate) type Search = watch::Receiver<()>;
 /// Consecutive searches that found no leader.
 #[derive(Clone, Copy)]
 struct Outage {
-    start_time: Instant,
+    /// The time spent searching.
+    duration: Duration,
     last_search_time: Instant,
+}
+
+impl Outage {
+    /// Returns false if the timeline may have had a leader between the last search and one that starts at `start_time`.
+    fn is_continued_at(&self, start_time: Instant, spacing: Duration) -> bool {
+        let expiry = if self.duration >= UNAVAILABILITY_DELAY { OUTAGE_EXPIRY } else { UNAVAILABILITY_DELAY + spacing };
+        start_time < self.last_search_time + expiry
+    }
 }
 
 #[derive(Default)]
@@ -91,6 +104,8 @@ struct Table {
     advertised_addresses: HashMap<NodeId, String>,
     /// The nodes for which [`Router::check_routes`] is running.
     checked_nodes: HashSet<NodeId>,
+    /// See [`Router::avoid_node`].
+    avoidance_deadlines: HashMap<NodeId, Instant>,
 }
 
 pub(crate) struct Router {
@@ -119,13 +134,14 @@ impl Router {
             // Clients start at different seeds.
             next_node_index: AtomicUsize::new(u16::from_le_bytes([session.0[0], session.0[1]]).into()),
         });
-        let connections = seeds.into_iter().map(|seed| (seed.id, router.create_connection(seed.id, seed.address)));
+        let connections =
+            seeds.into_iter().map(|seed| (seed.id, router.create_connection(seed.id, seed.address, true)));
         router.table.lock().connections.extend(connections);
         router
     }
 
-    fn create_connection(self: &Arc<Self>, node: NodeId, address: String) -> Arc<Connection> {
-        Connection::new(node, address, self.connector.clone(), Arc::downgrade(self))
+    fn create_connection(self: &Arc<Self>, node: NodeId, address: String, is_seed: bool) -> Arc<Connection> {
+        Connection::new(node, address, is_seed, self.connector.clone(), Arc::downgrade(self))
     }
 
     /// Called when an established connection has ended.
@@ -161,8 +177,9 @@ impl Router {
     pub fn apply_nodes(self: &Arc<Self>, nodes: Vec<(NodeId, String)>) {
         let Table { connections, advertised_addresses, .. } = &mut *self.table.lock();
         for (node, address) in nodes {
-            let connection = connections.entry(node).or_insert_with(|| self.create_connection(node, address.clone()));
-            // A seed keeps the address that works for this client, until the node moves.
+            let connection =
+                connections.entry(node).or_insert_with(|| self.create_connection(node, address.clone(), false));
+            // A seed keeps the address that works for this client, until it fails or the node moves. Then both are tried.
             let has_moved =
                 advertised_addresses.insert(node, address.clone()).is_some_and(|previous| previous != address);
             if has_moved || connection.get_error().is_some() {
@@ -179,12 +196,29 @@ impl Router {
         self.table.lock().connections.values().cloned().collect()
     }
 
-    /// Returns a node that is ready, or else each node in turn.
+    /// Returns a node that is ready and not avoided, or else each node in turn.
     pub fn choose_connection(&self) -> Arc<Connection> {
         let mut connections = self.list_connections();
         let first_index = self.next_node_index.fetch_add(1, Ordering::Relaxed) % connections.len();
         connections.rotate_left(first_index);
-        connections.iter().find(|connection| connection.is_ready()).unwrap_or(&connections[0]).clone()
+        let now = Instant::now();
+        let is_avoided =
+            |node| self.table.lock().avoidance_deadlines.get(&node).is_some_and(|&deadline| now < deadline);
+        let preferred = connections.iter().find(|connection| connection.is_ready() && !is_avoided(connection.node));
+        preferred.unwrap_or(&connections[0]).clone()
+    }
+
+    /// Records that `node` may be cut off from its peers, so that the next requests for any node also try others.
+    pub fn avoid_node(&self, node: NodeId) {
+        self.table.lock().avoidance_deadlines.insert(node, Instant::now() + AVOIDANCE_DURATION);
+    }
+
+    pub fn end_outage(&self, timeline: TimelineId) {
+        self.update_route(timeline, |route| route.outage = None);
+    }
+
+    fn get_search_spacing(&self) -> Duration {
+        SEARCH_SPACING * self.search_count.load(Ordering::Relaxed)
     }
 
     pub fn get_leader(&self, timeline: TimelineId) -> Option<Arc<Connection>> {
@@ -260,8 +294,7 @@ impl Router {
     /// before it.
     pub fn is_unavailable(&self, timeline: TimelineId, time: Instant) -> bool {
         self.table.lock().routes.get(&timeline).and_then(|route| route.outage).is_some_and(|outage| {
-            outage.last_search_time >= outage.start_time + UNAVAILABILITY_DELAY
-                && outage.last_search_time + SEARCH_STEP_TIMEOUT >= time
+            outage.duration >= UNAVAILABILITY_DELAY && outage.last_search_time + SEARCH_STEP_TIMEOUT >= time
         })
     }
 
@@ -281,7 +314,7 @@ impl Router {
         if let Some(search) = &route.search {
             return search.clone();
         }
-        let interval = SEARCH_INTERVAL.max(SEARCH_SPACING * self.search_count.load(Ordering::Relaxed));
+        let interval = SEARCH_INTERVAL.max(self.get_search_spacing());
         let (sender, search) = watch::channel(());
         let (router, start_time) = (self.clone(), route.last_search_start.map(|time| time + interval));
         self.search_count.fetch_add(1, Ordering::Relaxed);
@@ -311,10 +344,20 @@ impl Router {
         let first_timeline = TimelineId(timeline.0 - timeline.0 % TOPOLOGY_PAGE_SIZE);
         let request = RequestBody::Topology { first_timeline, timeline_count: TOPOLOGY_PAGE_SIZE };
         let request_time = Instant::now();
-        match send_to_node(self, None, &request, TOPOLOGY_TIMEOUT).await? {
-            ResponseBody::Topology(topology) => Ok(self.apply_topology(topology, request_time)),
-            response => Err(Error::from_response(response)),
+        let (connection, response) = send_to_node(self, None, &request, TOPOLOGY_TIMEOUT).await?;
+        let ResponseBody::Topology(topology) = response else { return Err(Error::from_response(response)) };
+        let timeline_count = self.apply_topology(topology, request_time);
+        let is_unresolved = self.update_route(timeline, |route| {
+            if route.replicas.is_empty() {
+                // Any node can tell whether a token for a timeline without placement is valid.
+                route.leader = Some(connection.clone());
+            }
+            route.replicas.is_empty() || route.outage.is_some()
+        });
+        if is_unresolved == Some(true) {
+            self.avoid_node(connection.node);
         }
+        Ok(timeline_count)
     }
 
     fn apply_topology(self: &Arc<Self>, topology: Topology, request_time: Instant) -> usize {
@@ -352,9 +395,11 @@ impl Router {
             route.last_search_start = Some(start_time);
             let is_leader_only_slow = had_ready_leader && route.leader.as_ref().is_some_and(|leader| leader.is_ready());
             if !has_found_leader && !is_leader_only_slow {
-                let outage = route.outage.filter(|outage| now - outage.last_search_time < OUTAGE_EXPIRY);
-                let start_time = outage.map_or(start_time, |outage| outage.start_time);
-                route.outage = Some(Outage { start_time, last_search_time: now });
+                let spacing = self.get_search_spacing();
+                let outage = route.outage.filter(|outage| outage.is_continued_at(start_time, spacing));
+                let outage = outage.unwrap_or(Outage { duration: Duration::ZERO, last_search_time: start_time });
+                let duration = outage.duration + (now - outage.last_search_time).min(MAX_SEARCH_DURATION + spacing);
+                route.outage = Some(Outage { duration, last_search_time: now });
             }
         });
     }
@@ -365,7 +410,8 @@ impl Router {
         let is_old = move |time: Instant| time + TOPOLOGY_REFRESH_INTERVAL < now;
         let (is_unknown, is_suspect) = self
             .update_route(timeline, |route| {
-                let is_long_outage = route.outage.is_some_and(|outage| is_old(outage.start_time));
+                let is_long_outage =
+                    route.outage.is_some_and(|outage| is_old(outage.last_search_time - outage.duration));
                 (route.replicas.is_empty(), is_long_outage && route.fetch_time.is_none_or(is_old))
             })
             .unwrap_or_default();
@@ -376,14 +422,8 @@ impl Router {
         let fetch = tokio::spawn(timeout(TOPOLOGY_TIMEOUT, async move {
             let _guard = router.fetch_lock.lock().await;
             let is_needed = router.update_route(timeline, |route| route.fetch_time.is_none_or(is_old));
-            if is_needed == Some(true) && router.fetch_page(timeline).await.is_ok() {
-                // Any node can tell whether a token for a timeline without placement is valid.
-                let connection = router.choose_connection();
-                router.update_route(timeline, |route| {
-                    if route.replicas.is_empty() {
-                        route.leader = Some(connection);
-                    }
-                });
+            if is_needed == Some(true) {
+                let _ = router.fetch_page(timeline).await;
             }
         }));
         if is_unknown {

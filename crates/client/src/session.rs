@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use vatline_model::{SessionId, TimelineId, TransactionId};
+use vatline_model::{SessionId, TimelineId};
 
 #[derive(Default)]
 struct RootState {
@@ -26,10 +26,6 @@ impl Session {
         let mut id = [0; 16];
         getrandom::fill(&mut id).expect("the operating system provides random bytes");
         Self { id: SessionId(id), roots: Mutex::default() }
-    }
-
-    pub fn is_own_id(&self, id: &TransactionId) -> bool {
-        matches!(id, TransactionId::Numbered { session, .. } if *session == self.id)
     }
 
     /// Returns the lowest unused number.

@@ -11,7 +11,7 @@ use std::{
 use vatline_model::{Reference, Token};
 use vatline_value::{ClusterKey, KeyRing, TokenVerifier};
 
-/// A request that outlasts this many keys is answered without a result that has references.
+/// A request that outlasts this many keys is repeated by its client if its result has references.
 const MAX_REMOVED_KEY_COUNT: usize = 64;
 
 pub(crate) struct KeyTable {

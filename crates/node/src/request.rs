@@ -144,15 +144,22 @@ pub(crate) fn build_absence_response(request: &ClientRequest, vat: TimelineId) -
     ResponseBody::Aborted { failure: Failure::new(ErrorCode::ObjectDestroyed, message), is_retained: false }
 }
 
-/// Replaces the references in a result with tokens. Without a `key`, a result that has references is withheld.
+/// Replaces the references in a result with tokens. Without a `key`, a result that has references makes the client repeat
+/// its request, which then gets a current key.
 pub(crate) fn export_response(key: Option<&ClusterKey>, body: ResponseBody) -> ResponseBody {
     let export_value = |value| match key {
         Some(key) => {
             key.export_value(value).inspect_err(|error| tracing::error!(%error, "the engine returned an invalid value"))
         }
-        None => TokenVerifier::new(&[]).import_value(value).map_err(|_| ValueError::ForgedToken),
+        None => Ok(value),
     };
     match body {
+        ResponseBody::Committed { result: Some(result), .. } | ResponseBody::QueryResult(result)
+            if key.is_none()
+                && TokenVerifier::new(&[]).import_value(result.clone()) == Err(ValueError::BareReference) =>
+        {
+            ResponseBody::Interrupted { leader: None }
+        }
         // The commit is reported even if its result cannot be.
         ResponseBody::Committed { result: Some(result), is_retained } => {
             ResponseBody::Committed { result: export_value(result).ok(), is_retained }
@@ -212,6 +219,20 @@ mod tests {
             export(ResponseBody::Committed { result: Some(arguments), is_retained: true }),
             ResponseBody::Committed { result: Some(exported), is_retained: true }
         );
+    }
+
+    #[test]
+    fn a_request_whose_key_is_gone_is_repeated_if_its_result_has_references() {
+        for (value, is_repeated) in [(Value::Null, false), (Value::Reference(REFERENCE), true)] {
+            let result = value.encode().unwrap();
+            for body in [
+                ResponseBody::QueryResult(result.clone()),
+                ResponseBody::Committed { result: Some(result), is_retained: true },
+            ] {
+                let expected = if is_repeated { ResponseBody::Interrupted { leader: None } } else { body.clone() };
+                assert_eq!(export_response(None, body), expected);
+            }
+        }
     }
 
     #[test]

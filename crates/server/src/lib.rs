@@ -57,7 +57,7 @@ pub use cluster_directory::{ClusterDirectory, Manifest, ManifestNode, NodePlan};
 pub use console_log::ConsoleLog;
 pub use credential::{CredentialDigest, read_key_ring};
 pub use files::{read_text_file, replace_secret_file};
-pub use http::{ApiError, convert_result, describe_commit};
+pub use http::{ApiError, ResultDocument};
 pub use known_members::{KNOWN_MEMBERS_FILE, write_known_members};
 pub use process::{get_process_cpu_seconds, get_resident_memory_bytes, raise_file_descriptor_limit};
 pub use secrets::{Rotation, Secrets, format_secrets_file_name};

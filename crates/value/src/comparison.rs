@@ -12,6 +12,8 @@ const HASH_MARKER: u8 = 0;
 /// Returns bytes that are equal for two values exactly if they differ at most in the order of the members of objects.
 /// They are `encoded` itself if it has no object with several members. Digests of them are stored, so they are a format.
 pub fn build_comparison_key(encoded: &[u8]) -> Result<Cow<'_, [u8]>, ValueError> {
+    // Clients of 0.2.0 send no annotation, and their calls can be repeated by later ones.
+    let (_annotation, encoded) = crate::split_annotation(encoded);
     let mut reader = Reader::new(encoded);
     while reader.offset() < encoded.len() {
         if let Item::Object(2..) = reader.read_item()? {

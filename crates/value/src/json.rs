@@ -89,7 +89,7 @@ impl Value {
     }
 }
 
-fn find_tag(key: &str) -> Option<(&'static str, &'static str)> {
+pub(crate) fn find_tag(key: &str) -> Option<(&'static str, &'static str)> {
     TAGS.into_iter().find(|(tag, _)| *tag == key)
 }
 
@@ -136,7 +136,7 @@ fn parse_elements(elements: &[Json]) -> Result<Vec<Value>, ValueError> {
 }
 
 /// Returns `None` if `contents` does not have the shape that `tag` requires.
-fn parse_tagged(tag: &str, contents: &Json) -> Option<Result<Value, ValueError>> {
+pub(crate) fn parse_tagged(tag: &str, contents: &Json) -> Option<Result<Value, ValueError>> {
     Some(match (tag, contents) {
         ("$ref", Json::String(text)) => parse_token(text).map(Value::Token),
         ("$undefined", Json::Bool(true) | Json::Null) => Ok(Value::Undefined),

@@ -61,6 +61,11 @@ impl KeyRing {
         self.iter_accepted_keys().chain(&self.retired)
     }
 
+    /// Returns false if no token that the cluster has issued can be invalid.
+    pub fn may_refuse_issued_tokens(&self) -> bool {
+        !self.retired.is_empty() || self.iter_accepted_keys().any(|key| !key.salts.is_empty())
+    }
+
     /// Returns whether a rotation of the secret has begun and not finished.
     pub fn accepts_several_secrets(&self) -> bool {
         self.iter_accepted_keys().any(|key| key.secret != self.current.secret)

@@ -6,8 +6,8 @@ use crate::{MAX_SAFE_INTEGER, ValueError};
 /// Every integer with this many digits is a safe integer.
 const MAX_SAFE_DIGIT_COUNT: usize = 15;
 
-/// Refuses an integer that JavaScript would print with other digits, and JSON5's `NaN` and `Infinity`, which would
-/// become `null`. `text` must be valid JSON or JSON5.
+/// Refuses an integer that JavaScript would print with other digits, and JSON5's `NaN`, `Infinity` and overflowing
+/// numbers, which would become `null`. `text` must be valid JSON or JSON5.
 pub fn check_number_literals(text: &[u8]) -> Result<(), ValueError> {
     let is_word_byte = |byte: &u8| byte.is_ascii_alphanumeric() || b".+-_$".contains(byte);
     let mut offset = 0;
@@ -48,7 +48,7 @@ fn is_preserved(literal: &str) -> bool {
         digits if digits.len() > MAX_SAFE_DIGIT_COUNT && digits.bytes().all(|byte| byte.is_ascii_digit()) => {
             digits.parse::<f64>().is_ok_and(|number| number.to_string() == digits)
         }
-        _ => true,
+        magnitude => !magnitude.parse().is_ok_and(f64::is_infinite),
     }
 }
 

@@ -190,7 +190,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads at most 8 bytes, since no integer of the format exceeds 56 bits.
-    fn read_unsigned(&mut self) -> Result<u64, ValueError> {
+    pub(crate) fn read_unsigned(&mut self) -> Result<u64, ValueError> {
         let mut integer = 0;
         for index in 0..8 {
             let [byte] = self.read_fixed()?;
@@ -216,7 +216,7 @@ impl<'a> Reader<'a> {
     }
 
     #[inline]
-    fn require(&self, condition: bool, cause: &'static str) -> Result<(), ValueError> {
+    pub(crate) fn require(&self, condition: bool, cause: &'static str) -> Result<(), ValueError> {
         if condition { Ok(()) } else { Err(self.create_error(cause)) }
     }
 

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{Reference, Token};
 
-use crate::{Item, MAX_VALUE_BYTES, Reader, ValueError, Writer};
+use crate::{
+    Item, MAX_VALUE_BYTES, Reader, ValueError, Writer,
+    annotation::{import_annotation, prepend_annotation, split_annotation},
+};
 
 pub const TOKEN_PREFIX: &str = "vt1_";
 /// No token has fewer characters after its prefix.
@@ -203,17 +206,22 @@ impl<'a> TokenVerifier<'a> {
             Item::Reference(_) => Err(ValueError::BareReference),
             _ => Ok(None),
         })?;
-        let byte_count = imported.len();
-        if byte_count > MAX_VALUE_BYTES { Err(ValueError::TooLarge { byte_count }) } else { Ok(imported) }
+        check_size(imported)
     }
 
-    /// Like [`Self::import_value`], and requires an array.
+    /// Like [`Self::import_value`], and requires an array, which can have an annotation.
     pub fn import_arguments(&self, encoded: Bytes) -> Result<Bytes, ValueError> {
-        match Reader::new(&encoded).read_item()? {
-            Item::Array(_) => self.import_value(encoded),
-            _ => Err(ValueError::ArgumentsNotArray),
-        }
+        let (annotation, original) = split_annotation(&encoded);
+        let Item::Array(_) = Reader::new(original).read_item()? else { return Err(ValueError::ArgumentsNotArray) };
+        let Some(annotation) = annotation else { return self.import_value(encoded) };
+        let imported = self.import_value(encoded.slice_ref(original))?;
+        check_size(prepend_annotation(&import_annotation(annotation, original, &imported)?, &imported).into())
     }
+}
+
+fn check_size(encoded: Bytes) -> Result<Bytes, ValueError> {
+    let byte_count = encoded.len();
+    if byte_count > MAX_VALUE_BYTES { Err(ValueError::TooLarge { byte_count }) } else { Ok(encoded) }
 }
 
 impl fmt::Debug for ClusterKey {

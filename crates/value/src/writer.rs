@@ -166,6 +166,10 @@ impl Writer {
         self.buffer.extend_from_slice(encoded);
     }
 
+    pub(crate) fn replace_range(&mut self, range: std::ops::Range<usize>, encoded: &[u8]) {
+        self.buffer.splice(range, encoded.iter().copied());
+    }
+
     fn write_reference_fields(&mut self, tag: u8, reference: &Reference) {
         self.write_unsigned(tag, reference.timeline.0.into());
         self.buffer.extend_from_slice(&reference.object.0);

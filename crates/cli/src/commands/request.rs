@@ -8,7 +8,7 @@ use vatline_client::{
     CallKind, CallOptions, Client, Error, Outcome, Value, format_token, format_transaction_id, parse_transaction_id,
 };
 use vatline_model::Token;
-use vatline_server::{ApiError, convert_result, describe_commit};
+use vatline_server::{ApiError, ResultDocument};
 
 use crate::{
     options::{ClusterOptions, explain_error},
@@ -74,10 +74,12 @@ fn parse_arguments(texts: &[String]) -> anyhow::Result<Vec<Value>> {
 }
 
 /// A reference is printed as its bare token, so that a shell can capture it.
-fn print_result(result: &Value) -> anyhow::Result<()> {
+fn print_result(encoded: &[u8]) -> anyhow::Result<()> {
+    let result = Value::decode(encoded)?;
     match result.as_token() {
         Some(token) => print_line(format_token(&token)),
-        None => print_json(&convert_result(result)),
+        None if result == Value::Undefined => print_json(&json!(null)),
+        None => print_json(&result.to_json()),
     }
 }
 
@@ -88,8 +90,8 @@ pub async fn run_call(CallArguments { invocation, id }: CallArguments) -> anyhow
     let options = CallOptions { id, kind: CallKind::Retained, timeout: None };
     let mut call = client.prepare_call(token, &method, &parse_arguments(&arguments)?, options)?;
     let id = format_transaction_id(call.id());
-    match call.send().await {
-        Ok(result) if target.cluster.is_json => print_json(&describe_commit(&id, result.as_ref())),
+    match call.send_encoded().await {
+        Ok(result) if target.cluster.is_json => print_json(&ResultDocument { id: Some(id), result }),
         Ok(Some(result)) => print_result(&result),
         Ok(None) => {
             eprintln!("The call committed earlier, and its result has expired.");
@@ -101,8 +103,8 @@ pub async fn run_call(CallArguments { invocation, id }: CallArguments) -> anyhow
 
 pub async fn run_query(QueryArguments { target, method, arguments }: QueryArguments) -> anyhow::Result<()> {
     let (client, token) = target.resolve()?;
-    match client.query(token, &method, &parse_arguments(&arguments)?).await {
-        Ok(result) if target.cluster.is_json => print_json(&json!({"result": convert_result(&result)})),
+    match client.query_encoded(token, &method, &parse_arguments(&arguments)?).await {
+        Ok(result) if target.cluster.is_json => print_json(&ResultDocument { id: None, result: Some(result) }),
         Ok(result) => print_result(&result),
         Err(error) => target.report_error(error, None),
     }

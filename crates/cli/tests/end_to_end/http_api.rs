@@ -52,6 +52,9 @@ fn calls_queries_and_outcomes_work_through_every_node() {
         "m": {"$map": [[1, {"$set": [{"$ref": payee}]}]]},
     });
     assert_eq!(cluster.call(1, &root, "echo", json!([value])).1["result"].to_string(), value.to_string());
+    // Its JSON is many times as large as its encoding, so the response is serialized as it is read.
+    let large_array = json!(vec![false; 300_000]);
+    assert!(cluster.call(1, &root, "echo", json!([large_array])).1["result"] == large_array);
     let large_text = "x".repeat(2 << 20);
     assert!(cluster.call(1, &root, "echo", json!([large_text])).1["result"] == large_text);
     assert_eq!(cluster.call(1, &root, "spin", json!([3_000_000])).1["result"], 1_500_000);
@@ -181,5 +184,34 @@ fn a_thrown_error_has_its_name_and_data_also_in_a_repeat() {
             (&body["error"]["name"], &body["error"]["data"]),
             (&json!("FrozenError"), &json!([{"$bigint": "1"}]))
         );
+    }
+}
+
+#[test]
+fn a_method_that_returns_nothing_gives_null() {
+    let cluster = TestCluster::start(1);
+    let (root, undefined) = (cluster.deploy_bank(), json!({"$undefined": true}));
+    for path in ["/v1/call", "/v1/query"] {
+        for (value, expected) in [(undefined.clone(), Json::Null), (json!([undefined]), json!([undefined]))] {
+            let (_, body) = cluster.post(1, path, json!({"ref": root, "method": "echo", "args": [value]}));
+            assert_eq!(body.get("result"), Some(&expected), "path={path}");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_is_not_refused_after_its_token_was_replaced() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let account = cluster.open_account(0);
+    let deposit = |id: &str, timeout_ms: u32| {
+        let body = json!({"ref": account, "method": "deposit", "args": [1], "id": id, "timeout_ms": timeout_ms});
+        cluster.post(1, "/v1/call", body)
+    };
+    assert_eq!(deposit("first", 60_000).0, 200);
+    for rotation in [&["rotate", "token", &account][..], &["rotate", "cluster-key"]] {
+        cluster.run(rotation);
+        assert_error(deposit("first", 500), 504, "timeout");
+        assert_error(deposit("second", 60_000), 403, "invalid_reference");
     }
 }

@@ -15,6 +15,7 @@ mod lifecycle;
 mod membership;
 #[cfg(target_os = "linux")]
 mod memory;
+mod old_client;
 mod record;
 mod rotation;
 mod undecided;

@@ -1,8 +1,15 @@
 //! Inputs that need more memory than the node has.
 
-use std::{fs, io::Write, net::TcpStream, thread};
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    thread,
+    time::Duration,
+};
 
 use serde_json::{Value as Json, json};
+use vatline_client::{Client, ClientConfig, parse_token};
 
 use crate::harness::{TestCluster, wait_until};
 
@@ -179,6 +186,56 @@ fn a_result_of_millions_of_elements_is_not_expanded_in_memory() {
     let body = json!({"ref": node.root, "method": "createNumbers", "args": [350_000], "timeout_ms": 120_000});
     let (status, text) = node.cluster.send_http(1, "POST", "/v1/query", body.to_string().as_bytes()).unwrap();
     assert_eq!((status, text.matches('0').count()), (200, 16 * 350_000));
+}
+
+#[test]
+fn a_call_result_of_millions_of_elements_is_not_expanded_in_memory() {
+    let node = LimitedNode::start();
+    let body =
+        json!({"ref": node.root, "method": "createNumbers", "args": [260_000], "id": "a", "timeout_ms": 120_000});
+    let (status, text) = node.cluster.send_http(1, "POST", "/v1/call", body.to_string().as_bytes()).unwrap();
+    assert_eq!((status, text.matches('0').count()), (200, 16 * 260_000));
+}
+
+#[test]
+fn bodies_of_millions_of_values_are_not_expanded_in_memory() {
+    let node = LimitedNode::start();
+    let elements = vec![r#"{"a":{"b":{"c":{"d":1}}}}"#; 400_000].join(",");
+    let body = format!(r#"{{"args": [[{elements}]], "id": "a", "timeout_ms": 120000, "ref": {}}}"#, node.root);
+    run_concurrently(2, |_| {
+        // This endpoint parses the arguments like the others, and starts no execution that needs memory of its own.
+        let (status, text) = node.cluster.send_http(1, "POST", "/v1/outcome", body.as_bytes()).unwrap();
+        assert_eq!(status, 200, "{text}");
+    });
+}
+
+#[test]
+fn an_oversized_request_head_is_refused() {
+    let node = LimitedNode::start();
+    let mut stream = TcpStream::connect(node.cluster.read_node(1)["http_address"].as_str().unwrap()).unwrap();
+    stream.write_all(format!("GET /health HTTP/1.1\r\nCookie: {}\r\n\r\n", "x".repeat(70_000)).as_bytes()).unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 431");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn active_clients_do_not_keep_the_buffers_of_large_frames() {
+    let node = LimitedNode::start();
+    let root = parse_token(node.root.as_str().unwrap()).unwrap();
+    let arguments = ["x".repeat(15 * MEGABYTE).into()];
+    for _ in 0..16 {
+        let client = Client::new(ClientConfig::load(&node.cluster.path).unwrap()).unwrap();
+        let client = client.with_timeout(Duration::from_secs(120));
+        while client.query(root, "missing", &arguments).await.unwrap_err().is_retryable() {}
+        tokio::spawn(async move {
+            loop {
+                let _ = client.list_nodes().await;
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        });
+    }
+    wait_until(|| node.read_metric("vatline_server_memory_used_bytes") < LIMIT_BYTES / 8 + 50 * MEGABYTE);
 }
 
 #[test]

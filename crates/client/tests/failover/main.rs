@@ -277,3 +277,96 @@ async fn budget_of_a_node_limits_new_keys_but_no_repeat_of_an_own_call() {
     }
     assert_eq!(cluster.list_receivers().len(), 2 + 9 + 2);
 }
+
+fn prepare_call_with_id(client: &Client, id: Option<TransactionId>, timeout: Duration) -> PreparedCall {
+    let options = CallOptions { id, timeout: Some(timeout), ..CallOptions::default() };
+    client.prepare_call(create_token(5), "echo", &[], options).unwrap()
+}
+
+#[tokio::test]
+async fn repeat_by_id_is_not_refused_while_an_earlier_copy_may_commit() {
+    for id in [None, Some(TransactionId::Keyed("order".into()))] {
+        let cluster = MockCluster::start([Isolated, Follower(Some(1)), Follower(Some(1))]).await;
+        let client = cluster.create_client();
+        let mut first = prepare_call_with_id(&client, id, Duration::MAX);
+        let id = first.id().clone();
+        let check_repeats = async || {
+            while cluster.list_receivers().is_empty() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            for code in [ErrorCode::Overloaded, ErrorCode::TimelineUnavailable, ErrorCode::InvalidReference] {
+                cluster.set_roles([Refusing(code); 3]);
+                let answer = prepare_call_with_id(&client, Some(id.clone()), Duration::from_millis(300)).send().await;
+                assert!(matches!(answer, Err(Error::Timeout { .. })), "{answer:?}");
+            }
+        };
+        // The first copy is outstanding, and then abandoned.
+        tokio::select! {
+            answer = first.send() => panic!("unexpected answer={answer:?}"),
+            () = check_repeats() => {}
+        }
+        drop(first);
+        check_repeats().await;
+        let other = prepare_call_with_id(&client, Some(TransactionId::Keyed("new".into())), Duration::MAX).send().await;
+        assert!(matches!(other, Err(Error::Refused(_))), "{other:?}");
+    }
+}
+
+#[tokio::test]
+async fn missing_result_is_not_undefined() {
+    let cluster = MockCluster::start([Role::Expired; 3]).await;
+    let answer = send_call(&cluster.create_client()).await;
+    assert!(answer.as_ref().is_err_and(|error| error.to_string().contains("has committed")), "{answer:?}");
+}
+
+#[tokio::test]
+async fn repeat_of_a_numbered_id_asks_for_the_stored_result() {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let id = prepare_call_with_id(&cluster.create_client(), None, DEFAULT_TIMEOUT).id().clone();
+    prepare_call_with_id(&cluster.create_client(), Some(id), DEFAULT_TIMEOUT).send().await.unwrap();
+    assert_eq!(cluster.state.lock().calls[0].1.kind, CallKind::Retained);
+}
+
+/// Repeats a call after refusals, for at most a minute.
+async fn wait_for_commit(client: &Client) {
+    let send_calls = async {
+        while send_call(client).await.is_err() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), send_calls).await.expect("a call commits");
+}
+
+#[tokio::test]
+async fn client_leaves_a_seed_that_has_no_placement() {
+    let cluster = MockCluster::start([Leader, Role::Outdated, Follower(Some(1))]).await;
+    let config = ClientConfig { seeds: cluster.config.seeds[..1].into(), ..cluster.config.clone() };
+    wait_for_commit(&Client::new(config).unwrap()).await;
+}
+
+#[tokio::test]
+async fn seed_address_is_kept_after_a_disconnect() {
+    let cluster = MockCluster::start([Follower(Some(2)), Leader, Follower(Some(2))]).await;
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.state.lock().seeds[1].address = silent_listener.local_addr().unwrap().to_string();
+    let client = cluster.create_client();
+    assert_eq!(client.warm_connections().await, Ok(vec![]));
+    cluster.state.lock().disconnecting_node = Some(2);
+    wait_for_commit(&client).await;
+}
+
+#[tokio::test]
+async fn time_without_searches_is_no_outage() {
+    for is_process_stalled in [false, true] {
+        let cluster = MockCluster::start(LEADERLESS).await;
+        let client = cluster.create_client().with_timeout(Duration::from_millis(300));
+        client.warm_connections().await.unwrap();
+        assert_eq!(send_call(&client).await.unwrap_err().code(), ErrorCode::Timeout);
+        if is_process_stalled {
+            std::thread::sleep(Duration::from_secs(2));
+        } else {
+            sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(send_call(&client).await.unwrap_err().code(), ErrorCode::Timeout);
+    }
+}

@@ -27,6 +27,10 @@ pub enum Role {
     Isolated,
     /// Answers a call with `Interrupted`, and becomes a follower without a leader.
     Deposed,
+    /// Cut off since before the timelines were created, so it has no placement.
+    Outdated,
+    /// Answers a call as committed, without a result.
+    Expired,
     Refusing(ErrorCode),
     /// Refuses calls with a retry hint of a minute.
     Overloaded(vatline_model::OverloadScope),
@@ -38,7 +42,10 @@ pub struct State {
     /// Each copy that arrived, with its node.
     pub calls: Vec<(u32, Call)>,
     pub acknowledged: Vec<u64>,
-    seeds: Vec<Seed>,
+    /// This node closes the connection of its next request, once.
+    pub disconnecting_node: Option<u32>,
+    /// The addresses that the nodes advertise.
+    pub seeds: Vec<Seed>,
 }
 
 pub struct MockCluster {
@@ -111,6 +118,9 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
     write_frame(&mut stream, &welcome).await?;
     loop {
         let Request { request_id, body } = read_frame(&mut stream).await?;
+        if state.lock().disconnecting_node.take_if(|other| *other == node).is_some() {
+            return None;
+        }
         let answer = answer_request(node, body, &mut state.lock());
         if let Some(body) = answer {
             write_frame(&mut stream, &Response { request_id, body }).await?;
@@ -129,9 +139,14 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
         (_, RequestBody::Topology { first_timeline, .. }) => ResponseBody::Topology(Topology {
             nodes: state.seeds.iter().map(|seed| (seed.id, seed.address.clone())).collect(),
             first_timeline,
-            replicas: vec![(1..=3).map(NodeId).collect(); if first_timeline.0 == 0 { 8 } else { 0 }],
+            replicas: vec![
+                (1..=3).map(NodeId).collect();
+                if first_timeline.0 == 0 && *role != Role::Outdated { 8 } else { 0 }
+            ],
         }),
         (Role::Follower(leader), _) => ResponseBody::NotLeader { leader: leader.map(NodeId) },
+        (Role::Outdated, _) => ResponseBody::Refused(Failure::new(ErrorCode::TimelineUnavailable, "no directory")),
+        (Role::Expired, RequestBody::TimedCall { .. }) => ResponseBody::Committed { result: None, is_retained: false },
         (Role::Refusing(code), _) => ResponseBody::Refused(Failure::new(code, "refused by the mock")),
         (Role::Overloaded(scope), RequestBody::TimedCall { .. }) => ResponseBody::Refused(
             Failure::new(ErrorCode::Overloaded, "refused by the mock")

@@ -1,6 +1,6 @@
 //! `/v1/call`, `/v1/query` and `/v1/outcome`: the mapping between JSON and the client's results.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
     Json,
@@ -12,10 +12,9 @@ use axum::{
 use serde_json::{Value as JsonValue, json};
 use vatline_client::{CallKind, CallOptions, Error, Outcome};
 use vatline_model::{ErrorCode, Failure, TransactionId};
-use vatline_value::{JsonStream, Value};
 
 use super::{
-    Gateway,
+    Gateway, ResultDocument,
     body::{read_request, refuse_request},
 };
 
@@ -87,32 +86,16 @@ impl IntoResponse for ApiError {
     }
 }
 
-/// Converts a method's result to JSON. A method that returns nothing gives `null`.
-pub fn convert_result(result: &Value) -> JsonValue {
-    if matches!(result, Value::Undefined) { JsonValue::Null } else { result.to_json() }
-}
-
-/// Returns the document of a committed call. `result` is `None` if it has expired.
-pub fn describe_commit(id: &str, result: Option<&Value>) -> JsonValue {
-    let mut document = json!({"outcome": "committed", "id": id});
-    match result {
-        Some(result) => document["result"] = convert_result(result),
-        None => document["result_expired"] = true.into(),
-    }
-    document
-}
-
-pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
+pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Result<Response, ApiError> {
     let (request, _permit) = read_request(body, &gateway).await?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
     let (id_text, id) = request.id.unzip();
     let options = CallOptions { id, kind: CallKind::Retained, timeout: Some(request.timeout) };
     let secrets = gateway.get_secrets();
-    let mut call = (secrets.client.prepare_call(request.target, &method, &request.arguments, options))
+    let mut call = (secrets.client.prepare_encoded_call(request.target, &method, request.arguments, options))
         .map_err(|error| ApiError::from_client_error(error, || None))?;
-    drop(request.arguments);
 
-    let result = call.send().await;
+    let result = call.send_encoded().await;
     let get_id = || {
         id_text.unwrap_or_else(|| match *call.id() {
             TransactionId::Numbered { session, number } => {
@@ -122,7 +105,11 @@ pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Api
         })
     };
     match result {
-        Ok(result) => Ok(Json(describe_commit(&get_id(), result.as_ref()))),
+        Ok(result) => {
+            let id = Some(get_id());
+            let response = ResultDocument { id: id.clone(), result }.build_response().await;
+            response.map_err(|error| ApiError::from_client_error(error, || id))
+        }
         Err(error) => Err(ApiError::from_client_error(error, || Some(get_id()))),
     }
 }
@@ -131,10 +118,9 @@ pub async fn handle_query(State(gateway): State<Arc<Gateway>>, body: Body) -> Re
     let (request, _permit) = read_request(body, &gateway).await?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
     let client = gateway.get_secrets().client.with_timeout(request.timeout);
-    match client.query_encoded(request.target, &method, &request.arguments).await {
-        Ok(result) => Ok(Json(BTreeMap::from([("result", JsonStream::new(&result))])).into_response()),
-        Err(error) => Err(ApiError::from_client_error(error, || None)),
-    }
+    let convert_error = |error| ApiError::from_client_error(error, || None);
+    let result = client.send_encoded_query(request.target, &method, request.arguments).await.map_err(convert_error)?;
+    ResultDocument { id: None, result: Some(result) }.build_response().await.map_err(convert_error)
 }
 
 pub async fn handle_outcome(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {

@@ -1,16 +1,21 @@
 //! Reads and checks the JSON body of an API request. No error repeats a value of the body, since it can be a token.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use axum::body::Body;
+use bytes::Bytes;
 use http_body_util::BodyExt;
-use serde_json::Value as Json;
+use serde::{
+    Deserialize, Deserializer,
+    de::{self, MapAccess, Visitor},
+};
+use serde_json::value::RawValue;
 use tokio::{sync::SemaphorePermit, task::block_in_place, time::timeout};
 use vatline_client::DEFAULT_TIMEOUT;
 use vatline_model::{ErrorCode, Failure, MemoryPressure, Token, TransactionId};
-use vatline_value::{Value, parse_token, parse_transaction_id};
+use vatline_value::{check_number_literals, encode_json, parse_token, parse_transaction_id};
 
-use super::{Gateway, json::parse_json};
+use super::Gateway;
 
 /// Holds the largest value, 16 MiB, in base64.
 const MAX_BODY_BYTES: usize = 24 << 20;
@@ -18,7 +23,7 @@ const MAX_BODY_BYTES: usize = 24 << 20;
 pub const MAX_TOTAL_BODY_BYTES: usize = 96 << 20;
 /// What a request counts for beside its body. It limits the number of running requests.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
-/// The parsed arguments, their encoding and the frame that carries them.
+/// The encoded arguments, the buffers of their encoder and the frame that carries them.
 const BODY_COPY_COUNT: usize = 3;
 /// A larger body is parsed without holding up the other connections of its thread.
 const MAX_INLINE_PARSE_BYTES: usize = 256 << 10;
@@ -32,7 +37,8 @@ const FIELD_NAMES: [&str; 5] = ["ref", "method", "args", "id", "timeout_ms"];
 pub struct ApiRequest {
     pub target: Token,
     pub method: Option<String>,
-    pub arguments: Vec<Value>,
+    /// An encoded array.
+    pub arguments: Bytes,
     /// As the caller wrote it, and parsed.
     pub id: Option<(String, TransactionId)>,
     pub timeout: Duration,
@@ -91,39 +97,80 @@ async fn read_bytes<'a>(body: &mut Body, gateway: &'a Gateway) -> Result<(Vec<u8
     Ok((bytes, permit))
 }
 
-fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
-    let Json::Object(mut fields) = parse_json(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))? else {
-        return Err(refuse_request("the body must be a JSON object"));
-    };
-    // A misspelled `id` would silently lose the idempotency of a call.
-    if let Some(name) = fields.keys().find(|name| !FIELD_NAMES.contains(&name.as_str())) {
-        return Err(refuse_request(format!("unknown field \"{name:.16}\": the fields are {}", FIELD_NAMES.join(", "))));
-    }
-    let mut take_field = |name| fields.remove(name).filter(|value| !value.is_null());
+/// Splits a body into the text of each of [`FIELD_NAMES`]. A field that is `null` is absent.
+struct FieldSplitter;
 
-    let target = match take_field("ref") {
-        Some(Json::String(text)) => parse_token(&text)?,
-        Some(Json::Object(ref tagged)) if let (1, Some(Json::String(text))) = (tagged.len(), tagged.get("$ref")) => {
-            parse_token(text)?
+impl<'de> Visitor<'de> for FieldSplitter {
+    type Value = [Option<&'de str>; FIELD_NAMES.len()];
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+        let mut fields = Self::Value::default();
+        while let Some(name) = entries.next_key::<String>()? {
+            // A misspelled `id` would silently lose the idempotency of a call.
+            let index = FIELD_NAMES.iter().position(|known| *known == name).ok_or_else(|| {
+                de::Error::custom(format!("unknown field \"{name:.16}\": the fields are {}", FIELD_NAMES.join(", ")))
+            })?;
+            fields[index] = entries.next_value::<Option<&RawValue>>()?.map(RawValue::get);
         }
-        _ => return Err(refuse_request("ref is required, and must be a token")),
-    };
-    let method = match take_field("method") {
+        Ok(fields)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TaggedReference {
+    #[serde(rename = "$ref")]
+    token: String,
+}
+
+fn parse_string(text: &str) -> Option<String> {
+    serde_json::from_str(text).ok()
+}
+
+fn parse_reference(text: &str) -> Option<String> {
+    if text.starts_with('{') {
+        Some(serde_json::from_str::<TaggedReference>(text).ok()?.token)
+    } else {
+        parse_string(text)
+    }
+}
+
+/// Builds no tree of the JSON, which would take many times the size of the body.
+fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    // The parser's error would repeat a string.
+    if !bytes.trim_ascii_start().starts_with(b"{") {
+        return Err(refuse_request("the body must be a JSON object"));
+    }
+    let mut deserializer = serde_json::Deserializer::from_slice(bytes);
+    let fields = deserializer.deserialize_map(FieldSplitter).and_then(|fields| deserializer.end().map(|()| fields));
+    let [target, method, arguments, id, timeout_ms] = fields.map_err(|error| {
+        refuse_request(if error.is_data() { error.to_string() } else { format!("the body is not valid JSON: {error}") })
+    })?;
+    check_number_literals(bytes)?;
+
+    let target =
+        target.and_then(parse_reference).ok_or_else(|| refuse_request("ref is required, and must be a token"))?;
+    let target = parse_token(&target)?;
+    let method = match method.map(parse_string) {
         None => None,
-        Some(Json::String(method)) if parse_token(&method).is_err() => Some(method),
+        Some(Some(method)) if parse_token(&method).is_err() => Some(method),
         Some(_) => return Err(refuse_request("method must be the name of a method")),
     };
-    let arguments = match take_field("args") {
-        None => Vec::new(),
-        Some(Json::Array(elements)) => elements.iter().map(Value::from_json).collect::<Result<_, _>>()?,
-        Some(_) => return Err(refuse_request("args must be an array")),
+    let arguments = match arguments.unwrap_or("[]") {
+        text if text.starts_with('[') => encode_json(text)?,
+        _ => return Err(refuse_request("args must be an array")),
     };
-    let id = match take_field("id") {
+    let id = match id.map(parse_string) {
         None => None,
-        Some(Json::String(text)) => Some(parse_transaction_id(&text).map(|id| (text, id))?),
-        Some(_) => return Err(refuse_request("id must be a string")),
+        Some(Some(text)) => Some(parse_transaction_id(&text).map(|id| (text, id))?),
+        Some(None) => return Err(refuse_request("id must be a string")),
     };
-    let timeout = match take_field("timeout_ms").map(|value| value.as_f64()) {
+    let timeout = match timeout_ms.map(|text| serde_json::from_str::<f64>(text).ok()) {
         None => DEFAULT_TIMEOUT,
         Some(Some(timeout_ms)) if (1.0..=MAX_TIMEOUT_MS as f64).contains(&timeout_ms) => {
             Duration::from_secs_f64(timeout_ms / 1000.0)

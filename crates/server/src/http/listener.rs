@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::Router;
+use hyper::service::{Service, service_fn};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -10,12 +11,12 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::watch,
+    sync::{Notify, watch},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
-use vatline_model::MemoryBudget;
+use vatline_model::{MemoryBudget, MemoryPressure};
 
 use super::write_timeout::WriteTimeout;
 use crate::process::get_connection_quota;
@@ -25,6 +26,13 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may wait for the head of its next request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// It also limits the read buffer of a connection.
+const MAX_HEAD_BYTES: usize = 32 << 10;
+/// What a connection can hold before its request counts toward the budget for bodies, including a TLS handshake.
+const MAX_CONNECTION_BYTES: usize = 96 << 10;
+/// How long a connection that is to close may still take for its handshake, and for the head of its first request.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Serves until `is_stopping` becomes true, and returns when the running requests have been answered.
 pub async fn serve_http(
@@ -36,13 +44,23 @@ pub async fn serve_http(
 ) {
     let max_connection_count = MAX_CONNECTION_COUNT.min(get_connection_quota());
     let mut connections = JoinSet::new();
+    let mut memory_checks = interval(MEMORY_CHECK_INTERVAL);
+    memory_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // Replacing or dropping it ends the existing connections, each after its running request.
+    let mut close_signal = watch::Sender::new(false);
     loop {
+        let may_exceed_share = connections.len() * MAX_CONNECTION_BYTES > memory.get_limit_bytes() / 8;
         tokio::select! {
             () = wait_for_stop(is_stopping.clone()) => break,
             Some(_) = connections.join_next() => {}
+            _ = memory_checks.tick(), if may_exceed_share => {
+                if memory.get_pressure() >= MemoryPressure::High {
+                    close_signal = watch::Sender::new(false);
+                }
+            }
             accepted = listener.accept(), if connections.len() < max_connection_count => match accepted {
                 Ok((socket, _)) => {
-                    connections.spawn(serve_socket(socket, get_tls_config(), router.clone(), memory.clone(), is_stopping.clone()));
+                    connections.spawn(serve_socket(socket, get_tls_config(), router.clone(), memory.clone(), close_signal.subscribe()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -51,7 +69,7 @@ pub async fn serve_http(
             },
         }
     }
-    drop(listener);
+    drop((listener, close_signal));
     connections.join_all().await;
 }
 
@@ -71,7 +89,14 @@ async fn serve_socket(
         return;
     }
     let Some(tls) = tls else { return serve_stream(WriteTimeout::new(socket, memory), router, is_stopping).await };
-    match timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(tls).accept(socket)).await {
+    let handshake = tokio::select! {
+        handshake = timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(tls).accept(socket)) => handshake,
+        () = async {
+            wait_for_stop(is_stopping.clone()).await;
+            sleep(FIRST_REQUEST_TIMEOUT).await;
+        } => return,
+    };
+    match handshake {
         Ok(Ok(stream)) => serve_stream(WriteTimeout::new(stream, memory), router, is_stopping).await,
         Ok(Err(error)) => tracing::debug!(%error, "an HTTPS handshake failed"),
         Err(_) => tracing::debug!(timeout = ?HANDSHAKE_TIMEOUT, "an HTTPS handshake timed out"),
@@ -79,19 +104,52 @@ async fn serve_socket(
 }
 
 async fn serve_stream(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, is_stopping: watch::Receiver<bool>) {
+    let (first_request, service) = (Notify::new(), TowerToHyperService::new(router));
+    let service = service_fn(|request| {
+        first_request.notify_one();
+        service.call(request)
+    });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+        .max_buf_size(MAX_HEAD_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
     tokio::pin!(connection);
     let result = tokio::select! {
         result = &mut connection => result,
-        () = wait_for_stop(is_stopping) => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
-        }
+        () = wait_for_stop(is_stopping) => tokio::select! {
+            biased;
+            result = &mut connection => result,
+            () = first_request.notified() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+            // A graceful shutdown would wait for the rest of a first head.
+            () = sleep(FIRST_REQUEST_TIMEOUT) => Ok(()),
+        },
     };
     if let Err(error) = result {
         tracing::debug!(%error, "an HTTP connection failed");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn memory_pressure_closes_connections_with_unfinished_heads() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let sockets = ["", "GET / HTTP/1.1\r\n\r\n"].map(|first_request| {
+            let mut socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            socket.write_all(format!("{first_request}GET / HTTP/1.1\r\nCookie: x").as_bytes()).unwrap();
+            socket
+        });
+        let (memory, is_stopping) = (MemoryBudget::new(1000, || 500), watch::Sender::new(false));
+        tokio::spawn(serve_http(listener, || None, Router::new(), memory, is_stopping.subscribe()));
+        assert_eq!(sockets.map(|mut socket| socket.read_to_end(&mut Vec::new()).unwrap() > 0), [false, true]);
     }
 }

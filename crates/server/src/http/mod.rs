@@ -6,21 +6,22 @@
 mod api;
 mod body;
 mod credential;
-mod json;
 mod listener;
 mod monitoring;
 mod record;
+mod results;
 mod write_timeout;
 
 use std::sync::Arc;
 
-pub use api::{ApiError, convert_result, describe_commit};
+pub use api::ApiError;
 use axum::{
     Router,
     http::{StatusCode, header},
     routing::{get, post},
 };
 pub use listener::serve_http;
+pub use results::ResultDocument;
 use tokio::sync::{Semaphore, watch};
 use vatline_model::{ErrorCode, Failure, MemoryBudget};
 

@@ -15,7 +15,7 @@ use vatline_model::{
         AdminRequest, directory::DirectoryRequest, record::RecordRequest, replication::ReplicationRequest,
         server::ServerRequest, transaction::TransactionRequest,
     },
-    client::{CallKind, Request, RequestBody, Response, ResponseBody},
+    client::{CallKind, MIN_PROTOCOL_VERSION, Request, RequestBody, Response, ResponseBody},
 };
 use vatline_node::CredentialId;
 
@@ -47,6 +47,7 @@ pub enum Waiter {
         request_id: u64,
         failure: Failure,
         version: u64,
+        is_call: bool,
     },
     /// A hello with an unknown credential.
     Hello(ConnectionId),
@@ -166,7 +167,7 @@ impl Dispatcher {
         credential: Option<CredentialId>,
         mut request: Request,
     ) {
-        let request_id = request.request_id;
+        let (request_id, is_call) = (request.request_id, request.body.get_call().is_some());
         let refusal = unseal_request(&self.id_keys, &mut request.body).err().or_else(|| {
             self.sampler.record_request(now, connection, &request);
             self.node.handle_request(self.clock.advance_to(now), connection, credential, request);
@@ -177,7 +178,9 @@ impl Dispatcher {
             return self.access.excess_requests.push((connection, request_id));
         }
         let version = self.applied_secrets_version;
-        self.access.confirmations.add_waiter(now, Waiter::Refusal { connection, request_id, failure, version });
+        self.access
+            .confirmations
+            .add_waiter(now, Waiter::Refusal { connection, request_id, failure, version, is_call });
     }
 }
 
@@ -226,7 +229,16 @@ impl ProtocolThread {
                 failure.message += "; until then it serves only commands whose cluster directory has cluster.key";
                 self.send_body(connection, request.request_id, ResponseBody::Refused(failure));
             }
-            Waiter::Refusal { connection, request_id, failure, version } => {
+            Waiter::Refusal { connection, request_id, mut failure, version, is_call } => {
+                if is_call
+                    && failure.code == ErrorCode::InvalidReference
+                    && self.transport.get_protocol_version(connection) == Some(MIN_PROTOCOL_VERSION)
+                    && self.dispatcher.secrets.secrets().key_ring.may_refuse_issued_tokens()
+                {
+                    // Such a client takes `invalid_reference` as final, even if an earlier copy has committed.
+                    failure.code = ErrorCode::Timeout;
+                    failure.message += "; an earlier copy of the call may have committed";
+                }
                 let body = if version < self.dispatcher.applied_secrets_version {
                     // The client sends the request again.
                     ResponseBody::NotLeader { leader: None }

@@ -173,6 +173,8 @@ impl InstalledSecrets {
         // Otherwise the client trusts the old authority, or the old key reveals its session.
         if http.client_config == previous.client_config && http.id_key == previous.id_key {
             http.client = previous.client.clone();
+        } else {
+            http.client = previous.client.create_successor(http.client_config.clone())?;
         }
         Ok(http)
     }

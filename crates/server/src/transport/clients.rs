@@ -53,6 +53,12 @@ impl Transport {
         }
     }
 
+    /// Returns `None` unless `id` is the open connection of a client.
+    pub fn get_protocol_version(&mut self, id: ConnectionId) -> Option<u32> {
+        let Role::Client { protocol_version } = self.find_connection(id)?.role else { return None };
+        Some(protocol_version)
+    }
+
     /// Tells every client of the `nodes` that have joined or moved.
     pub fn send_new_addresses(&mut self, nodes: Vec<(NodeId, String)>) {
         if nodes.is_empty() {
@@ -176,14 +182,25 @@ impl Transport {
         Ok(())
     }
 
-    /// Disconnects the clients with the largest buffers until all clients together fit in `max_client_buffer_bytes`.
+    /// Shrinks the buffers of clients and of unfinished handshakes, and then closes the connections with the largest ones,
+    /// until all together fit in `max_client_buffer_bytes`.
     pub(super) fn enforce_client_memory_limit(&mut self) {
         let max_bytes = self.config.max_client_buffer_bytes;
-        while self.report.client_connection_count > 0 {
+        let is_counted = |connection: &Connection| matches!(connection.role, Role::Client { .. } | Role::Accepted);
+        let counted = self.connections.iter().filter(|(_, connection)| is_counted(connection));
+        let allocations =
+            counted.map(|(_, Connection { stream, .. })| stream.get_buffered_bytes() + stream.get_spare_bytes());
+        if allocations.sum::<usize>() <= max_bytes {
+            return;
+        }
+        for (_, connection) in self.connections.iter_mut().filter(|(_, connection)| is_counted(connection)) {
+            connection.stream.release_buffers();
+        }
+        loop {
             let buffers = self
                 .connections
                 .iter()
-                .filter(|(_, connection)| matches!(connection.role, Role::Client { .. }))
+                .filter(|(_, connection)| is_counted(connection))
                 .map(|(_, connection)| (connection.stream.get_buffered_bytes(), connection.id));
             let (total_bytes, largest) = buffers
                 .fold((0, None), |(total_bytes, largest), buffer| (total_bytes + buffer.0, largest.max(Some(buffer))));

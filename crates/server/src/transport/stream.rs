@@ -77,6 +77,10 @@ impl FrameQueue {
         &self.bytes[self.offset..]
     }
 
+    fn get_spare_bytes(&self) -> usize {
+        self.bytes.capacity() - self.len()
+    }
+
     fn consume_bytes(&mut self, byte_count: usize) {
         self.offset += byte_count;
         if self.offset >= self.len() {
@@ -100,6 +104,10 @@ pub struct FramedStream {
     link_output: FrameQueue,
     /// Plaintext that starts at a frame boundary. It grows as bytes arrive, never by an announced length.
     input: BytesMut,
+    /// The allocation of `input` when a frame was last consumed. Its `capacity` omits the consumed bytes.
+    input_allocation_bytes: usize,
+    /// What the socket has delivered, if the TLS handshake is unfinished. rustls may hold all of it.
+    handshake_bytes: usize,
     /// False once a read has drained the socket, until the next readiness event.
     is_readable: bool,
     /// A short read does not prove that the socket is drained if an end of file or an error follows the data.
@@ -126,6 +134,8 @@ impl FramedStream {
             link_setup: Some((link_id, side, losses)),
             link_output: FrameQueue::default(),
             input: BytesMut::new(),
+            input_allocation_bytes: 0,
+            handshake_bytes: 0,
             is_readable: false,
             is_closing: false,
             has_close_notify: false,
@@ -160,7 +170,17 @@ impl FramedStream {
     }
 
     pub fn get_buffered_bytes(&self) -> usize {
-        self.input.len() + self.get_output_bytes() + self.link.as_ref().map_or(0, |link| link.get_buffered_bytes())
+        let link_bytes = self.link.as_ref().map_or(0, |link| link.get_buffered_bytes());
+        self.handshake_bytes + self.input.len() + self.get_output_bytes() + link_bytes
+    }
+
+    /// Returns what the buffers occupy beyond [`Self::get_buffered_bytes`].
+    pub fn get_spare_bytes(&self) -> usize {
+        self.get_spare_input_bytes() + self.output.get_spare_bytes() + self.link_output.get_spare_bytes()
+    }
+
+    fn get_spare_input_bytes(&self) -> usize {
+        self.input_allocation_bytes.max(self.input.capacity()) - self.input.len()
     }
 
     /// See [`Link::handle_packet`].
@@ -218,6 +238,7 @@ impl FramedStream {
                 plaintext_bytes -= chunk_bytes;
             }
         }
+        self.handshake_bytes = if self.tls.is_handshaking() { self.handshake_bytes + byte_count } else { 0 };
         Ok(byte_count)
     }
 
@@ -235,6 +256,7 @@ impl FramedStream {
     /// Removes the frame that [`Self::peek_frame`] returned.
     pub fn consume_frame(&mut self) {
         let frame_bytes = get_frame_length(&self.input).expect("a frame was peeked");
+        self.input_allocation_bytes = self.input_allocation_bytes.max(self.input.capacity());
         self.input.advance(FRAME_HEADER_BYTES + frame_bytes);
     }
 
@@ -285,13 +307,15 @@ impl FramedStream {
         }
     }
 
-    /// Frees the buffers that are empty, so that an idle connection holds only its TLS state.
+    /// Shrinks the buffers that are less than half full, so that an idle connection holds only its TLS state.
     pub fn release_buffers(&mut self) {
-        if self.input.is_empty() {
-            self.input = BytesMut::new();
+        if self.get_spare_input_bytes() > self.input.len() {
+            (self.input, self.input_allocation_bytes) = (self.input[..].into(), 0);
         }
-        for queue in [&mut self.output, &mut self.link_output].into_iter().filter(|queue| queue.is_empty()) {
-            *queue = FrameQueue::default();
+        for queue in [&mut self.output, &mut self.link_output] {
+            if queue.get_spare_bytes() > queue.len() {
+                *queue = FrameQueue { bytes: queue.as_bytes().into(), offset: 0 };
+            }
         }
         self.link.iter_mut().for_each(|link| link.release_buffers());
     }

@@ -317,8 +317,16 @@ impl BlockingClient {
 
 /// Runs `script` on a thread, with a function that opens connections, and answers each request with `response`.
 fn run_clients(response: ResponseBody, script: impl FnOnce(&dyn Fn() -> BlockingClient) + Send) -> Endpoint {
+    run_clients_with_config(build_on_demand_config(), response, script)
+}
+
+fn run_clients_with_config(
+    config: NetworkConfig,
+    response: ResponseBody,
+    script: impl FnOnce(&dyn Fn() -> BlockingClient) + Send,
+) -> Endpoint {
     let authority = CertificateAuthority::generate().unwrap();
-    let mut endpoints = [Endpoint::new(&authority, 1, build_on_demand_config())];
+    let mut endpoints = [Endpoint::new(&authority, 1, config)];
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(authority.0.certificate.as_bytes()).unwrap()).unwrap();
     let config = Arc::new(
@@ -441,4 +449,17 @@ fn answers_a_close_notify_alert_and_closes_the_connection() {
         assert_eq!(client.0.read(&mut [0]).unwrap(), 0);
     });
     assert_eq!(endpoint.transport.report.client_connection_count, 0);
+}
+
+#[test]
+fn unfinished_handshakes_count_toward_the_client_buffer_limit() {
+    let config = NetworkConfig { max_client_buffer_bytes: 10_000, ..build_on_demand_config() };
+    let endpoint = run_clients_with_config(config, ResponseBody::Done, |connect| {
+        let mut socket = connect().0.sock;
+        // A handshake record of 16,000 bytes without its end.
+        socket.write_all(&[&[22, 3, 1, 0x3e, 0x80][..], &[0; 15_000]].concat()).unwrap();
+        socket.read_to_end(&mut Vec::new()).unwrap();
+    });
+    // A handshake timeout is not counted as an error.
+    assert_eq!(endpoint.transport.report.connection_errors_total, 1);
 }
