@@ -1,6 +1,7 @@
 // The client: calls, queries and outcomes.
 
 import type { CallableName, NotAMethod, Ref } from "../types/index.js";
+import { SentKeys } from "./call-progress.js";
 import { validateClientConfig, type ClientConfig } from "./config.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
 import { RefusedError, VatlineError } from "./errors.js";
@@ -74,7 +75,7 @@ export class Client {
     const router = new Router(validateClientConfig(config), session.id, operatorCredential);
     const decodeResult = (encoded: Buffer) => decodeValue(encoded, (token) => this.#createReference(token));
     const retryBudget = new RetryBudget((timeline) => router.findLeader(timeline));
-    this.#context = { session, router, retryBudget, decodeResult };
+    this.#context = { session, router, retryBudget, sentKeys: new SentKeys(), decodeResult };
     this.#timeoutMs = validateTimeout(timeoutMs);
     this.#acknowledgementTimer = setInterval(() => this.#flushAcknowledgements(), ACKNOWLEDGEMENT_INTERVAL_MS).unref();
   }

@@ -24,8 +24,10 @@ export function validateClientConfig(config: ClientConfig): ClientConfig {
     throw new TypeError("seeds must name at least one node");
   }
   for (const { id, address } of config.seeds) {
-    if (!Number.isInteger(id) || !/^.+:\d+$/.test(address)) {
-      throw new TypeError(`seed with id=${id} and address=${address} must have an integer id and a host:port address`);
+    const port = Number(/^.+:(\d+)$/.exec(address)?.[1]);
+    if (!Number.isInteger(id) || !(port >= 1 && port <= 65_535)) {
+      const requirement = "must have an integer id and a host:port address, with a port from 1 to 65535";
+      throw new TypeError(`seed with id=${id} and address=${address} ${requirement}`);
     }
   }
   if (!`${config.ca_certificate}`.includes("BEGIN CERTIFICATE")) {

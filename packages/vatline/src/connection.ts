@@ -48,6 +48,8 @@ export class Connection {
   address: string;
   /** The address that the cluster named last. */
   advertisedAddress: string | undefined;
+  /** It can be the only address that this client reaches, as with a forwarded port. */
+  seedAddress: string | undefined;
   /** Why the node is not ready, unless no attempt to connect has failed yet. */
   error: string | undefined;
   /** The node's reason for rejecting this client. */
@@ -58,6 +60,8 @@ export class Connection {
   readonly #observer: ConnectionObserver;
   #status: "disconnected" | "connecting" | "ready" | "suspected" | "closed" = "disconnected";
   #socket: TLSSocket | undefined;
+  /** One for each address, until the first has finished its TLS handshake and becomes `#socket`. */
+  readonly #dialingSockets = new Set<TLSSocket>();
   #handshake = Promise.resolve();
   #finishHandshake = () => {};
   #failureTime = -Infinity;
@@ -119,22 +123,43 @@ export class Connection {
   }
 
   #open(): void {
-    const separator = this.address.lastIndexOf(":");
+    this.#status = "connecting";
+    this.#handshake = new Promise((resolve) => (this.#finishHandshake = resolve));
+    this.#setTimer(CONNECT_TIMEOUT_MS, () => this.#disconnect(`no handshake within timeout_ms=${CONNECT_TIMEOUT_MS}`));
+    try {
+      for (const address of new Set([this.seedAddress ?? this.address, this.address])) this.#dialAddress(address);
+    } catch (error) {
+      this.#disconnect((error as Error).message);
+    }
+  }
+
+  #cancelDials(): void {
+    for (const socket of this.#dialingSockets) if (socket !== this.#socket) socket.destroy();
+    this.#dialingSockets.clear();
+  }
+
+  #dialAddress(address: string): void {
+    const separator = address.lastIndexOf(":");
     const socket = connect({
-      host: this.address.slice(0, separator).replace(/^\[|\]$/g, ""),
-      port: Number(this.address.slice(separator + 1)),
+      host: address.slice(0, separator).replace(/^\[|\]$/g, ""),
+      port: Number(address.slice(separator + 1)),
       servername: `node-${this.node}.vatline`,
       secureContext: this.#settings.secureContext,
       rejectUnauthorized: true,
     });
-    this.#socket = socket;
-    this.#status = "connecting";
-    this.#handshake = new Promise((resolve) => (this.#finishHandshake = resolve));
-    this.#setTimer(CONNECT_TIMEOUT_MS, () => this.#disconnect(`no handshake within timeout_ms=${CONNECT_TIMEOUT_MS}`));
-    const disconnect = (cause: string) => socket === this.#socket && this.#disconnect(cause);
+    this.#dialingSockets.add(socket);
+    const disconnect = (cause: string) => {
+      const isLastDial = this.#dialingSockets.delete(socket) && this.#dialingSockets.size === 0;
+      if (isLastDial || socket === this.#socket) this.#disconnect(cause);
+    };
     // Only the timers of requests keep the process alive.
     socket.unref().setNoDelay(true);
-    socket.on("secureConnect", () => this.#queueFrame([this.#settings.hello]));
+    socket.on("secureConnect", () => {
+      if (!this.#dialingSockets.has(socket)) return;
+      this.#socket = socket;
+      this.#cancelDials();
+      this.#queueFrame([this.#settings.hello]);
+    });
     socket.on("error", (error) => disconnect(error.message));
     socket.on("close", () => disconnect("the node closed the connection"));
     socket.on("data", (chunk: Buffer) => {
@@ -151,6 +176,7 @@ export class Connection {
     const wasEstablished = this.#status === "ready" || this.#status === "suspected";
     clearTimeout(this.#timer);
     clearTimeout(this.#lossProbeTimer);
+    this.#cancelDials();
     this.#socket?.destroy();
     this.#socket = undefined;
     this.#status = "disconnected";

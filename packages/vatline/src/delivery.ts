@@ -3,6 +3,7 @@
 // A copy that was sent to a node is awaited even after another node has taken over, and is never sent to that node
 // again while it is outstanding. So suspecting a node that is merely slow does not add to its load.
 
+import type { CallProgress } from "./call-progress.js";
 import type { Connection } from "./connection.js";
 import { AbortedError, RefusedError, TimeoutError, isTransient, parseRetryDelay, type Failure } from "./errors.js";
 import type { Response } from "./protocol.js";
@@ -26,7 +27,7 @@ export interface Request {
   timeline: number;
   body: Buffer;
   /** Present for a call, the only request with an effect that a refusal would deny. */
-  call?: { getId(): string; mayBeProposed: boolean };
+  call?: { getId(): string; progress: CallProgress };
 }
 
 /** Resolves to the leader's answer. Rejects with a `RefusedError` or a `TimeoutError`. */
@@ -88,11 +89,15 @@ class Delivery {
   }
 
   #canRefuse(): boolean {
-    return this.request.call === undefined || (!this.request.call.mayBeProposed && this.#outstanding.size === 0);
+    return !this.request.call?.progress.mayHaveEffect;
   }
 
   #markProposed(): void {
-    if (this.request.call) this.request.call.mayBeProposed = true;
+    if (this.request.call) this.request.call.progress.mayBeProposed = true;
+  }
+
+  #addOutstandingCopies(copyCount: number): void {
+    if (this.request.call) this.request.call.progress.outstandingCount += copyCount;
   }
 
   #finish(result: Response | Error): undefined {
@@ -100,6 +105,7 @@ class Delivery {
     this.#route.observers.delete(this);
     clearTimeout(this.#timer);
     if (this.#outstanding.size > 0 || !(result instanceof Error)) this.#markProposed();
+    this.#addOutstandingCopies(-this.#outstanding.size);
     if (result instanceof Error) this.reject(result);
     else this.resolve(result);
   }
@@ -117,6 +123,7 @@ class Delivery {
       return this.#resendTime;
     } else if (leader?.sendRequest(this.request.body, (response) => this.#handleResponse(leader, response))) {
       this.#outstanding.add(leader);
+      this.#addOutstandingCopies(1);
       this.#copyCount++;
       this.#actionTime = now;
       return (this.#checkTime = now + SLOW_RESPONSE_DELAY_MS);
@@ -152,6 +159,7 @@ class Delivery {
   #handleResponse(connection: Connection, response: Response | undefined): void {
     if (this.#isFinished) return;
     this.#outstanding.delete(connection);
+    this.#addOutstandingCopies(-1);
     let isResendDelayed = this.#copyCount >= IMMEDIATE_COPY_COUNT;
     if (response === undefined) {
       this.#markProposed();
@@ -162,6 +170,7 @@ class Delivery {
       else if (isResendDelayed) this.#route.leader = undefined;
     } else if (response.type !== "refused") {
       if (this.#copyCount > 1) this.#route.confirmLeader(connection);
+      else this.#route.outage = undefined;
       return this.#finish(response);
     } else if (response.failure.code === "timeline_unavailable") {
       // The node may be on the minority side of a partition.

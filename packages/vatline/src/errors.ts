@@ -48,7 +48,10 @@ export class AbortedError extends VatlineError {
   }
 }
 
-/** The request started nothing. If `isRetryable`, send it again later. */
+/**
+ * The request started nothing, nor did another call of this client with its id. It says nothing about a key that another
+ * client has sent. If `isRetryable`, send it again later.
+ */
 export class RefusedError extends VatlineError {
   readonly isRetryable = isTransient(this.code);
   /** How long an overloaded node asks the caller to wait before it sends the request again. */

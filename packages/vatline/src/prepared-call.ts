@@ -1,5 +1,6 @@
 // Calls whose id is fixed before they are sent.
 
+import { CallProgress, type SentKeys } from "./call-progress.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
 import { RefusedError, VatlineError } from "./errors.js";
 import { encodeCall, type Invocation, type Response } from "./protocol.js";
@@ -33,6 +34,7 @@ export interface CallContext {
   router: Router;
   session: Session;
   retryBudget: RetryBudget;
+  sentKeys: SentKeys;
   decodeResult(encoded: Buffer): unknown;
 }
 
@@ -48,7 +50,7 @@ export class Call implements PreparedCall<unknown> {
    */
   #sessionNumber: number | undefined;
   #isIdRevealed = false;
-  readonly #progress = { getId: () => this.id, mayBeProposed: false };
+  #progress = new CallProgress();
   /** The id is new or was refused. Any other may have an outcome. */
   #isUnstarted: boolean;
   /** The `send` that is in progress or has a final answer. */
@@ -59,7 +61,9 @@ export class Call implements PreparedCall<unknown> {
     this.#isUnstarted = id === undefined;
     this.#context = context;
     this.#invocation = invocation;
-    this.#isRetained = isRetained;
+    // A numbered id is that of an earlier call. Its owner may have sent it, and acknowledged its result.
+    this.#progress.mayBeProposed = this.#callerId !== undefined && "session" in this.#callerId;
+    this.#isRetained = isRetained || id !== undefined;
     this.#timeoutMs = timeoutMs;
   }
 
@@ -89,35 +93,37 @@ export class Call implements PreparedCall<unknown> {
   }
 
   #releaseUnusedNumber(): void {
-    if (this.#sessionNumber === undefined || this.#isIdRevealed || this.#progress.mayBeProposed) return;
+    if (this.#sessionNumber === undefined || this.#isIdRevealed || this.#progress.mayHaveEffect) return;
     this.#context.session.releaseNumber(this.#invocation.target.timeline, this.#sessionNumber);
     this.#sessionNumber = undefined;
   }
 
   async #fetchResult(): Promise<unknown> {
-    const { session, router, retryBudget, decodeResult } = this.#context;
-    const callerId = this.#callerId === undefined ? undefined : this.id;
-    const isOwnId = this.#callerId && "session" in this.#callerId && this.#callerId.session.equals(session.id);
-    const isRepeat =
-      this.#progress.mayBeProposed || isOwnId || (callerId !== undefined && retryBudget.sentIds.has(callerId));
+    const { session, router, retryBudget, sentKeys, decodeResult } = this.#context;
+    if (this.#callerId !== undefined && "key" in this.#callerId) {
+      const { mayBeProposed } = this.#progress;
+      this.#progress = sentKeys.getProgress(this.#invocation.target, this.#callerId.key);
+      this.#progress.mayBeProposed ||= mayBeProposed;
+    }
+    const [progress, isRepeat] = [this.#progress, this.#progress.mayHaveEffect];
     if (!isRepeat) retryBudget.acquireToken(this.#invocation, !this.#isUnstarted);
-    if (callerId !== undefined) retryBudget.sentIds.add(callerId);
     const { timeline } = this.#invocation.target;
     const acknowledged = this.#callerId === undefined ? session.takeAcknowledgements(timeline) : [];
     const body = encodeCall(this.#invocation, this.#allocateId(), this.#isRetained, acknowledged, this.#timeoutMs);
     let response: Response;
+    progress.senderCount++;
     try {
-      response = await deliverRequest(router, { timeline, body, call: this.#progress }, this.#timeoutMs);
+      response = await deliverRequest(router, { timeline, body, call: { getId: () => this.id, progress } }, this.#timeoutMs);
     } catch (error) {
       session.queueAcknowledgements(timeline, acknowledged);
       if (error instanceof RefusedError) this.#releaseUnusedNumber();
       retryBudget.recordError(this.#invocation, error);
-      if (!isRepeat && error instanceof RefusedError && error.retryDelayMs !== undefined) {
-        this.#isUnstarted = true;
-        if (callerId !== undefined) retryBudget.sentIds.delete(callerId);
-      }
+      if (!isRepeat && error instanceof RefusedError && error.retryDelayMs !== undefined) this.#isUnstarted = true;
       throw error;
+    } finally {
+      progress.senderCount--;
     }
+    progress.isAnswered = true;
     retryBudget.recordAnswer(this.#invocation);
     const isOwnResult = this.#sessionNumber !== undefined && !this.#isRetained;
     if (isOwnResult && "isRetained" in response && response.isRetained) {
@@ -125,8 +131,6 @@ export class Call implements PreparedCall<unknown> {
     }
     if (response.type !== "committed") throw convertFailedResponse(response, this.id);
     if (response.result !== undefined) return decodeResult(response.result);
-    // The cluster keeps the result of this session's call until it is acknowledged, unless it is `undefined`.
-    if (isOwnResult) return undefined;
     throw new ResultExpiredError(this.id);
   }
 }

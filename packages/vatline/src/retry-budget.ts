@@ -6,7 +6,6 @@
 
 import { RefusedError } from "./errors.js";
 import type { Invocation } from "./protocol.js";
-import { SentIds } from "./sent-ids.js";
 
 const INITIAL_TOKEN_COUNT = 8;
 const MAX_TOKEN_COUNT = 1024;
@@ -88,7 +87,6 @@ class Throttle {
 }
 
 export class RetryBudget {
-  readonly sentIds = new SentIds();
   readonly #throttles = new Map<string, Throttle>();
   readonly #findLeader: (timeline: number) => number | undefined;
   #sweepTime = 0;

@@ -28,7 +28,11 @@ const SEARCH_STEP_TIMEOUT_MS = 100;
 const PROBES_PER_MOVED_LEADER = 8;
 /** A timeline is unavailable after searches have failed for this long. */
 const UNAVAILABILITY_DELAY_MS = 1500;
-/** Failed searches that are further apart than this belong to different outages. */
+/** The most that one search adds to an outage. Any further time is a stall of this process. */
+const MAX_SEARCH_DURATION_MS = 350;
+/** For this long, a node that may be cut off is not preferred to those without a connection. */
+const AVOIDANCE_DURATION_MS = 5000;
+/** An unavailable timeline stays so if the next failed search is within this time. */
 const OUTAGE_EXPIRY_MS = 60_000;
 /** The first and the longest delay between attempts to fetch the nodes after the loss of a connection. */
 const MIN_RECONNECT_DELAY_MS = 10;
@@ -42,8 +46,8 @@ export class Route {
   fetchTime = -Infinity;
   search: Promise<void> | undefined;
   nextSearchTime = -Infinity;
-  /** Consecutive searches that found no leader. */
-  outage: { startTime: number; lastSearchTime: number } | undefined;
+  /** Consecutive searches that found no leader, and the time spent in them. */
+  outage: { durationMs: number; lastSearchTime: number } | undefined;
 
   #leader: Connection | undefined;
 
@@ -68,10 +72,20 @@ export class Route {
     this.outage = undefined;
   }
 
+  recordFailedSearch(startTime: number): void {
+    let { durationMs = 0, lastSearchTime = startTime } = this.outage ?? {};
+    // The timeline may have had a leader since the last search.
+    const expiryMs = durationMs >= UNAVAILABILITY_DELAY_MS ? OUTAGE_EXPIRY_MS : UNAVAILABILITY_DELAY_MS;
+    if (startTime >= lastSearchTime + expiryMs) [durationMs, lastSearchTime] = [0, startTime];
+    const now = performance.now();
+    durationMs += Math.min(now - lastSearchTime, MAX_SEARCH_DURATION_MS);
+    this.outage = { durationMs, lastSearchTime: now };
+  }
+
   /** Returns true after a long outage, according to a search that ended after `time` or just before it. */
   isUnavailable(time: number): boolean {
-    const { startTime = Infinity, lastSearchTime = 0 } = this.outage ?? {};
-    return lastSearchTime >= startTime + UNAVAILABILITY_DELAY_MS && lastSearchTime + SEARCH_STEP_TIMEOUT_MS >= time;
+    const { durationMs = 0, lastSearchTime = 0 } = this.outage ?? {};
+    return durationMs >= UNAVAILABILITY_DELAY_MS && lastSearchTime + SEARCH_STEP_TIMEOUT_MS >= time;
   }
 }
 
@@ -84,6 +98,8 @@ export class Router {
   readonly #fetches = new Map<number, Promise<void>>();
   /** Those for which `#checkRoutes` is running. */
   readonly #checkedConnections = new Set<Connection>();
+  /** For the nodes whose placement has not led to a leader. */
+  readonly #avoidanceDeadlines = new Map<number, number>();
   #nextNodeIndex: number;
   #needsNodes = false;
   #isFetchingNodes = false;
@@ -95,7 +111,7 @@ export class Router {
     this.#session = session;
     // Clients start at different seeds.
     this.#nextNodeIndex = session.readUInt16LE();
-    for (const { id, address } of config.seeds) this.#getOrCreateConnection(id, address);
+    for (const { id, address } of config.seeds) this.#getOrCreateConnection(id, address).seedAddress = address;
   }
 
   getRoute(timeline: number): Route {
@@ -107,17 +123,18 @@ export class Router {
     return this.#connections.get(node);
   }
 
-  /** Returns a ready node, or else each node in turn. */
+  /** Returns a node that is ready and not avoided, or else each node in turn. */
   chooseConnection(): Connection {
     const connections = [...this.#connections.values()];
-    const ready = connections.filter(({ isReady }) => isReady);
+    const isAvoided = (node: number) => performance.now() < (this.#avoidanceDeadlines.get(node) ?? 0);
+    const ready = connections.filter(({ isReady, node }) => isReady && !isAvoided(node));
     const candidates = ready.length > 0 ? ready : connections;
     return candidates[this.#nextNodeIndex++ % candidates.length]!;
   }
 
   /** Tries once to learn the addresses of all nodes. */
   fetchNodes(): Promise<void> {
-    return this.#fetchPage(0, 0);
+    return this.#fetchPage(this.chooseConnection(), 0, 0);
   }
 
   findLeader(timeline: number): number | undefined {
@@ -190,7 +207,7 @@ export class Router {
   #applyNodes(nodes: Topology["nodes"]): void {
     for (const { id, address } of nodes) {
       const connection = this.#getOrCreateConnection(id, address);
-      // A seed keeps the address that works for this client, until the node moves.
+      // A seed keeps the address that works for this client, until it fails or the node moves. Then both are tried.
       const hasMoved = (connection.advertisedAddress ?? address) !== address;
       if (hasMoved || connection.error !== undefined) connection.address = address;
       connection.advertisedAddress = address;
@@ -203,7 +220,9 @@ export class Router {
     if (this.#isFetchingNodes) return;
     this.#isFetchingNodes = true;
     for (let delayMs = MIN_RECONNECT_DELAY_MS; this.#needsNodes && !this.isClosed; delayMs *= 1.5) {
-      await this.fetchNodes();
+      const connection = this.chooseConnection();
+      // A pending TCP connect keeps the process alive in spite of `unref`, so attempts must not overlap.
+      if (await connection.connect()) await this.#fetchPage(connection, 0, 0);
       await sleep(Math.min(delayMs, MAX_RECONNECT_DELAY_MS), undefined, { ref: false });
     }
     this.#isFetchingNodes = false;
@@ -221,24 +240,23 @@ export class Router {
     const hasFoundLeader = await this.#probeReplicas(route);
     route.nextSearchTime = startTime + SEARCH_INTERVAL_MS;
     const isLeaderOnlySlow = hadReadyLeader && route.leader?.isReady;
-    if (!hasFoundLeader && !isLeaderOnlySlow) {
-      const now = performance.now();
-      const outage = route.outage && now - route.outage.lastSearchTime < OUTAGE_EXPIRY_MS ? route.outage : undefined;
-      route.outage = { startTime: outage?.startTime ?? startTime, lastSearchTime: now };
-    }
+    if (!hasFoundLeader && !isLeaderOnlySlow) route.recordFailedSearch(startTime);
   }
 
   /** Fetches the placement if it is unknown or suspect, and waits for it only if it is unknown. */
   async #refreshPlacement(route: Route): Promise<void> {
     const isOld = (time: number) => time + TOPOLOGY_REFRESH_INTERVAL_MS < performance.now();
-    const isSuspect = route.outage !== undefined && isOld(route.outage.startTime);
+    const isSuspect = route.outage !== undefined && isOld(route.outage.lastSearchTime - route.outage.durationMs);
     if (!isOld(route.fetchTime) || (route.replicas.length > 0 && !isSuspect)) return;
     const firstTimeline = route.timeline - (route.timeline % TOPOLOGY_PAGE_SIZE);
     if (!this.#fetches.has(firstTimeline)) {
-      this.#fetches.set(
-        firstTimeline,
-        this.#fetchPage(firstTimeline).finally(() => this.#fetches.delete(firstTimeline)),
-      );
+      const connection = this.chooseConnection();
+      const fetch = this.#fetchPage(connection, firstTimeline).finally(() => {
+        this.#fetches.delete(firstTimeline);
+        if (route.replicas.length > 0 && route.outage === undefined) return;
+        this.#avoidanceDeadlines.set(connection.node, performance.now() + AVOIDANCE_DURATION_MS);
+      });
+      this.#fetches.set(firstTimeline, fetch);
     }
     if (route.replicas.length > 0) return;
     await waitAtMost(SEARCH_STEP_TIMEOUT_MS, this.#fetches.get(firstTimeline)!);
@@ -247,8 +265,7 @@ export class Router {
   }
 
   /** After a failure, the next search repeats the request. */
-  async #fetchPage(firstTimeline: number, timelineCount = TOPOLOGY_PAGE_SIZE): Promise<void> {
-    const connection = this.chooseConnection();
+  async #fetchPage(connection: Connection, firstTimeline: number, timelineCount = TOPOLOGY_PAGE_SIZE): Promise<void> {
     const fetchTopology = async () => {
       await connection.connect();
       const requestTime = performance.now();

@@ -1,7 +1,8 @@
 // The binary value format. `crates/value/src/tag.rs` specifies it. Nodes accept only the canonical encoding.
 
-import { types } from "node:util";
+import { isDeepStrictEqual, types } from "node:util";
 
+import { prependAnnotation, type Annotation, type IndexRange } from "./annotation.js";
 import { ByteReader, ByteWriter } from "./bytes.js";
 import { RefusedError } from "./errors.js";
 import { findToken } from "./reference.js";
@@ -39,6 +40,7 @@ const CANONICAL_NAN = Uint8Array.of(0, 0, 0, 0, 0, 0, 0xf8, 0x7f);
 export function encodeValue(value: unknown, rootName: string): Buffer {
   const writer = new ByteWriter();
   const path: (string | number)[] = [];
+  const annotation: Annotation = { prototypelessOffsets: [], holes: new Map() };
 
   function writeCount(count: number, tag: Tag, shortTag: Tag, shortLimit: number): void {
     if (count < shortLimit) writer.writeByte(shortTag + count);
@@ -63,6 +65,41 @@ export function encodeValue(value: unknown, rootName: string): Buffer {
     throw new RefusedError({ code: "invalid_value", message });
   }
 
+  function writeProperty(object: object, key: string | number): void {
+    const descriptor = Object.getOwnPropertyDescriptor(object, key);
+    path.push(key);
+    if (descriptor && !("value" in descriptor)) refuseValue("a getter or a setter");
+    writeValue(Reflect.get(object, key));
+    path.pop();
+  }
+
+  /** Refuses an instance of a subclass, and a property that is not part of the contents. */
+  function checkBuiltIn(object: object, extraKey: string | symbol | undefined): void {
+    // Counting the prototypes also accepts a value from another realm.
+    const expectedCount = Buffer.isBuffer(object) ? 4 : types.isUint8Array(object) ? 3 : 2;
+    if (countPrototypes(object) !== expectedCount) refuseValue(`an instance of ${object.constructor?.name}`);
+    refuseExtraKey(extraKey);
+  }
+
+  function refuseExtraKey(key: string | symbol | undefined): void {
+    if (key === undefined) return;
+    path.push(String(key));
+    refuseValue("a property beside the contents of its value");
+  }
+
+  function writeArray(array: unknown[]): void {
+    checkBuiltIn(array, findNonIndexKey(array));
+    const [offset, holes] = [writer.length, [] as IndexRange[]];
+    writeCount(array.length, Tag.Array, Tag.ShortArray, 16);
+    for (let index = 0; index < array.length; index++) {
+      writeProperty(array, index);
+      if (Object.hasOwn(array, index)) continue;
+      if (holes.at(-1)?.end === index) holes.at(-1)!.end++;
+      else holes.push({ start: index, end: index + 1 });
+    }
+    if (holes.length > 0) annotation.holes.set(offset, holes);
+  }
+
   function writeContainer(container: object): void {
     if (path.length === MAX_DEPTH) {
       const message = `${rootName} has a cycle, or its nesting exceeds max_depth=${MAX_DEPTH}`;
@@ -70,20 +107,23 @@ export function encodeValue(value: unknown, rootName: string): Buffer {
     }
     const prototype = Object.getPrototypeOf(container);
     if (Array.isArray(container)) {
-      writeCount(container.length, Tag.Array, Tag.ShortArray, 16);
-      for (const [index, element] of container.entries()) writeChild(index, element);
+      writeArray(container);
     } else if (types.isMap(container)) {
+      checkBuiltIn(container, findLastKey(container));
       writer.writeByte(Tag.Map).writeVarint(container.size);
       [...container].forEach((entry, index) => entry.forEach((part) => writeChild(index, part)));
     } else if (types.isSet(container)) {
+      checkBuiltIn(container, findLastKey(container));
       writer.writeByte(Tag.Set).writeVarint(container.size);
       [...container].forEach((element, index) => writeChild(index, element));
     } else if (prototype === null || Object.getPrototypeOf(prototype) === null) {
-      const entries = Object.entries(container);
-      writeCount(entries.length, Tag.Object, Tag.ShortObject, 16);
-      for (const [key, child] of entries) {
+      refuseExtraKey(findSymbolKey(container));
+      if (prototype === null) annotation.prototypelessOffsets.push(writer.length);
+      const keys = Object.keys(container);
+      writeCount(keys.length, Tag.Object, Tag.ShortObject, 16);
+      for (const key of keys) {
         writeText(key);
-        writeChild(key, child);
+        writeProperty(container, key);
       }
     } else {
       refuseValue(`an instance of ${prototype.constructor?.name}`);
@@ -98,9 +138,14 @@ export function encodeValue(value: unknown, rootName: string): Buffer {
     else if (typeof value === "bigint") writeBigInt(writer, value);
     else if (typeof value === "string") writeText(value);
     else if (typeof value !== "object") refuseValue(`a ${typeof value}`);
-    else if (types.isUint8Array(value)) writer.writeByte(Tag.Bytes).writeSizedBytes(value);
-    else if (types.isDate(value)) writeDate(writer, value.getTime());
-    else {
+    else if (types.isUint8Array(value)) {
+      // Unlike listing the keys, the comparison creates no string for each byte.
+      checkBuiltIn(value, isDeepStrictEqual(value, value.subarray()) ? undefined : findNonIndexKey(value));
+      writer.writeByte(Tag.Bytes).writeSizedBytes(value);
+    } else if (types.isDate(value)) {
+      checkBuiltIn(value, findLastKey(value));
+      writeDate(writer, value.getTime());
+    } else {
       const token = findToken(value);
       if (token === undefined) writeContainer(value);
       else writeToken(writer, token);
@@ -108,7 +153,26 @@ export function encodeValue(value: unknown, rootName: string): Buffer {
   }
 
   writeValue(value);
-  return writer.finish();
+  return prependAnnotation(annotation, writer.finish());
+}
+
+function countPrototypes(object: object): number {
+  const prototype = Object.getPrototypeOf(object);
+  return prototype === null ? 0 : 1 + countPrototypes(prototype);
+}
+
+function findSymbolKey(object: object): symbol | undefined {
+  return Object.getOwnPropertySymbols(object).find((key) => Object.getOwnPropertyDescriptor(object, key)?.enumerable);
+}
+
+function findLastKey(object: object): string | symbol | undefined {
+  return findSymbolKey(object) ?? Object.keys(object).at(-1);
+}
+
+/** Relies on indexes preceding all other keys. */
+function findNonIndexKey(array: unknown[] | Uint8Array): string | symbol | undefined {
+  const key = findLastKey(array);
+  return typeof key === "string" && /^(0|[1-9]\d*)$/.test(key) && Number(key) < array.length ? undefined : key;
 }
 
 function writeNumber(writer: ByteWriter, number: number): void {

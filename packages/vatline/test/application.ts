@@ -60,6 +60,10 @@ export default class Bank extends Persistent {
     return create(Account, [owner], { newVat: true, replicaCount: 3 });
   }
 
+  describeShapes(_reference: unknown, values: object[]) {
+    return values.map((value) => (Object.getPrototypeOf(value) === null ? "no prototype" : Object.keys(value).join()));
+  }
+
   echo<Value>(value: Value) {
     return value;
   }

@@ -2,14 +2,21 @@
 
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { connect, createServer, type AddressInfo, type Server, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { pipeline } from "node:stream";
+import { after, before, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect, promisify } from "node:util";
 
 import { Client, getToken, loadClientConfig, type Ref } from "vatline/client";
 
+import { Connection } from "../dist/connection.js";
+import { PING } from "../dist/protocol.js";
+import { Router } from "../dist/router.js";
 import type Bank from "./application.js";
 import type { Account } from "./application.js";
 import { BINARY, findFreePorts } from "./local-cluster.js";
@@ -97,6 +104,70 @@ test("a node with another node's certificate is not used", async () => {
   const expected = { code: "timeline_unavailable", message: /node-2\.vatline/ };
   await assert.rejects(other.getRef<Bank>(getToken(bank)).echo(1), expected);
   await other.close();
+});
+
+test("a seed with an invalid port is refused", async () => {
+  const config = await loadClientConfig(clusterDirectory);
+  assert.throws(() => new Client({ ...config, seeds: [{ id: 1, address: "127.0.0.1:74000" }] }), /1 to 65535/);
+});
+
+/** Returns a router whose seed is a forwarded port of node 1, and a function that resets the forwarded connections. */
+async function connectThroughProxy(context: TestContext) {
+  const config = await loadClientConfig(clusterDirectory);
+  const sockets: Socket[] = [];
+  const proxy = createServer((socket) => {
+    sockets.push(socket);
+    pipeline(socket, connect(Number(config.seeds[0]!.address.split(":")[1]), "127.0.0.1"), socket, () => {});
+  });
+  const seeds = [{ id: 1, address: await listenOnFreePort(context, proxy) }];
+  const router = new Router({ ...config, seeds }, Buffer.alloc(16), undefined);
+  context.after(() => router.close());
+  const connection = router.getConnection(1)!;
+  while (connection.advertisedAddress === undefined) await router.fetchNodes();
+  const resetConnections = async () => {
+    for (const socket of sockets.splice(0)) socket.destroy();
+    await sleep(100);
+  };
+  return { connection, resetConnections };
+}
+
+async function listenOnFreePort(context: TestContext, server: Server): Promise<string> {
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => void server.close());
+  return `127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+test("the address of a seed is used again if the advertised one is unreachable", async (context) => {
+  const { connection, resetConnections } = await connectThroughProxy(context);
+  const unreachableAddress = await listenOnFreePort(context, createServer((socket) => socket.destroy()));
+  Object.defineProperty(connection, "address", { get: () => unreachableAddress, set() {} });
+  await resetConnections();
+  for (let attemptCount = 1; !((await connection.connect()) && (await connection.exchange(PING))); attemptCount++) {
+    assert.ok(attemptCount < 50, connection.error);
+    await sleep(100);
+  }
+});
+
+test("an idle client makes one attempt to connect at a time, so that its process can exit between them", async (context) => {
+  const { resetConnections } = await connectThroughProxy(context);
+  const { mock } = context.mock.method(Connection.prototype, "connect", () => new Promise<boolean>(() => {}));
+  while (mock.callCount() === 0) await resetConnections();
+  await sleep(1000);
+  assert.equal(mock.callCount(), 1);
+});
+
+test("an argument keeps its holes and missing prototypes", async () => {
+  const sparse = Object.assign(Array(5), { 1: Object.create(null), 4: Object.assign(Array(2), { 1: bank }) });
+  assert.deepEqual(await bank.describeShapes(bank, [sparse, sparse[4], sparse[1], {}]), ["1,4", "1", "no prototype", ""]);
+});
+
+test("an argument with a property that would be lost is refused", async () => {
+  const values = [[1], new Map(), new Set(), new Date(0), Uint8Array.of(1)].map((value) => Object.assign(value, { unit: 1 }));
+  for (const value of [...values, Object.defineProperty({}, "unit", { get: () => 1, enumerable: true })]) {
+    await assert.rejects(bank.echo(value), { name: "RefusedError", code: "invalid_value", message: /arguments\[0\]\.unit/ });
+  }
+  await assert.rejects(bank.echo(new (class Cache extends Map {})()), { code: "invalid_value", message: /Cache/ });
+  assert.deepEqual(await bank.echo(Buffer.of(1)), Uint8Array.of(1));
 });
 
 test("errors name their cause", async () => {

@@ -1,0 +1,114 @@
+// Repeats, results and searches for a leader, against mock connections.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { rootCertificates } from "node:tls";
+
+import { Client } from "vatline/client";
+
+import { SentKeys } from "../dist/call-progress.js";
+import { Connection } from "../dist/connection.js";
+import type { Response } from "../dist/protocol.js";
+import { formatToken, parseToken } from "../dist/token.js";
+import type { Account } from "./application.js";
+
+const TOKEN = formatToken({ timeline: 1, object: Buffer.alloc(12), classId: 1, facet: undefined, mac: Buffer.alloc(16) });
+const [TOPOLOGY_REQUEST_TYPE, CALL_REQUEST_TYPE] = [4, 7];
+const NODES = [1, 2].map((id) => ({ id, address: `127.0.0.1:${id}` }));
+const COMMITTED: Response = { type: "committed", result: Buffer.of(0x87), isRetained: false };
+
+interface MockCluster {
+  /** The answer to a request for the timeline, or `undefined` for none. */
+  answerRequest(node: number, body: Buffer): Response | undefined;
+  /** This node has no placement. */
+  outdatedNode?: number;
+}
+
+/** Returns a client whose seed is node 1. It opens no socket. */
+function createClient(context: TestContext, cluster: MockCluster) {
+  const connected = new Set<Connection>();
+  context.mock.method(Connection.prototype, "connect", async function (this: Connection) {
+    connected.add(this);
+    return true;
+  });
+  context.mock.getter(Connection.prototype, "isReady", function (this: Connection) {
+    return connected.has(this);
+  });
+  const sendRequest: Connection["sendRequest"] = function (this: Connection, body, handleResponse) {
+    if (!this.isReady) return false;
+    const topology = { nodes: NODES, firstTimeline: 1, replicas: this.node === cluster.outdatedNode ? [] : [[2]] };
+    const response: Response | undefined =
+      body[0] === TOPOLOGY_REQUEST_TYPE ? { type: "topology", topology } : cluster.answerRequest(this.node, body);
+    if (response) setImmediate(handleResponse, response);
+    return true;
+  };
+  context.mock.method(Connection.prototype, "sendRequest", sendRequest);
+  const client = new Client({ seeds: NODES.slice(0, 1), ca_certificate: rootCertificates[0]! }, { timeoutMs: 60_000 });
+  context.after(() => client.close());
+  return { client, account: client.getRef<Account>(TOKEN) };
+}
+
+for (const id of [undefined, "order"]) {
+  test(`a repeat is not refused while an earlier copy with id=${id} may commit`, async (context) => {
+    let hasCall = false;
+    const cluster: MockCluster = { answerRequest: (_, body) => void (hasCall ||= body[0] === CALL_REQUEST_TYPE) };
+    const { client, account } = createClient(context, cluster);
+    const first = client.prepareCall(account, { id, timeoutMs: 2000 }).deposit(1);
+    const firstAnswer = assert.rejects(first.send(), { name: "TimeoutError" });
+    await sleep(100);
+    assert.ok(hasCall);
+    // The first copy is outstanding, and then abandoned.
+    for (const precondition of [undefined, firstAnswer]) {
+      await precondition;
+      for (const code of ["overloaded", "timeline_unavailable", "invalid_reference"] as const) {
+        cluster.answerRequest = () => ({ type: "refused", failure: { code, message: "" } });
+        const repeat = client.prepareCall(account, { id: first.id, timeoutMs: 200 }).deposit(1);
+        await assert.rejects(repeat.send(), { name: "TimeoutError" });
+      }
+    }
+    await assert.rejects(client.prepareCall(account, { id: "new" }).deposit(1).send(), { name: "RefusedError" });
+  });
+}
+
+test("a missing result is not undefined", async (context) => {
+  const { account } = createClient(context, { answerRequest: () => ({ ...COMMITTED, result: undefined }) });
+  await assert.rejects(account.deposit(1), { name: "ResultExpiredError" });
+});
+
+test("a repeat of a numbered id asks for the stored result", async (context) => {
+  const kinds: number[] = [];
+  const { client, account } = createClient(context, { answerRequest: (_, body) => (kinds.push(body[1]!), COMMITTED) });
+  await client.prepareCall(account, { id: `vts1_${"0".repeat(32)}_0` }).deposit(1).send();
+  assert.deepEqual(kinds, [1]);
+});
+
+test("a client leaves a seed that has no placement", async (context) => {
+  const refusal: Response = { type: "refused", failure: { code: "timeline_unavailable", message: "" } };
+  const { account } = createClient(context, { outdatedNode: 1, answerRequest: (node) => (node === 1 ? refusal : COMMITTED) });
+  assert.equal(await account.deposit(1).catch(() => account.deposit(1)), 7);
+});
+
+for (const isBlocking of [false, true]) {
+  test(`time without searches is no outage, with isBlocking=${isBlocking}`, async (context) => {
+    const { client, account } = createClient(context, { answerRequest: () => ({ type: "not_leader", leader: undefined }) });
+    const getBalance = (timeoutMs: number) => client.query(account, { timeoutMs }).getBalance();
+    await assert.rejects(getBalance(100));
+    if (isBlocking) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2000);
+    else await sleep(2000);
+    const startTime = performance.now();
+    await assert.rejects(getBalance(300));
+    assert.ok(performance.now() - startTime >= 300, "the query was refused before its timeout");
+  });
+}
+
+test("only an answered key is forgotten", () => {
+  const [keys, token] = [new SentKeys(), parseToken(TOKEN)];
+  const getProgress = (key: string) => keys.getProgress(token, key);
+  const running = Object.assign(getProgress("running"), { senderCount: 1 });
+  getProgress("abandoned").mayBeProposed = true;
+  Object.assign(getProgress("answered"), { mayBeProposed: true, isAnswered: true });
+  for (let index = 0; index < 300_000; index++) getProgress(`${index}`);
+  assert.deepEqual([getProgress("abandoned").mayHaveEffect, getProgress("answered").mayHaveEffect], [true, false]);
+  assert.equal(getProgress("running"), running);
+});
