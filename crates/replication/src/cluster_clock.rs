@@ -3,7 +3,8 @@
 //!
 //! Heartbeats bound each peer's clock from both sides, as in Cristian's algorithm. A delay or a pause only widens the
 //! bounds, so it never makes a right clock look wrong. They are kept relative to the monotonic clock, so a step of this
-//! node's wall clock is outvoted at once.
+//! node's wall clock is outvoted at once. The agreed time moves only as far as new bounds require, so missing or wide
+//! bounds never make a wrong clock look right.
 
 use std::time::Duration;
 
@@ -35,6 +36,15 @@ struct OffsetBounds {
     max_us: i64,
 }
 
+impl OffsetBounds {
+    /// Returns the intersection, or else the nearest point of `limits`.
+    fn clamp_to(self, limits: Self) -> Self {
+        let [min_us, max_us] =
+            [self.min_us, self.max_us].map(|offset_us| offset_us.clamp(limits.min_us, limits.max_us));
+        Self { min_us, max_us }
+    }
+}
+
 struct PeerClock {
     wall: OffsetBounds,
     /// A lower bound of the peer's monotonic clock minus this node's.
@@ -47,7 +57,7 @@ pub(crate) struct ClusterClock {
     /// The time of the current input.
     pub now: Now,
     peers: FxHashMap<NodeId, PeerClock>,
-    /// A majority of the clocks is at least at the minimum, and a majority at most at the maximum.
+    /// Bounds of the median clock. `None` until the first sample.
     agreed: Option<OffsetBounds>,
     is_outvoted: bool,
 }
@@ -91,6 +101,9 @@ impl ClusterClock {
 
     /// The time agreed so far breaks a tie, so of two clocks the one that stepped loses.
     pub fn count_votes(&mut self, max_error: Duration) {
+        if self.peers.is_empty() {
+            return;
+        }
         let get_bounds = |wall| {
             let offset_us = convert_to_us(wall) - convert_to_us(self.now.monotonic);
             OffsetBounds { min_us: offset_us, max_us: offset_us }
@@ -102,7 +115,8 @@ impl ClusterClock {
         let median_index = votes.len() / 2;
         let min_us = votes.select_nth_unstable_by_key(median_index, |vote| vote.min_us).1.min_us;
         let max_us = votes.select_nth_unstable_by_key(median_index, |vote| vote.max_us).1.max_us;
-        self.agreed = (!self.peers.is_empty()).then_some(OffsetBounds { min_us, max_us });
+        let median = OffsetBounds { min_us, max_us };
+        self.agreed = Some(self.agreed.map_or(median, |agreed| agreed.clamp_to(median)));
 
         let error_us = convert_to_us(self.now.wall) - convert_to_us(self.get_wall_time(self.now, max_error));
         let was_outvoted = std::mem::replace(&mut self.is_outvoted, error_us != 0);
@@ -162,6 +176,38 @@ mod tests {
     fn clock_that_is_wrong_from_the_start_is_outvoted() {
         for wrong_origin in [ORIGIN + DAY, ORIGIN - DAY] {
             assert!(Cluster::new(3).exchange_samples(&[wrong_origin, ORIGIN, ORIGIN], DELAY) <= 2 * DELAY);
+        }
+    }
+
+    #[test]
+    fn wrong_clock_stays_outvoted_during_and_after_an_outage() {
+        for wrong_origin in [ORIGIN + DAY, ORIGIN - DAY] {
+            let (mut cluster, origins) = (Cluster::new(3), [wrong_origin, ORIGIN, ORIGIN]);
+            // The first samples after the outage have bounds as wide as the recipient's uptime.
+            cluster.time = 2 * DAY;
+            cluster.exchange_samples(&origins, DELAY);
+            for clock in &mut cluster.clocks {
+                clock.expire_samples(0);
+                clock.count_votes(MAX_ERROR);
+                assert!(clock.get_wall_time(clock.now, MAX_ERROR).abs_diff(ORIGIN + cluster.time) <= 2 * DELAY);
+            }
+            assert!(cluster.exchange_samples(&origins, DELAY) <= 2 * DELAY);
+        }
+    }
+
+    #[test]
+    fn wrong_clock_stays_outvoted_by_delayed_heartbeats() {
+        let (mut cluster, origins) = (Cluster::new(3), [ORIGIN + Duration::from_secs(30), ORIGIN, ORIGIN]);
+        cluster.exchange_samples(&origins, DELAY);
+        assert!(cluster.exchange_samples(&origins, Duration::from_secs(60)) <= 2 * DELAY);
+    }
+
+    #[test]
+    fn step_of_a_majority_is_adopted() {
+        for origin in [ORIGIN + DAY, ORIGIN - DAY] {
+            let mut cluster = Cluster::new(3);
+            cluster.exchange_samples(&[origin; 3], DELAY);
+            assert!(cluster.exchange_samples(&[origin, ORIGIN, ORIGIN], DELAY) <= 2 * DELAY);
         }
     }
 
