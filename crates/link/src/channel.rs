@@ -149,6 +149,11 @@ impl Channel {
         self.datagram_state == DatagramState::Working
     }
 
+    /// Returns true if the other side has reported that the next bytes are on the stream, so that no datagram can bring them.
+    pub fn is_awaiting_stream(&self) -> bool {
+        self.remote_retained_start > self.received.end
+    }
+
     pub fn get_buffered_bytes(&self) -> usize {
         self.retained.len() + self.received.early_bytes
     }

@@ -117,6 +117,11 @@ impl Link {
         self.channel.get_queueing_delay()
     }
 
+    /// See [`Channel::is_awaiting_stream`].
+    pub fn is_awaiting_stream(&self) -> bool {
+        self.channel.is_awaiting_stream()
+    }
+
     pub fn has_partial_record(&self) -> bool {
         !self.partial_record.is_empty()
     }

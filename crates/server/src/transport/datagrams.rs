@@ -63,6 +63,9 @@ impl Transport {
             }
             Err(error) => return self.close_connection(id, &error),
         }
+        let is_awaiting_tcp = connection.stream.link.as_ref().is_some_and(|link| link.is_awaiting_stream());
+        connection.tcp_input_deadline =
+            is_awaiting_tcp.then(|| connection.tcp_input_deadline.unwrap_or(self.now + self.config.peer_timeout));
         self.queue_read(id);
         self.schedule_link(id);
     }

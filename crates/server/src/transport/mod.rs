@@ -111,6 +111,8 @@ struct Connection {
     created_at: Instant,
     last_received_at: Instant,
     link_deadline: Option<Instant>,
+    /// Set while a peer's datagrams report bytes on TCP that have not arrived. Any byte from TCP clears it.
+    tcp_input_deadline: Option<Instant>,
     is_queued_for_read: bool,
     is_queued_for_write: bool,
     /// It is in [`Transport::recently_read`].
@@ -428,6 +430,7 @@ impl Transport {
             created_at: self.now,
             last_received_at: self.now,
             link_deadline: None,
+            tcp_input_deadline: None,
             is_queued_for_read: false,
             is_queued_for_write: false,
             is_recently_read: false,
@@ -457,7 +460,7 @@ impl Transport {
             if byte_count == 0 {
                 return Ok(());
             }
-            connection.last_received_at = self.now;
+            (connection.last_received_at, connection.tcp_input_deadline) = (self.now, None);
             if !mem::replace(&mut connection.is_recently_read, true) {
                 self.recently_read.push(id);
             }

@@ -9,6 +9,8 @@
 //!   next sweep, unless it has sent a frame by then. So a node that sends after hearing nothing for that long can
 //!   expect bytes, and replaces the connection if none arrive within `peer_timeout`. Requests that are answered, idle
 //!   connections, and datagrams, which the link acknowledges, cost no frame.
+//! - **Dead TCP beside working UDP.** Each datagram reports how much its sender has put on TCP. A node that lacks some of
+//!   that replaces the connection if TCP delivers no byte within `peer_timeout`, whatever else arrives.
 //! - **Warm mesh.** In the background each node dials its half of the pairs, at `warm_connections_per_second`.
 
 use std::{
@@ -393,7 +395,9 @@ impl Transport {
 
         let (mut expired, mut replies, mut dials, mut warm_dials) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for (&node, peer) in &mut self.peers.peers {
-            if let Some(deadline) = &mut peer.reply_deadline {
+            let tcp_input_deadline =
+                peer.active.and_then(|id| self.connections[get_index(id)].tcp_input_deadline.as_mut());
+            for deadline in peer.reply_deadline.iter_mut().chain(tcp_input_deadline) {
                 if elapsed >= SILENCE_THRESHOLD {
                     // This process was paused, which is not the peer's fault.
                     *deadline = now + peer_timeout;
