@@ -1,6 +1,6 @@
 //! Serializes an encoded value as [`Value::to_json`] would, without its trees, which take 100 bytes per small element.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, collections::BTreeSet};
 
 use serde::{Serialize, Serializer, ser::Error};
 
@@ -9,9 +9,14 @@ use crate::{Item, MAX_DEPTH, Reader, Value, ValueError};
 /// The JSON form of an encoded value. It can be serialized once.
 pub struct JsonStream<'a>(RefCell<Reader<'a>>);
 
-/// The next value of a stream, and its depth.
+/// The next value of a stream.
 #[derive(Clone, Copy)]
-struct NextValue<'a, 'b>(&'b RefCell<Reader<'a>>, usize);
+struct NextValue<'a, 'b> {
+    reader: &'b RefCell<Reader<'a>>,
+    /// See [`find_tagged_objects`].
+    tagged_offsets: &'b BTreeSet<usize>,
+    depth: usize,
+}
 
 struct Repetition<T>(T, usize);
 
@@ -23,7 +28,9 @@ impl<'a> JsonStream<'a> {
 
 impl Serialize for JsonStream<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        NextValue(&self.0, 0).serialize(serializer)
+        let mut tagged_offsets = BTreeSet::new();
+        find_tagged_objects(&mut self.0.borrow().clone(), 0, &mut tagged_offsets).map_err(S::Error::custom)?;
+        NextValue { reader: &self.0, tagged_offsets: &tagged_offsets, depth: 0 }.serialize(serializer)
     }
 }
 
@@ -45,14 +52,14 @@ impl Serialize for NextKey<'_, '_> {
 
 impl Serialize for NextValue<'_, '_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (Self(reader, depth), start) = (*self, self.0.borrow().clone());
-        let (item, child) = (reader.borrow_mut().read_item(), Self(reader, depth + 1));
+        let (Self { reader, tagged_offsets, depth }, start) = (*self, self.reader.borrow().clone());
+        let (item, child) = (reader.borrow_mut().read_item(), Self { depth: depth + 1, ..*self });
         match item.ok().filter(|_| depth < MAX_DEPTH) {
             Some(Item::Array(count)) => Repetition(child, count).serialize(serializer),
             Some(Item::Set(count)) => serializer.collect_map([("$set", Repetition(child, count))]),
             Some(Item::Map(count)) => serializer.collect_map([("$map", Repetition([child; 2], count))]),
             Some(Item::Object(count)) => {
-                let is_plain = has_plain_keys(reader.borrow().clone(), count).map_err(S::Error::custom)?;
+                let is_plain = !tagged_offsets.contains(&reader.borrow().offset());
                 if is_plain {
                     serializer.collect_map((0..count).map(|_| (NextKey(reader), child)))
                 } else {
@@ -67,20 +74,8 @@ impl Serialize for NextValue<'_, '_> {
     }
 }
 
-/// Reads ahead through the `entry_count` entries of an object.
-fn has_plain_keys(mut reader: Reader<'_>, entry_count: usize) -> Result<bool, ValueError> {
-    for index in 0..entry_count {
-        if index > 0 {
-            skip_value(&mut reader, 0)?;
-        }
-        if !str::from_utf8(reader.read_key()?).is_ok_and(|key| crate::json::is_plain_key(key, entry_count)) {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
-fn skip_value(reader: &mut Reader<'_>, depth: usize) -> Result<(), ValueError> {
+/// Reads one value, and adds to `offsets` the offset of the first entry of each object that needs `$object`.
+fn find_tagged_objects(reader: &mut Reader<'_>, depth: usize, offsets: &mut BTreeSet<usize>) -> Result<(), ValueError> {
     let (child_count, has_keys) = match reader.read_item()? {
         _ if depth > MAX_DEPTH => return Err(ValueError::TooDeep),
         Item::Array(count) | Item::Set(count) => (count, false),
@@ -88,11 +83,13 @@ fn skip_value(reader: &mut Reader<'_>, depth: usize) -> Result<(), ValueError> {
         Item::Object(count) => (count, true),
         _ => (0, false),
     };
+    let offset = reader.offset();
     (0..child_count).try_for_each(|_| {
-        if has_keys {
-            reader.read_key()?;
+        if has_keys && !str::from_utf8(reader.read_key()?).is_ok_and(|key| crate::json::is_plain_key(key, child_count))
+        {
+            offsets.insert(offset);
         }
-        skip_value(reader, depth + 1)
+        find_tagged_objects(reader, depth + 1, offsets)
     })
 }
 
