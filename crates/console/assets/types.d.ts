@@ -104,6 +104,7 @@ export interface RecordPage {
   next: number | null;
   gaps: [firstIndex: number, lastIndex: number][];
   unreachable_nodes: number[];
+  error: string | null;
 }
 
 export interface Replica {

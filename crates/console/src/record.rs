@@ -35,6 +35,8 @@ struct TransactionPage {
     /// The first and the last index of each range of turns that the record no longer has.
     gaps: Vec<(u64, u64)>,
     unreachable_nodes: Vec<NodeId>,
+    /// Why the list may be incomplete.
+    error: Option<String>,
 }
 
 pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection): Query<Selection>) -> ApiResult {
@@ -50,12 +52,17 @@ pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection
         (Some(id), _) => {
             let matches = client.find_calls(&id, timeline, filter).await?;
             page.unreachable_nodes = matches.unreachable_nodes;
+            page.error = matches.outage.map(|error| error.to_string());
             matches.turns
         }
         (None, Some(timeline)) => {
             let limit = limit.unwrap_or(PAGE_TURN_COUNT).min(PAGE_TURN_COUNT);
             let mut scan = client.scan_timeline(timeline, from.unwrap_or(1), filter);
-            let turns = read_page(&mut scan, limit).await?;
+            let mut turns = Vec::new();
+            match read_page(&mut scan, limit, &mut turns).await {
+                Err(error) if !turns.is_empty() => page.error = Some(error.to_string()),
+                result => result?,
+            }
             page.next = turns.get(PAGE_TURN_COUNT - 1).map(|turn| turn.index + 1);
             page.gaps = scan.gaps.into_iter().map(|gap| gap.into_inner()).collect();
             turns
@@ -70,19 +77,25 @@ pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection
 pub async fn list_turns(client: &Client, timeline: TimelineId, last_index: u64) -> Result<Vec<RecordedTurn>, Error> {
     let turn_count = last_index.min(PAGE_TURN_COUNT as u64);
     let mut scan = client.scan_timeline(timeline, last_index - turn_count + 1, TurnFilter::default());
-    let turns = read_page(&mut scan, turn_count as usize).await?.into_iter().filter(|turn| turn.index <= last_index);
+    let mut turns = Vec::new();
+    let result = read_page(&mut scan, turn_count as usize, &mut turns).await;
+    // After a gap, the scan continues past `last_index`.
+    if turns.last().is_none_or(|turn| turn.index < last_index) {
+        result?;
+    }
     Ok(turns
+        .into_iter()
+        .filter(|turn| turn.index <= last_index)
         .map(|turn| RecordedTurn { arguments: None, result: None, failure: None, changes: Vec::new(), ..turn })
         .collect())
 }
 
-async fn read_page(scan: &mut TimelineScan, limit: usize) -> Result<Vec<RecordedTurn>, Error> {
-    let mut turns = Vec::new();
+async fn read_page(scan: &mut TimelineScan, limit: usize, turns: &mut Vec<RecordedTurn>) -> Result<(), Error> {
     while turns.len() < limit {
         match scan.read_turns(limit - turns.len()).await? {
             page if page.is_empty() => break,
             page => turns.extend(page),
         }
     }
-    Ok(turns)
+    Ok(())
 }

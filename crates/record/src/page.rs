@@ -28,8 +28,7 @@ pub struct PageReader<'a> {
     /// What the id of the filter names, if it has one.
     calls: Option<&'a dyn CallSelector>,
     class_names: &'a ClassNames,
-    /// See [`Self::with_deploy_horizon`].
-    deploy_horizon: Timestamp,
+    /// The page ends before a turn with an unknown class. A bundle names all classes of earlier ones, so a later one has it.
     lacks_deploy: bool,
     page: RecordPage,
     scanned_bytes: usize,
@@ -47,21 +46,7 @@ pub fn find_calls_in_history(
 impl<'a> PageReader<'a> {
     pub fn new(request: &'a PageRequest, calls: Option<&'a dyn CallSelector>, class_names: &'a ClassNames) -> Self {
         let page = RecordPage { next_index: request.from_index.max(1), ..RecordPage::default() };
-        Self {
-            request,
-            calls,
-            class_names,
-            deploy_horizon: Timestamp(u64::MAX),
-            lacks_deploy: false,
-            page,
-            scanned_bytes: 0,
-        }
-    }
-
-    /// Ends the page before a turn after `deploy_horizon` that has an unknown class, whose deploy may be on its way.
-    #[must_use]
-    pub fn with_deploy_horizon(self, deploy_horizon: Timestamp) -> Self {
-        Self { deploy_horizon, ..self }
+        Self { request, calls, class_names, lacks_deploy: false, page, scanned_bytes: 0 }
     }
 
     /// `detached_runs` are those of earlier replicas on this node. They and `recent` must have been copied before this call,
@@ -171,8 +156,7 @@ impl<'a> PageReader<'a> {
         for turn in run.iter_turns().filter(|turn| turn.index >= first_index) {
             self.check_limits()?;
             if self.is_selected(&turn) {
-                self.lacks_deploy =
-                    turn.view.timestamp > self.deploy_horizon && !self.class_names.has_all_classes(&turn);
+                self.lacks_deploy = !self.class_names.has_all_classes(&turn);
                 self.check_limits()?;
                 let (description, byte_count) = describe_turn(&turn, self.class_names);
                 self.page.turns.push(description);

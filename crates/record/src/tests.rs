@@ -59,7 +59,7 @@ fn append_turns(writer: &mut RecordWriter, indexes: RangeInclusive<u64>) {
 fn read_page(writer: &RecordWriter, from_index: u64, filter: TurnFilter) -> (Vec<u64>, Option<u64>) {
     let (request, class_names) = (
         PageRequest { timeline: TIMELINE, from_index, limit: 20, filter, includes_archive: false },
-        ClassNames::default(),
+        ClassNames::from_iter([(ClassId(9), "Account".into())]),
     );
     let mut reader = PageReader::new(&request, None, &class_names);
     reader.read_node(&writer.get_store(), &[], None);
@@ -107,17 +107,17 @@ fn a_write_that_is_torn_at_any_offset_is_repeated_after_a_restart() {
 }
 
 #[test]
-fn a_recent_turn_of_an_unknown_class_waits_for_the_deploy() {
+fn a_turn_of_an_unknown_class_waits_for_the_deploy() {
     let directory = TempDir::new().unwrap();
     let mut writer = open_writer(&directory);
     append_turns(&mut writer, 1..=3);
     let count_turns = |from_index, class_names: ClassNames| {
         let request = PageRequest { timeline: TIMELINE, from_index, limit: 9, ..PageRequest::default() };
-        let mut reader = PageReader::new(&request, None, &class_names).with_deploy_horizon(Timestamp(2_000_000));
+        let mut reader = PageReader::new(&request, None, &class_names);
         reader.read_node(&writer.get_store(), &[], None);
         reader.into_page().ok().map(|page| page.turns.len())
     };
-    assert_eq!([1, 3].map(|from_index| count_turns(from_index, ClassNames::default())), [Some(2), None]);
+    assert_eq!([1, 3].map(|from_index| count_turns(from_index, ClassNames::default())), [None, None]);
     assert_eq!(count_turns(3, ClassNames::from_iter([(ClassId(9), "Account".into())])), Some(1));
 }
 

@@ -1,10 +1,7 @@
 //! Answers the requests for this node's part of the record. The protocol thread only copies a bounded part of what is in
 //! memory, and other threads read and convert the turns.
 
-use std::{
-    sync::{Arc, Mutex},
-    time::{Duration, Instant, UNIX_EPOCH},
-};
+use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -27,11 +24,8 @@ use crate::{
 const MAX_COPIED_BYTES: usize = 1 << 20;
 /// What looking at a replica counts for.
 const REPLICA_COST_BYTES: usize = 512;
-/// A node has loaded a deploy this long after its own start, and after the deploy's first turn.
-const MAX_DEPLOY_DELAY: Duration = Duration::from_secs(60);
 
 pub struct RecordService {
-    started_at: Instant,
     cluster_id: String,
     inbox: Inbox,
     store: Arc<RecordStore>,
@@ -53,16 +47,7 @@ impl RecordService {
     pub fn new(cluster_id: String, inbox: Inbox, store: Arc<RecordStore>) -> Self {
         let [node_thread, archive_thread] = ["record", "record-archive"].map(ReplyThread::new);
         let (class_names, archive_lookup) = Default::default();
-        Self {
-            started_at: Instant::now(),
-            cluster_id,
-            inbox,
-            store,
-            class_names,
-            archive_lookup,
-            node_thread,
-            archive_thread,
-        }
+        Self { cluster_id, inbox, store, class_names, archive_lookup, node_thread, archive_thread }
     }
 
     pub fn set_deploy(&mut self, bundle: Bytes) {
@@ -77,11 +62,6 @@ impl RecordService {
         self.node_thread.join();
     }
 
-    fn compute_deploy_horizon(&self) -> Timestamp {
-        let wall_time = UNIX_EPOCH.elapsed().ok().filter(|_| self.started_at.elapsed() > MAX_DEPLOY_DELAY);
-        Timestamp(wall_time.unwrap_or_default().saturating_sub(MAX_DEPLOY_DELAY).as_nanos() as u64)
-    }
-
     /// The response arrives in the inbox.
     pub fn handle_request(
         &mut self,
@@ -91,8 +71,7 @@ impl RecordService {
         sources: Sources,
     ) {
         let Sources { replicator, archiver, resolve_id } = sources;
-        let (store, class_names, horizon) =
-            (self.store.clone(), self.class_names.clone(), self.compute_deploy_horizon());
+        let (store, class_names) = (self.store.clone(), self.class_names.clone());
         let resolve_filter_id = |request: &PageRequest| request.filter.id.as_deref().map(resolve_id);
         match request {
             RecordRequest::CountTurns { mut timelines } => {
@@ -111,8 +90,7 @@ impl RecordService {
                     replicator.iter_detached_runs().filter(|(timeline, _)| *timeline == request.timeline);
                 let detached_runs: Vec<_> = detached_runs.map(|(_, run)| run).collect();
                 let read_page = move || {
-                    let mut reader =
-                        PageReader::new(&request, calls.as_deref(), &class_names).with_deploy_horizon(horizon);
+                    let mut reader = PageReader::new(&request, calls.as_deref(), &class_names);
                     reader.read_node(&store, &detached_runs, recent.as_ref());
                     if let Some(archiver) =
                         archiver.as_ref().filter(|_| request.includes_archive && reader.lacks_first_turn())
@@ -122,14 +100,15 @@ impl RecordService {
                     }
                     Ok(RecordPage { has_archive: archiver.is_some(), ..reader.into_page()? })
                 };
-                self.node_thread.start_job(&self.inbox, connection, request_id, move || build_reply(read_page()));
+                self.node_thread
+                    .start_sheddable_job(&self.inbox, connection, request_id, move || build_reply(read_page()));
             }
             RecordRequest::ReadArchive(request) => {
                 let (lookup, calls) = (self.archive_lookup.clone(), resolve_filter_id(&request));
-                self.archive_thread.start_job(&self.inbox, connection, request_id, move || {
+                self.archive_thread.start_sheddable_job(&self.inbox, connection, request_id, move || {
                     let (mut lookup, reader) = (
                         lookup.lock().expect("one thread uses it"),
-                        PageReader::new(&request, calls.as_deref(), &class_names).with_deploy_horizon(horizon),
+                        PageReader::new(&request, calls.as_deref(), &class_names),
                     );
                     build_reply(read_archive(archiver, &mut lookup, &request, reader))
                 });
@@ -150,7 +129,7 @@ impl RecordService {
             RecordRequest::FindCall { id, start } => {
                 let (calls, (runs, next)) =
                     (resolve_id(&id), copy_unstored_runs(replicator, start.unwrap_or_default()));
-                self.node_thread.start_job(&self.inbox, connection, request_id, move || {
+                self.node_thread.start_sheddable_job(&self.inbox, connection, request_id, move || {
                     let mut matches: Vec<_> = runs
                         .iter()
                         .flat_map(|(timeline, run)| find_calls_in_history(*timeline, run, &*calls))

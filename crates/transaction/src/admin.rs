@@ -5,7 +5,7 @@ use std::{cmp::Reverse, time::Duration};
 use serde::Serialize;
 use vatline_model::{
     ErrorCode, Failure, InvocationKind, Now,
-    admin::transaction::{DeadLetterCount, TransactionReport, TransactionRequest},
+    admin::transaction::{DeadLetterCount, PreparedRange, TransactionReport, TransactionRequest},
     client::ResponseBody,
 };
 
@@ -31,6 +31,15 @@ pub(crate) fn handle_admin_request(
     request: TransactionRequest,
 ) {
     match request {
+        TransactionRequest::GetPreparedRange { timeline } => {
+            let iter_starts = || {
+                let leaders = context.leaders.values().filter(|leader| timeline.is_none_or(|id| id == leader.timeline));
+                leaders.flat_map(|leader| leader.iter_unapplied_attempts()).map(|attempt| attempt.start)
+            };
+            let epoch = timeline.and_then(|timeline| context.leaders.get(&timeline)).map(|leader| leader.epoch);
+            let range = PreparedRange { epoch, earliest_start: iter_starts().min(), latest_start: iter_starts().max() };
+            context.services.respond(requester, encode_answer(&range));
+        }
         TransactionRequest::ListPrepared { limit } => {
             let mut attempts: Vec<_> =
                 context.leaders.values().flat_map(|leader| leader.list_prepared(context.host.now)).collect();

@@ -11,8 +11,8 @@ import { sleep, waitAtMost } from "./timing.js";
 
 /** Another replica reports the same turns, so a silent node must not hold up the follower for long. */
 const COUNT_TIMEOUT_MS = 1000;
-const NODE_TIMEOUT_MS = 5000;
-const ARCHIVE_TIMEOUT_MS = 60_000;
+/** For a node that answers pings, since asking others instead would multiply the work. A silent one is disconnected earlier. */
+const READ_TIMEOUT_MS = 60_000;
 const POLL_INTERVAL_MS = 100;
 const PAGE_TURN_COUNT = 1000;
 const MAX_CONCURRENT_TIMELINES = 64;
@@ -105,6 +105,10 @@ function isRetryable(error: unknown): boolean {
   return error instanceof VatlineError && error.isRetryable;
 }
 
+function isOverloaded(error: unknown): boolean {
+  return error instanceof VatlineError && error.code === "overloaded";
+}
+
 export class RecordFollower {
   readonly #router: Router;
   readonly #cursor: RecordCursor;
@@ -119,8 +123,9 @@ export class RecordFollower {
 
   /** Throws if a node does not answer, because a timeline that no other node reports would keep its position. */
   async findEnd(): Promise<RecordCursor> {
-    const { backlogs, error } = await this.#findBacklogs();
+    const { backlogs, answeredNodes, error } = await this.#findBacklogs();
     if (error) throw error;
+    await this.#requireMajorities(answeredNodes);
     for (const { timeline, turnCount } of backlogs) this.#cursor.positions[timeline] = turnCount;
     return this.#cursor;
   }
@@ -132,7 +137,11 @@ export class RecordFollower {
     while (!signal?.aborted && !this.#router.isClosed) {
       let turns: RecordedTurn[] = [];
       try {
-        if (backlogs.length === 0) ({ backlogs } = await this.#findBacklogs());
+        if (backlogs.length === 0) {
+          const found = await this.#findBacklogs();
+          backlogs = found.backlogs;
+          if (backlogs.length === 0) await this.#requireMajorities(found.answeredNodes);
+        }
         turns = await this.#readPages(backlogs);
         deadline = undefined;
       } catch (error) {
@@ -148,6 +157,16 @@ export class RecordFollower {
     return this.#cursor.positions[timeline] ?? 0;
   }
 
+  /** Throws if a followed timeline can have turns that none of `nodes` has. */
+  async #requireMajorities(nodes: number[]): Promise<void> {
+    if (nodes.length === this.#members.length) return;
+    const request = { directory: { find_vat_without_majority: { nodes, timelines: this.#timelines } } };
+    const timeline = await this.#askAnyNode<number | null>(request);
+    if (timeline === null) return;
+    const message = `timeline=${timeline} may have further turns: no majority of its replicas has answered`;
+    throw new RefusedError({ code: "timeline_unavailable", message });
+  }
+
   /** Reads a page of each of the first `backlogs`. A timeline that is unavailable does not hold up the others. */
   async #readPages(backlogs: Backlog[]): Promise<RecordedTurn[]> {
     const current = backlogs.splice(0, MAX_CONCURRENT_TIMELINES);
@@ -158,6 +177,8 @@ export class RecordFollower {
     const error = errors.find((error) => !isRetryable(error)) ?? (turns.length === 0 ? errors[0] : undefined);
     if (error) throw error;
     for (const { timeline, index } of turns) this.#cursor.positions[timeline] = index;
+    // These go first, so that busier timelines do not starve them.
+    backlogs.unshift(...current.filter((_, index) => isOverloaded((results[index] as PromiseRejectedResult).reason)));
     const advanced = current.filter((_, index) => pages[index]!.length > 0);
     backlogs.push(...advanced.filter(({ timeline, turnCount }) => this.#getPosition(timeline) < turnCount));
     return turns;
@@ -169,22 +190,35 @@ export class RecordFollower {
     const request = { timeline, from_index, limit: PAGE_TURN_COUNT, includes_archive: true };
     const emptyPages: (Page & { node: number })[] = [];
     /** Rejects unless the node has the turn. */
-    const readNode = async (node: number, type = "read", timeoutMs = NODE_TIMEOUT_MS) => {
-      const page = await this.#askNode<Page>(node, { record: { [type]: request } }, timeoutMs);
+    const readNode = async (node: number, type = "read") => {
+      const page = await this.#askNode<Page>(node, { record: { [type]: request } }, READ_TIMEOUT_MS);
       if (page.turns.length === 0) return Promise.reject(void emptyPages.push({ ...page, node }));
       backlog.node = node;
       return page.turns;
     };
-    let errors: unknown[] = [];
-    const turns = await readNode(backlog.node)
-      .catch(() => Promise.any(this.#members.map(({ id }) => readNode(id))))
-      .catch((failures: AggregateError) => {
-        errors = failures.errors;
-        const archivers = emptyPages.filter((page) => page.has_archive).map((page) => page.node);
-        return archivers.length > 0 ? readNode(Math.min(...archivers), "read_archive", ARCHIVE_TIMEOUT_MS) : undefined;
-      })
-      .catch((error: unknown) => void errors.push(error));
-    if (turns) return turns;
+    try {
+      return await readNode(backlog.node);
+    } catch (error) {
+      if (isOverloaded(error)) throw error;
+    }
+    let errors: unknown[];
+    try {
+      return await Promise.any(this.#members.map(({ id }) => readNode(id)));
+    } catch (failures) {
+      errors = (failures as AggregateError).errors;
+    }
+    const archiveNodes = new Set(emptyPages.filter((page) => page.has_archive).map((page) => page.node));
+    const archiveDeadline = performance.now() + 2 * READ_TIMEOUT_MS;
+    let archiveError: unknown;
+    for (const node of [...archiveNodes].toSorted((first, second) => first - second)) {
+      try {
+        return await readNode(node, "read_archive");
+      } catch (error) {
+        archiveError = error;
+        if (!error || performance.now() >= archiveDeadline) break;
+      }
+    }
+    errors.push(archiveError);
     if (errors.some(Boolean)) throw errors.find(Boolean);
     const lastMissingIndex = Math.min(...emptyPages.map((page) => page.resumes_after?.turn_count ?? Infinity));
     if (lastMissingIndex === Infinity) return [];
@@ -196,14 +230,14 @@ export class RecordFollower {
   }
 
   /** `error` is that of a node that is not dead and has not answered, if others have. */
-  async #findBacklogs(): Promise<{ backlogs: Backlog[]; error: unknown }> {
-    const node = this.#router.chooseConnection().node;
+  async #findBacklogs(): Promise<{ backlogs: Backlog[]; answeredNodes: number[]; error: unknown }> {
     type Membership = { member: { id: number }; state: string };
-    const members = await this.#askNode<Membership[]>(node, { directory: "list_members" }, COUNT_TIMEOUT_MS);
+    const members = await this.#askAnyNode<Membership[]>({ directory: "list_members" });
     this.#members = members.filter(({ state }) => state !== "removed").map(({ member, state }) => ({ ...member, state }));
     if (this.#members.some(({ id }) => !this.#router.getConnection(id))) await this.#router.fetchNodes();
 
     const backlogs = new Map<number, Backlog>();
+    const answeredNodes: number[] = [];
     const request = { record: { count_turns: { timelines: this.#timelines } } };
     const countTurns = async ({ id: node }: Member) => {
       type TurnCounts = { cluster_id: string; counts: [number, number][] };
@@ -212,6 +246,7 @@ export class RecordFollower {
         const message = `the cursor belongs to cluster_id=${this.#cursor.cluster_id}, and this is cluster_id=${cluster_id}`;
         throw new RefusedError({ code: "invalid_request", message });
       }
+      answeredNodes.push(node);
       for (const [timeline, turnCount] of counts) {
         const known = backlogs.get(timeline) ?? { node, turnCount: this.#getPosition(timeline) };
         // The second criterion spreads the reads over the replicas.
@@ -227,8 +262,23 @@ export class RecordFollower {
     }
     return {
       backlogs: [...backlogs.values()].toSorted((first, second) => first.timeline - second.timeline),
+      answeredNodes,
       error: failures.find(({ state }) => state !== "dead")?.reason,
     };
+  }
+
+  /** Tries one node after another, until one answers or the router offers no further one. */
+  async #askAnyNode<Reply>(request: object): Promise<Reply> {
+    const failedNodes = new Set<number>();
+    for (;;) {
+      const { node } = this.#router.chooseConnection();
+      try {
+        return await this.#askNode<Reply>(node, request, COUNT_TIMEOUT_MS);
+      } catch (error) {
+        if (!isRetryable(error) || failedNodes.has(node)) throw error;
+        failedNodes.add(node);
+      }
+    }
   }
 
   async #askNode<Reply>(node: number, request: object, timeoutMs: number): Promise<Reply> {

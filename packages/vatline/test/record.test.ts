@@ -112,3 +112,14 @@ test("the end of the record is unknown while a node does not answer", async () =
   runVatline("cluster", "stop", "--node", "3");
   await assert.rejects(client.findRecordEnd(), { code: "timeline_unavailable" });
 });
+
+test("a follower fails instead of idling while a timeline has no majority", async () => {
+  runVatline("cluster", "start");
+  const cursor = await client.findRecordEnd();
+  for (const node of ["2", "3"]) runVatline("cluster", "stop", "--node", node);
+  const batches = client.followRecord({ cursor, signal: AbortSignal.timeout(120_000) });
+  const readAll = async () => {
+    while (!(await batches.next()).done);
+  };
+  await assert.rejects(readAll(), { code: "timeline_unavailable" });
+});

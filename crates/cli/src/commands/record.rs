@@ -80,6 +80,10 @@ impl Printer<'_> {
         if !matches.unreachable_nodes.is_empty() {
             eprintln!("warning: no answer from nodes {}", format_list(&matches.unreachable_nodes, 12));
         }
+        if let Some(error) = matches.outage {
+            self.print_transactions(matches.turns).await?;
+            return Err(explain_error(error).context("the list may be incomplete"));
+        }
         ensure!(
             !matches.turns.is_empty(),
             "the record has no call with this id. `vatline status` shows how far back it reaches, and `vatline outcome` \

@@ -247,6 +247,79 @@ fn turns_on_a_dead_node_are_unavailable_and_not_expired() {
     assert_eq!(reply["error"]["code"], "timeline_unavailable");
 }
 
+#[test]
+fn a_replica_without_a_majority_does_not_end_a_search() {
+    let cluster = start_cluster(3, "");
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    cluster.run(&["call", &account, "credit", "1", "--id", "early"]);
+    let read_first_node = ["timeline", "turns", &get_timeline(&account), "--node", "1"];
+    wait_until(|| cluster.run(&read_first_node).contains("early"));
+    for node in ["2", "3"] {
+        cluster.run(&["cluster", "stop", "--node", node]);
+    }
+
+    let output = cluster.try_run(&["record", &account]);
+    let [printed, message] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+    assert!(!output.status.success() && message.contains("may have further turns"), "{message}");
+    assert!(printed.contains("early"), "{printed}");
+    cluster.assert_failure(&["record", "--id", "unknown"], "may be incomplete");
+    cluster.assert_failure(&["record", &account, "--id", "unknown"], "may be incomplete");
+    assert_eq!(cluster.run_json(&["record", &account, "--id", "early"])[0]["result"], 1);
+}
+
+#[test]
+fn a_timeline_on_dead_nodes_has_no_end() {
+    let cluster = start_cluster(6, "[placement]\nrepair_delay = '3s'");
+    let [healthy, lost] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
+    cluster.run(&["timeline", "move", "0", "--to", "1,2,3,4,5"]);
+    cluster.run(&["timeline", "move", &get_timeline(&healthy), "--to", "1,2,3"]);
+    cluster.run(&["timeline", "move", &get_timeline(&lost), "--to", "4,5,6"]);
+    let mut cursor = Json::Null;
+    wait_until(|| {
+        cursor = read_record(&cluster, json!({"skip_to_end": true})).1["cursor"].clone();
+        !cursor.is_null()
+    });
+    (4..=6).for_each(|node| cluster.signal_node(node, Signal::KILL));
+    wait_until(|| {
+        let status = cluster.try_run(&["status", "--json"]).stdout;
+        String::from_utf8_lossy(&status).matches("\"dead\"").count() == 3
+    });
+    for request in [json!({"skip_to_end": true}), json!({"cursor": cursor})] {
+        let (status, reply) = read_record(&cluster, request);
+        assert_eq!((status, &reply["error"]["code"]), (503, &json!("timeline_unavailable")), "{reply}");
+    }
+    let request = json!({"timelines": [describe_token(&healthy)["$ref"]["timeline"]], "cursor": cursor});
+    wait_until(|| read_record(&cluster, request.clone()).0 == 200);
+}
+
+#[test]
+fn a_search_waits_for_an_answered_large_transaction() {
+    let cluster = start_cluster(3, "");
+    let sender = cluster.run(&["call", "root", "openAccount"]);
+    cluster.run(&["timeline", "move", &get_timeline(&sender), "--to", "1,2,3"]);
+    for _ in 0..3 {
+        let receiver = cluster.run(&["call", "root", "openAccount"]);
+        cluster.run(&["timeline", "move", &get_timeline(&receiver), "--to", "2,3,1"]);
+        cluster.run(&["call", &sender, "importNotes", &receiver, "60000"]);
+        assert!(cluster.run(&["record", &receiver]).contains("importNotes"));
+    }
+}
+
+#[test]
+fn the_archive_is_read_through_another_node_after_an_error() {
+    let cluster = start_cluster(3, "[record]\nmax_bytes = 1048576\n[archive]\nlocation = '../../archive'");
+    let (link_path, config_path) = (cluster.path.join("link"), cluster.path.join("nodes/1/node.toml"));
+    fs::create_dir_all(cluster.path.join("archive")).unwrap();
+    std::os::unix::fs::symlink("archive", &link_path).unwrap();
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("../../archive", "../../link")).unwrap();
+    let payer = expire_first_call(&cluster);
+    fs::remove_file(&link_path).unwrap();
+    fs::write(link_path, "").unwrap();
+    let request = json!({"timelines": [describe_token(&payer)["$ref"]["timeline"]], "limit": 1, "wait_ms": 10_000});
+    let (_, reply) = read_record(&cluster, request);
+    assert_eq!(reply["turns"][0]["method"], "openAccount", "{reply}");
+}
+
 /// Calls until `is_stopped`. Returns `[method, arguments, result, error]` by timeline and id, as the client was told.
 async fn run_caller(
     client: &Client,

@@ -35,6 +35,14 @@ export class Account extends Persistent {
     for (let index = 0; index < count; index++) await this.notes.set(`${index}`, "".padEnd(length, text));
   }
 
+  setNotes(count: number) {
+    for (let index = 0; index < count; index++) void this.notes.set(`${index}`, index);
+  }
+
+  async importNotes(receiver: Ref<Account>, count: number) {
+    await receiver.setNotes(count);
+  }
+
   createCreditFacet() {
     return facet(this, ["credit"]);
   }

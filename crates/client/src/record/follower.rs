@@ -18,7 +18,7 @@ use vatline_model::{
     },
 };
 
-use super::{FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL};
+use super::{FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL, build_outage_error};
 use crate::{Client, Error};
 
 /// Another replica reports the same turns, so a silent node must not hold up the follower for long.
@@ -44,6 +44,15 @@ struct Backlog {
     turn_count: u64,
 }
 
+/// Who has answered a request for turn counts.
+struct CountCoverage {
+    answered_nodes: BTreeSet<NodeId>,
+    /// Every node that can have a followed timeline has answered.
+    is_complete: bool,
+    /// A node that was asked and has not answered.
+    failure: Option<(NodeId, Error)>,
+}
+
 pub struct RecordFollower {
     client: Client,
     cursor: RecordCursor,
@@ -67,10 +76,11 @@ impl RecordFollower {
     /// Moves the cursor past the turns that exist now. It fails if a node does not answer, because a timeline that no other
     /// node reports would keep its position.
     pub async fn skip_to_end(&mut self) -> Result<(), Error> {
-        if let Some((node, error)) = self.find_backlogs().await? {
-            let message = format!("cannot count the turns of node={node}: {error}");
-            return Err(Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, message)));
+        let coverage = self.find_backlogs().await?;
+        if let Some((node, error)) = coverage.failure {
+            return Err(build_outage_error(format!("cannot count the turns of node={node}: {error}")));
         }
+        self.check_coverage(coverage).await?;
         self.cursor.positions.extend(self.backlogs.drain(..).map(|backlog| (backlog.timeline, backlog.turn_count)));
         Ok(())
     }
@@ -90,6 +100,14 @@ impl RecordFollower {
         }
     }
 
+    /// Fails if a followed timeline can have turns that no answering node has.
+    async fn check_coverage(&self, coverage: CountCoverage) -> Result<(), Error> {
+        if coverage.is_complete {
+            return Ok(());
+        }
+        self.client.require_majorities(coverage.answered_nodes, self.timelines.as_deref()).await
+    }
+
     fn get_position(&self, timeline: TimelineId) -> u64 {
         self.cursor.positions.get(&timeline).copied().unwrap_or(0)
     }
@@ -97,7 +115,10 @@ impl RecordFollower {
     /// Reads at most one page of each timeline. One that is unavailable does not hold up the others.
     async fn read_available_turns(&mut self, limit: usize) -> Result<Vec<RecordedTurn>, Error> {
         if self.backlogs.is_empty() {
-            self.find_backlogs().await?;
+            let coverage = self.find_backlogs().await?;
+            if self.backlogs.is_empty() {
+                self.check_coverage(coverage).await?;
+            }
         }
         let (mut turns, mut byte_count, mut unfinished, mut last_error) = (Vec::new(), 0, Vec::new(), None);
         while !self.backlogs.is_empty() && turns.len() < limit && byte_count < MAX_READ_BYTES {
@@ -144,27 +165,34 @@ impl RecordFollower {
         Ok((Backlog { node, ..backlog }, page))
     }
 
-    async fn list_nodes(&self) -> Result<BTreeSet<NodeId>, Error> {
+    /// Returns the nodes to ask, and whether that omits dead ones.
+    async fn list_nodes(&self) -> Result<(BTreeSet<NodeId>, bool), Error> {
         if let Some(timelines) = self.timelines.as_ref().filter(|listed| listed.len() <= MAX_CONCURRENT_TIMELINES) {
             let lists: Vec<_> = timelines.iter().map(|timeline| self.client.list_replica_nodes(*timeline)).collect();
-            return Ok(try_join_all(lists).await?.into_iter().flatten().collect());
+            return Ok((try_join_all(lists).await?.into_iter().flatten().collect(), false));
         }
-        let members = self.client.list_record_nodes().await?.into_iter();
-        Ok(members.filter(|(_, state)| *state != MemberState::Dead).map(|(node, _)| node).collect())
+        let members = self.client.list_record_nodes().await?;
+        let nodes: BTreeSet<_> =
+            members.iter().filter(|(_, state)| *state != MemberState::Dead).map(|(node, _)| *node).collect();
+        let has_dead_nodes = nodes.len() < members.len();
+        Ok((nodes, has_dead_nodes))
     }
 
-    /// Returns a node that has not answered, if others have.
-    async fn find_backlogs(&mut self) -> Result<Option<(NodeId, Error)>, Error> {
+    async fn find_backlogs(&mut self) -> Result<CountCoverage, Error> {
         let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: self.timelines.clone() });
-        let requests: Vec<_> = self.list_nodes().await?.into_iter().map(|node| (node, request.clone())).collect();
+        let (mut answered_nodes, has_dead_nodes) = self.list_nodes().await?;
+        let requests: Vec<_> = answered_nodes.iter().map(|node| (*node, request.clone())).collect();
         let mut replies = self.client.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await;
-        if replies.iter().all(|(_, reply)| reply.is_err()) {
-            return replies.pop().map_or(Ok(None), |(_, reply)| reply.map(|_| None));
+        if replies.iter().all(|(_, reply)| reply.is_err())
+            && let Some((_, Err(error))) = replies.pop()
+        {
+            return Err(error);
         }
         let (mut backlogs, mut failure) = (Vec::new(), None);
         for (node, reply) in replies {
             let Ok(TurnCounts { cluster_id, counts }) = reply else {
                 failure = reply.err().map(|error| (node, error));
+                answered_nodes.remove(&node);
                 continue;
             };
             let expected = self.cursor.cluster_id.get_or_insert_with(|| cluster_id.clone());
@@ -184,6 +212,6 @@ impl RecordFollower {
         // Each HTTP request has a new follower, so an order by id would starve the last timelines.
         backlogs.sort_by_key(|backlog| Reverse(backlog.turn_count - self.get_position(backlog.timeline)));
         self.backlogs = backlogs.into();
-        Ok(failure)
+        Ok(CountCoverage { answered_nodes, is_complete: failure.is_none() && !has_dead_nodes, failure })
     }
 }

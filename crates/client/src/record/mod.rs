@@ -3,14 +3,17 @@
 //! A turn stays on the nodes that committed it, also when its timeline moves. So a page comes from the node that had the
 //! last one, or else from any node, or else from the archive.
 
+mod end;
 mod follower;
 mod search;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 pub use follower::{RecordCursor, RecordFollower};
 use futures_util::{StreamExt, stream};
 pub use search::{CallMatches, TimelineScan};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId,
     admin::{
@@ -22,8 +25,10 @@ use vatline_model::{
 
 use crate::{Client, Destination, Error};
 
+/// How long a read waits for a node that answers no ping.
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a read waits for a node that answers pings. Asking other nodes instead would multiply the work.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_NODES: usize = 64;
 const MAX_CONCURRENT_TIMELINES: usize = 16;
@@ -36,11 +41,15 @@ pub struct FoundPage {
     pub outage: Option<Error>,
 }
 
+fn build_outage_error(message: String) -> Error {
+    Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, message))
+}
+
 impl Client {
     /// A page that does not advance is either at the end of the timeline, or has `resumes_after` because no source has
     /// the turn. Its `replica` is that of `preferred_node` if that has one, since another node may be a follower that lags.
     pub async fn read_record_page(&self, preferred_node: NodeId, request: &PageRequest) -> Result<FoundPage, Error> {
-        let (node, reply) = self.ask_for_page(preferred_node, RecordRequest::Read(request.clone()), NODE_TIMEOUT).await;
+        let (node, reply) = self.ask_node::<RecordPage>(preferred_node, RecordRequest::Read(request.clone())).await;
         let replica = reply.as_ref().ok().and_then(|page| page.replica);
         if let Ok(page) = reply
             && (page.next_index > request.from_index || (replica.is_some() && page.resumes_after.is_none()))
@@ -55,7 +64,7 @@ impl Client {
     /// Asks every node, and then the archive.
     async fn find_record_page(&self, request: &PageRequest) -> Result<FoundPage, Error> {
         let has_advanced = |page: &RecordPage| page.next_index > request.from_index;
-        let read_node = |node| self.ask_for_page(node, RecordRequest::Read(request.clone()), NODE_TIMEOUT);
+        let read_node = |node| self.ask_node::<RecordPage>(node, RecordRequest::Read(request.clone()));
         let members = self.list_record_nodes().await?;
         let nodes: Vec<_> = members.iter().map(|(node, _)| *node).collect();
         let mut replies = stream::iter(nodes).map(read_node).buffer_unordered(MAX_CONCURRENT_NODES);
@@ -67,10 +76,9 @@ impl Client {
                 Err(error) => failure = Some(format!("node={node} may have it: {error}")),
             }
         }
-        if let Some(node) = pages.iter().filter(|(_, page)| page.has_archive).map(|(node, _)| *node).min()
-            && request.includes_archive
-        {
-            let page = self.ask_for_page(node, RecordRequest::ReadArchive(request.clone()), ARCHIVE_TIMEOUT).await.1?;
+        let archive_pages = pages.iter().filter(|(_, page)| page.has_archive && request.includes_archive);
+        let archive_nodes = archive_pages.map(|(node, _)| *node).collect();
+        if let Some((node, page)) = self.read_archive_page(archive_nodes, request).await? {
             if has_advanced(&page) {
                 return Ok(FoundPage { node, page, outage: None });
             }
@@ -80,12 +88,28 @@ impl Client {
         let page = pages.into_iter().min_by_key(|(_, page)| page.resumes_after.map_or(u64::MAX, |end| end.turn_count));
         let describe_outage = |cause: &str| {
             let PageRequest { timeline, from_index, .. } = request;
-            let message = format!("cannot read turn index={from_index} of timeline={timeline}: {cause}");
-            Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, message))
+            build_outage_error(format!("cannot read turn index={from_index} of timeline={timeline}: {cause}"))
         };
         let (node, page) =
             page.ok_or_else(|| describe_outage(failure.as_deref().unwrap_or("no node has a replica")))?;
         Ok(FoundPage { node, outage: page.resumes_after.and(failure.as_deref()).map(describe_outage), page })
+    }
+
+    /// Asks `nodes` in order until one can read the archive. Returns `None` if `nodes` is empty.
+    async fn read_archive_page(
+        &self,
+        nodes: BTreeSet<NodeId>,
+        request: &PageRequest,
+    ) -> Result<Option<(NodeId, RecordPage)>, Error> {
+        let (mut result, start_time) = (Ok(None), Instant::now());
+        for node in nodes {
+            let (_, reply) = self.ask_node(node, RecordRequest::ReadArchive(request.clone())).await;
+            result = reply.map(|page| Some((node, page)));
+            if result.is_ok() || start_time.elapsed() >= 2 * READ_TIMEOUT {
+                break;
+            }
+        }
+        result
     }
 
     /// Returns the nodes that have or get a replica of `timeline`, with its leader first.
@@ -106,13 +130,36 @@ impl Client {
         Ok(current.map(|membership| (membership.member.id, membership.state)).collect())
     }
 
-    async fn ask_for_page(
+    /// Waits while `node` answers pings, and repeats `request` while the node is overloaded, for at most [`READ_TIMEOUT`].
+    async fn ask_node<Reply: DeserializeOwned>(
         &self,
         node: NodeId,
         request: RecordRequest,
-        timeout: Duration,
-    ) -> (NodeId, Result<RecordPage, Error>) {
-        let (client, request) = (self.with_timeout(timeout), AdminRequest::Record(request));
-        (node, client.send_admin_request(Destination::Node(node), &request).await)
+    ) -> (NodeId, Result<Reply, Error>) {
+        let (client, request) = (self.with_timeout(READ_TIMEOUT), AdminRequest::Record(request));
+        let start_time = Instant::now();
+        let send_request = async {
+            loop {
+                match client.send_admin_request(Destination::Node(node), &request).await {
+                    Err(Error::Refused(failure))
+                        if failure.code == ErrorCode::Overloaded && start_time.elapsed() < READ_TIMEOUT => {}
+                    reply => return reply,
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let wait_for_silence = async {
+            let mut last_ready_time = start_time;
+            while last_ready_time.elapsed() < NODE_TIMEOUT {
+                sleep(POLL_INTERVAL).await;
+                if self.shared.router.get_connection(node).is_some_and(|connection| connection.is_ready()) {
+                    last_ready_time = Instant::now();
+                }
+            }
+        };
+        tokio::select! {
+            reply = send_request => (node, reply),
+            () = wait_for_silence => (node, Err(Error::Timeout { id: None, timeout: NODE_TIMEOUT })),
+        }
     }
 }

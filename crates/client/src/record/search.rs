@@ -1,9 +1,13 @@
 //! Finds transactions by object, time or id, and joins their turns.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use vatline_model::{
     NodeId, TimelineId,
     admin::{
@@ -13,21 +17,24 @@ use vatline_model::{
     },
 };
 
-use super::{FoundPage, MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL};
+use super::{FoundPage, MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, build_outage_error, end::TimelineEnd};
 use crate::{Client, Destination, Error};
 
 const PAGE_TURN_COUNT: usize = 100;
 /// A call is answered before its timelines have logged their turns. Without a failure they need less than this.
 const COMMIT_DELAY: Duration = Duration::from_secs(2);
 
-/// Reads the selected turns of one timeline, oldest first, up to those that existed at its first page.
+/// Reads the selected turns of one timeline, oldest first, up to at least those of the calls that were answered before it.
 pub struct TimelineScan {
     client: Client,
     request: PageRequest,
-    /// The node of the last page, and the index of the last turn. `None` before the first page.
-    progress: Option<(NodeId, u64)>,
-    /// The leader at the first page, until the scan has returned to it.
-    leader: Option<NodeId>,
+    /// The node of the last page.
+    node: Option<NodeId>,
+    /// The turn count of the first replica that answered. The scan looks for `end` when it has read that many.
+    known_turn_count: Option<u64>,
+    end: Option<TimelineEnd>,
+    /// If false, the scan ends at `known_turn_count`.
+    confirms_end: bool,
     /// The turns so far that no reachable source has, and that the filter might have selected.
     pub gaps: Vec<RangeInclusive<u64>>,
 }
@@ -36,27 +43,46 @@ pub struct TimelineScan {
 pub struct CallMatches {
     /// Root turns, oldest first.
     pub turns: Vec<RecordedTurn>,
-    /// A call is missing only if all of its replicas are among these.
+    /// A call is missing if all nodes that committed it are among these.
     pub unreachable_nodes: Vec<NodeId>,
+    /// Set if further calls may have the id, because the search has not reached the end of a timeline.
+    pub outage: Option<Error>,
+}
+
+#[derive(Default)]
+struct IndexSearch {
+    /// Each match, with a node that has its turn.
+    positions: BTreeMap<TurnPosition, NodeId>,
+    answered_nodes: BTreeSet<NodeId>,
+    unreachable_nodes: Vec<NodeId>,
+    has_archive: bool,
 }
 
 impl TimelineScan {
-    /// Returns at least one turn and at most `limit`, or none at the end.
+    /// Returns at least one turn and at most `limit`, or none at the end. After the turns that it can read, it fails unless
+    /// the timeline's leader confirms that there are no more.
     pub async fn read_turns(&mut self, limit: usize) -> Result<Vec<RecordedTurn>, Error> {
         self.request.limit = limit;
-        let mut deadline = None;
-        while self.progress.is_none_or(|(_, last_index)| self.request.from_index <= last_index) {
-            let (node, last_index) = match self.progress {
-                Some(progress) => progress,
-                None => {
-                    (*self.leader.insert(self.client.list_replica_nodes(self.request.timeline).await?[0]), u64::MAX)
+        let timeline = self.request.timeline;
+        loop {
+            let from_index = self.request.from_index;
+            if self.end.is_none() && self.known_turn_count.is_some_and(|turn_count| from_index > turn_count) {
+                if !self.confirms_end {
+                    return Ok(Vec::new());
                 }
+                self.node = Some(self.end.insert(self.client.find_timeline_end(timeline).await?).leader);
+            }
+            if self.end.is_some_and(|end| from_index > end.last_index) {
+                return Ok(Vec::new());
+            }
+            let asked_node = match self.node {
+                Some(node) => node,
+                None => self.client.list_replica_nodes(timeline).await?[0],
             };
-            let FoundPage { node, page, .. } = self.client.read_record_page(node, &self.request).await?;
-            let first_end = page.replica.filter(|_| last_index == u64::MAX);
-            let last_index = first_end.map_or(last_index, |end| end.turn_count + end.pending_turn_count);
-            self.progress = Some((node, last_index));
-            if page.next_index > self.request.from_index {
+            let FoundPage { node, page, .. } = self.client.read_record_page(asked_node, &self.request).await?;
+            self.node = Some(node);
+            self.known_turn_count = self.known_turn_count.or(page.replica.map(|replica| replica.turn_count));
+            if page.next_index > from_index {
                 self.request.from_index = page.next_index;
                 if !page.turns.is_empty() {
                     return Ok(page.turns);
@@ -64,26 +90,35 @@ impl TimelineScan {
             } else if let Some(end) = page.resumes_after {
                 self.gaps.push(page.next_index..=end.turn_count);
                 self.request.from_index = end.turn_count + 1;
-            } else if let Some(leader) = self.leader.take_if(|leader| *leader != node) {
-                // A follower that had the earlier turns can lack the last ones.
-                self.progress = Some((leader, last_index));
-            } else if page.replica.is_some_and(|end| end.pending_turn_count > 0)
-                && Instant::now() < *deadline.get_or_insert(Instant::now() + COMMIT_DELAY)
-            {
-                sleep(POLL_INTERVAL).await;
             } else {
-                break;
+                match self.end {
+                    None => self.known_turn_count = Some(from_index - 1),
+                    // A follower that had the earlier turns can lack the last ones.
+                    Some(end) if end.leader != asked_node => self.node = Some(end.leader),
+                    Some(_) => return Err(describe_unreadable_turn(TurnPosition { timeline, index: from_index })),
+                }
             }
         }
-        Ok(Vec::new())
     }
+}
+
+fn describe_unreadable_turn(TurnPosition { timeline, index }: TurnPosition) -> Error {
+    build_outage_error(format!("no reachable node has turn index={index} of timeline={timeline}"))
 }
 
 impl Client {
     /// Turns count from 1.
     pub fn scan_timeline(&self, timeline: TimelineId, from_index: u64, filter: TurnFilter) -> TimelineScan {
         let request = PageRequest { timeline, from_index: from_index.max(1), limit: 0, filter, includes_archive: true };
-        TimelineScan { client: self.clone(), request, progress: None, leader: None, gaps: Vec::new() }
+        TimelineScan {
+            client: self.clone(),
+            request,
+            node: None,
+            known_turn_count: None,
+            end: None,
+            confirms_end: true,
+            gaps: Vec::new(),
+        }
     }
 
     /// Finds the calls with `id` that meet `filter`, in `timeline` or else anywhere. Nodes have an index of ids. If none
@@ -95,36 +130,75 @@ impl Client {
         filter: TurnFilter,
     ) -> Result<CallMatches, Error> {
         vatline_value::parse_transaction_id(id)?;
-        let nodes: Vec<_> = self.list_record_nodes().await?.into_iter().map(|(node, _)| node).collect();
-        let (mut matches, mut positions, mut has_archive) = (CallMatches::default(), BTreeSet::new(), false);
-        for delay in [Duration::ZERO, COMMIT_DELAY / 4, COMMIT_DELAY / 2] {
-            sleep(delay).await;
-            matches.unreachable_nodes.clear();
-            let searches =
-                stream::iter(nodes.clone()).map(|node| async move { (node, self.search_node(node, id).await) });
-            for (node, result) in searches.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await {
-                matches.unreachable_nodes.extend(result.is_err().then_some(node));
-                has_archive |= result.as_ref().is_ok_and(|search| search.has_archive);
-                positions.extend(result.into_iter().flat_map(|search| search.matches));
-            }
-            positions.retain(|position| timeline.is_none_or(|timeline| timeline == position.timeline));
-            if !positions.is_empty() {
-                break;
+        let filter = TurnFilter { id: Some(id.into()), ..filter };
+        let mut matches = CallMatches::default();
+        let mut search = self.search_nodes(id, timeline).await?;
+        if search.positions.is_empty() {
+            // The call may have been answered before its turn was committed.
+            let (result, delays) = match timeline {
+                Some(timeline) => (self.find_timeline_end(timeline).await.map(drop), vec![Duration::ZERO]),
+                None => (
+                    self.wait_for_all_decisions(&search.answered_nodes).await,
+                    vec![COMMIT_DELAY / 4, COMMIT_DELAY / 2],
+                ),
+            };
+            matches.outage = result.err();
+            for delay in delays {
+                sleep(delay).await;
+                search = self.search_nodes(id, timeline).await?;
+                if !search.positions.is_empty() {
+                    matches.outage = None;
+                    break;
+                }
             }
         }
-        let filter = TurnFilter { id: Some(id.into()), ..filter };
-        let read_turn = |TurnPosition { timeline, index }| {
-            let mut scan = self.scan_timeline(timeline, index, filter.clone());
-            async move { scan.read_turns(1).await.map(|mut turns| turns.pop_if(|turn| turn.index == index)) }
-        };
-        let turns: Vec<_> =
-            stream::iter(positions).map(read_turn).buffered(MAX_CONCURRENT_TIMELINES).try_collect().await?;
+        if !search.unreachable_nodes.is_empty() && (timeline.is_none() || search.positions.is_empty()) {
+            let timelines = timeline.as_ref().map(std::slice::from_ref);
+            matches.outage = self.require_majorities(search.answered_nodes, timelines).await.err().or(matches.outage);
+        }
+        matches.unreachable_nodes = search.unreachable_nodes;
+        let reads = stream::iter(search.positions).map(|(position, node)| self.read_match(node, position, &filter));
+        let turns: Vec<_> = reads.buffered(MAX_CONCURRENT_TIMELINES).try_collect().await?;
         matches.turns.extend(turns.into_iter().flatten());
-        if matches.turns.is_empty() && has_archive {
+        if matches.turns.is_empty() && search.has_archive {
             matches.turns = self.scan_timelines(timeline, &filter).await?;
         }
         matches.turns.sort_by_key(|turn| turn.timestamp);
         Ok(matches)
+    }
+
+    /// Looks up `id` in the index of every node.
+    async fn search_nodes(&self, id: &str, timeline: Option<TimelineId>) -> Result<IndexSearch, Error> {
+        let nodes = self.list_record_nodes().await?;
+        let replies = stream::iter(nodes).map(|(node, _)| async move { (node, self.search_node(node, id).await) });
+        let mut search = IndexSearch::default();
+        for (node, reply) in replies.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await {
+            let Ok(CallSearch { mut matches, has_archive, .. }) = reply else {
+                search.unreachable_nodes.push(node);
+                continue;
+            };
+            matches.retain(|position| timeline.is_none_or(|timeline| timeline == position.timeline));
+            search.positions.extend(matches.into_iter().map(|position| (position, node)));
+            search.answered_nodes.insert(node);
+            search.has_archive |= has_archive;
+        }
+        Ok(search)
+    }
+
+    /// Reads the turn that `node` has reported at `position`. Returns `None` if `filter` does not select it.
+    async fn read_match(
+        &self,
+        node: NodeId,
+        position @ TurnPosition { timeline, index }: TurnPosition,
+        filter: &TurnFilter,
+    ) -> Result<Option<RecordedTurn>, Error> {
+        let request =
+            PageRequest { timeline, from_index: index, limit: 1, filter: filter.clone(), includes_archive: true };
+        let mut page = self.read_record_page(node, &request).await?.page;
+        if page.next_index <= index {
+            return Err(describe_unreadable_turn(position));
+        }
+        Ok(page.turns.pop_if(|turn| turn.index == index))
     }
 
     /// Returns the whole transaction of each turn: the turn of its root, with the changes of all participants.
@@ -163,22 +237,14 @@ impl Client {
         }
         let (time, transaction) = (Some(known.timestamp), Some(known.transaction.clone()));
         let filter = TurnFilter { since: time, until: time, transaction, ..TurnFilter::default() };
-        let (mut scan, start_time) = (self.scan_timeline(timeline, 1, filter), Instant::now());
-        loop {
-            let turn = scan.read_turns(1).await.ok()?.pop();
-            if turn.is_some() || !scan.gaps.is_empty() || start_time.elapsed() >= COMMIT_DELAY {
-                return turn;
-            }
-            scan.progress = None;
-            sleep(POLL_INTERVAL).await;
-        }
+        self.scan_timeline(timeline, 1, filter).read_turns(1).await.ok()?.pop()
     }
 
     async fn search_node(&self, node: NodeId, id: &str) -> Result<CallSearch, Error> {
-        let (client, mut matches, mut start) = (self.with_timeout(NODE_TIMEOUT), Vec::new(), None);
+        let (mut matches, mut start) = (Vec::new(), None);
         loop {
-            let request = AdminRequest::Record(RecordRequest::FindCall { id: id.into(), start });
-            let mut search: CallSearch = client.send_admin_request(Destination::Node(node), &request).await?;
+            let mut search: CallSearch =
+                self.ask_node(node, RecordRequest::FindCall { id: id.into(), start }).await.1?;
             matches.append(&mut search.matches);
             start = search.next;
             if start.is_none() {
@@ -202,6 +268,8 @@ impl Client {
         let mut turns = Vec::new();
         for id in ids {
             let mut scan = self.scan_timeline(TimelineId(id), 1, filter.clone());
+            // The nodes' indexes cover the newest turns.
+            scan.confirms_end = false;
             while let Some(page) = Some(scan.read_turns(PAGE_TURN_COUNT).await?).filter(|page| !page.is_empty()) {
                 turns.extend(page);
             }

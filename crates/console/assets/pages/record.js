@@ -100,7 +100,7 @@ function renderForm(query, reloadPage) {
 }
 
 /** @param {RecordPage} page @param {URLSearchParams} query */
-function renderResults({ transactions, next, gaps, unreachable_nodes }, query) {
+function renderResults({ transactions, next, gaps, unreachable_nodes, error }, query) {
   const ranges = gaps.map((gap) => gap.map(formatNumber).join(" to ")).join(", ");
   const nextQuery = new URLSearchParams({ ...Object.fromEntries(query), from: String(next) });
   return [
@@ -108,10 +108,11 @@ function renderResults({ transactions, next, gaps, unreachable_nodes }, query) {
       "div.notices",
       {},
       ranges && renderBanner("info", `No reachable node or archive has the turns ${ranges} of this timeline.`),
+      error !== null && renderBanner("warning", `The list may be incomplete: ${error}`),
       unreachable_nodes.length > 0 &&
         renderBanner("warning", "No answer from nodes ", linkIds(unreachable_nodes, linkNode), "."),
     ),
-    transactions.length === 0 ? h("p.empty", {}, "The record has no such transaction.") : transactions.map(renderTransaction),
+    transactions.length === 0 && error === null ? h("p.empty", {}, "The record has no such transaction.") : transactions.map(renderTransaction),
     next !== null && h("div.actions", {}, renderPageLink("Later", `#/record?${nextQuery}`)),
   ];
 }

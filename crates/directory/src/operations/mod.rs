@@ -20,6 +20,7 @@ use crate::{
     Event,
     context::Context,
     exchanges::{CALL_TIMEOUT, Exchanges},
+    map::get_majority,
     message::{Command, CredentialId, ExchangeId, Question, Reply},
     restore::build_catalog,
 };
@@ -107,6 +108,25 @@ impl Operations {
             DirectoryRequest::ListMembers => {
                 let members = encode_json(&context.map.members().collect::<Vec<_>>());
                 return respond(context, connection, request_id, Ok(members));
+            }
+            DirectoryRequest::FindVatWithoutMajority { nodes, timelines } => {
+                let has_majority = |replicas: &[NodeId]| {
+                    replicas.iter().filter(|node| nodes.contains(node)).count() >= get_majority(replicas.len())
+                };
+                // During a move, either configuration can be the one in force.
+                let found = context.map.live_assignments().find(|(timeline, assignment)| {
+                    *timeline != TimelineId::DIRECTORY
+                        && timelines.as_ref().is_none_or(|listed| listed.contains(timeline))
+                        && !(has_majority(assignment.replicas()) && has_majority(assignment.goal()))
+                });
+                let timeline = found.map(|(timeline, _)| timeline);
+                // A node without a map cannot exclude any vat.
+                let result = if context.map.timeline_count() == 0 {
+                    Err(Failure::new(ErrorCode::TimelineUnavailable, "the node has no map of the cluster yet"))
+                } else {
+                    Ok(encode_json(&timeline))
+                };
+                return respond(context, connection, request_id, result);
             }
             DirectoryRequest::DescribeDeploy => {
                 let description = context.map.deploy().map(|deploy| DeployDescription {

@@ -1,5 +1,7 @@
 //! Operator requests about the whole cluster. Any node accepts them, and every one can be repeated safely.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +39,9 @@ pub enum DirectoryRequest {
     DrainNode { node: NodeId },
     /// Answered with a list of [`Membership`] from the receiving node's cache, including removed nodes.
     ListMembers,
+    /// Answered from the receiving node's cache with the [`TimelineId`] of a vat that has no majority among `nodes`, or with
+    /// `null`. If `timelines` is `None`, it checks all vats.
+    FindVatWithoutMajority { nodes: BTreeSet<NodeId>, timelines: Option<BTreeSet<TimelineId>> },
     /// Answered with a [`DeployDescription`] from the receiving node's cache, or `null` before the first deploy.
     DescribeDeploy,
     /// Answered with a [`Catalog`] that reflects every earlier change, or if `is_cached`, from the node's cache.

@@ -3,13 +3,15 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, NodeId, ObjectId, Reference, TimelineId, Timestamp};
+use crate::{Epoch, Failure, NodeId, ObjectId, Reference, TimelineId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TransactionRequest {
     /// Answered with a list of [`PreparedAttempt`], oldest first.
     ListPrepared { limit: u32 },
+    /// Answered with the [`PreparedRange`] of `timeline`, or of every timeline that the node leads.
+    GetPreparedRange { timeline: Option<TimelineId> },
     /// Answered with a list of [`DeadLetter`] from `timeline`, or from every timeline that the node leads, in order of id.
     /// Their size can end the list before `limit`, so only an empty list shows that no more follow.
     ListDeadLetters {
@@ -30,6 +32,15 @@ pub enum TransactionRequest {
         #[serde(default)]
         entries: Option<EntryPage>,
     },
+}
+
+/// The attempts that are prepared or partly applied. They have no turn yet, and may have been acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PreparedRange {
+    /// `None` unless the request names a timeline that the node leads.
+    pub epoch: Option<Epoch>,
+    pub earliest_start: Option<Timestamp>,
+    pub latest_start: Option<Timestamp>,
 }
 
 /// Selects consecutive entries of a `PersistentMap` or `PersistentList`.

@@ -211,6 +211,11 @@ impl Leader {
         Some((instance.participants.to_vec(), instance.acceptors.to_vec()))
     }
 
+    /// Unlike [`Self::list_prepared`], it includes the decided attempts that are being applied in parts.
+    pub fn iter_unapplied_attempts(&self) -> impl Iterator<Item = AttemptId> {
+        self.locks.iter_prepared().map(|(attempt, _)| attempt)
+    }
+
     pub fn list_prepared(&self, now: Now) -> impl Iterator<Item = PreparedAttempt> {
         self.locks.iter_prepared().filter_map(move |(attempt, grant)| {
             let (participants, acceptors) = match &grant.stream {

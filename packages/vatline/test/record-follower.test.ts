@@ -1,0 +1,75 @@
+// The follower's choice of nodes, against mock nodes.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import type { Response } from "../dist/protocol.js";
+import { RecordFollower } from "../dist/record.js";
+import type { Router } from "../dist/router.js";
+
+const NODES = [1, 2, 3];
+const TURN = { timeline: 1, index: 1 };
+
+type Handler = (node: number, type: string) => Response | Promise<Response>;
+
+function createReply(document: unknown): Response {
+  return { type: "admin", json: JSON.stringify(document) };
+}
+
+function createRefusal(code: "overloaded" | "timeline_unavailable"): Response {
+  return { type: "refused", failure: { code, message: code } };
+}
+
+/** Timeline 1 has one turn. `handleRead` answers the requests for pages. */
+function createFollower(handleRead: Handler, deadNode?: number): RecordFollower {
+  const exchange = async (node: number, body: Buffer) => {
+    const { directory, record } = JSON.parse(body.subarray(body.indexOf('{"')).toString());
+    if (directory === "list_members") {
+      return createReply(NODES.map((id) => ({ member: { id }, state: id === deadNode ? "dead" : "active" })));
+    }
+    if (directory) return createReply(null);
+    if (record.count_turns) return createReply({ cluster_id: "mock", counts: [[1, 1]] });
+    return handleRead(node, Object.keys(record)[0]!);
+  };
+  const getConnection = (node: number) => ({
+    node,
+    connect: async () => node !== deadNode,
+    exchange: (body: Buffer) => exchange(node, body),
+  });
+  let choiceCount = 0;
+  const router = { getConnection, chooseConnection: () => getConnection(NODES[choiceCount++ % NODES.length]!) };
+  return new RecordFollower(router as unknown as Router, {});
+}
+
+async function assertReadsTurn(handleRead: Handler): Promise<void> {
+  const { value } = await createFollower(handleRead).readBatches(10_000, undefined).next();
+  assert.deepEqual(value?.turns, [TURN]);
+}
+
+test("a slow page is awaited, and not requested from other nodes", async () => {
+  let readCount = 0;
+  await assertReadsTurn(() => {
+    readCount++;
+    return sleep(6000, createReply({ turns: [TURN] }));
+  });
+  assert.equal(readCount, 1);
+});
+
+test("a page that a node has shed is requested only from that node again", async () => {
+  const nodes: number[] = [];
+  await assertReadsTurn((node) => (nodes.push(node) < 3 ? createRefusal("overloaded") : createReply({ turns: [TURN] })));
+  assert.deepEqual(nodes, Array(3).fill(nodes[0]));
+});
+
+test("the archive is read through further nodes after an error", async () => {
+  await assertReadsTurn((node, type) => {
+    if (type === "read") return createReply({ turns: [], resumes_after: { turn_count: 1 }, has_archive: true });
+    return node === 3 ? createReply({ turns: [TURN] }) : createRefusal("timeline_unavailable");
+  });
+});
+
+test("the end is found although the first seed is dead", async () => {
+  const follower = createFollower(() => assert.fail("no page is needed"), 1);
+  assert.deepEqual((await follower.findEnd()).positions, { 1: 1 });
+});
