@@ -200,7 +200,10 @@ impl Application {
         // Both lanes must agree on whether a bundle loads, so both use the same limits.
         let limits = Limits::for_lane(Lane::Background);
         let limits = Limits { stack_bytes: LOADING_STACK_BYTES, ..limits };
-        let context = Context::new(&limits, bundle.has_library_state);
+        let context = Context::new(&limits, bundle.has_library_state).map_err(|error| {
+            let message = format!("cannot map a JavaScript heap: {error}; raise the node's RLIMIT_AS or RLIMIT_DATA");
+            Failure::new(ErrorCode::Overloaded, message)
+        })?;
         let mut application = context.enter(&LoadingHost(&context), &limits, Instant::now(), || {
             Self::evaluate(&context, deploy, &bundle).map_err(|Thrown| describe_load_failure(&context, &bundle))
         })?;

@@ -7,7 +7,7 @@ use std::{
     alloc::{self, Layout},
     cell::RefCell,
     ffi::c_void,
-    ptr,
+    io, ptr,
     rc::Rc,
 };
 
@@ -28,8 +28,9 @@ pub struct Allocator {
 }
 
 impl Allocator {
-    pub fn new(budget: Budget, is_resettable: bool) -> Self {
-        Self { budget, resettable_heap: is_resettable.then(ResettableHeap::new), blocks: RefCell::default() }
+    pub fn new(budget: Budget, is_resettable: bool) -> io::Result<Self> {
+        let resettable_heap = is_resettable.then(ResettableHeap::new).transpose()?;
+        Ok(Self { budget, resettable_heap, blocks: RefCell::default() })
     }
 
     /// Frees every block outside the resettable heap.

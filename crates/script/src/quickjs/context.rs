@@ -4,6 +4,7 @@ use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
     ffi::{CStr, CString, c_int},
+    io,
     mem::ManuallyDrop,
     ptr::{self, NonNull},
     rc::Rc,
@@ -86,8 +87,8 @@ impl Snapshot {
 }
 
 impl Context {
-    pub fn new(limits: &Limits, is_resettable: bool) -> Self {
-        let allocator = Rc::new(Allocator::new(Budget::new(*limits), is_resettable));
+    pub fn new(limits: &Limits, is_resettable: bool) -> io::Result<Self> {
+        let allocator = Rc::new(Allocator::new(Budget::new(*limits), is_resettable)?);
         // SAFETY: the allocator outlives the runtime, and each pointer is checked before use. QuickJS only reads the
         // table of exotic methods. The context's opaque pointer is valid until `Runtime::drop` frees the context.
         unsafe {
@@ -136,7 +137,7 @@ impl Context {
             qjs::JS_SetModuleLoaderFunc(raw_runtime, Some(normalize), Some(load), ptr::null_mut());
             let context = Self(runtime);
             context.set_access_reports(false);
-            context
+            Ok(context)
         }
     }
 
