@@ -32,3 +32,4 @@ mod stack_trace;
 pub use console::{ConsoleLevel, ConsoleLine, ConsoleSink};
 pub use engine::ScriptEngine;
 pub use limits::{Limits, REQUIRED_THREAD_STACK_BYTES};
+pub use quickjs::read_other_thread_cpu_time;

@@ -16,12 +16,9 @@ use std::{
 use bytes::Bytes;
 use vatline_model::{DeployNumber, Engine, ErrorCode, Failure, Lane};
 use vatline_node::{BackgroundJob, Fetched, JobId, JobResult};
-use vatline_script::REQUIRED_THREAD_STACK_BYTES;
+use vatline_script::{REQUIRED_THREAD_STACK_BYTES, read_other_thread_cpu_time};
 
-use crate::{
-    inbox::{Inbox, Input},
-    process,
-};
+use crate::inbox::{Inbox, Input};
 
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -48,9 +45,20 @@ struct Worker {
     /// `None` while the worker is idle.
     job: Option<JobId>,
     is_fetching: bool,
-    /// An estimate of the CPU time of `job`.
+    /// The CPU time of `job` at the last check.
     cpu_time: Duration,
+    /// The CPU time of `thread` before `job`.
+    initial_cpu_time: Duration,
     idle_since: Instant,
+}
+
+impl Worker {
+    /// Reads the thread's own clock, so that neither other threads, a pause of the process nor a busy machine make a
+    /// job appear stuck. On a system without that clock, each check counts as one interval.
+    fn update_cpu_time(&mut self) {
+        self.cpu_time = read_other_thread_cpu_time(&self.thread)
+            .map_or(self.cpu_time + WATCHDOG_INTERVAL, |time| time.saturating_sub(self.initial_cpu_time));
+    }
 }
 
 pub struct BackgroundPool {
@@ -67,7 +75,6 @@ pub struct BackgroundPool {
     /// Results that the pool has produced in place of a thread.
     failures: Vec<JobResult>,
     last_checked_at: Instant,
-    last_cpu_seconds: f64,
     stuck_count: u64,
 }
 
@@ -84,7 +91,6 @@ impl BackgroundPool {
             queue: VecDeque::new(),
             failures: Vec::new(),
             last_checked_at: Instant::now(),
-            last_cpu_seconds: 0.0,
             stuck_count: 0,
         }
     }
@@ -150,6 +156,7 @@ impl BackgroundPool {
             let worker = &mut self.workers[index];
             worker.job = Some(job.id());
             worker.cpu_time = Duration::ZERO;
+            worker.initial_cpu_time = read_other_thread_cpu_time(&worker.thread).unwrap_or_default();
             worker.commands.send(Command::Run(job, self.deploy.clone())).expect("a background thread panicked");
         }
     }
@@ -174,6 +181,7 @@ impl BackgroundPool {
             job: None,
             is_fetching: false,
             cpu_time: Duration::ZERO,
+            initial_cpu_time: Duration::ZERO,
             idle_since,
         });
         Ok(())
@@ -187,17 +195,10 @@ impl BackgroundPool {
         self.failures.drain(..)
     }
 
-    /// Must run on the protocol thread. The running jobs share the CPU time of all other threads, so neither a pause
-    /// of the process nor a busy machine makes a job appear stuck.
     fn check_workers(&mut self) {
-        let cpu_seconds = process::get_process_cpu_seconds() - process::get_thread_cpu_seconds();
-        let cpu_time = Duration::from_secs_f64((cpu_seconds - self.last_cpu_seconds).max(0.0));
-        (self.last_checked_at, self.last_cpu_seconds) = (Instant::now(), cpu_seconds);
-
+        self.last_checked_at = Instant::now();
         let is_running = |worker: &Worker| worker.job.is_some() && !worker.is_fetching;
-        let running_count = self.workers.iter().filter(|worker| is_running(worker)).count();
-        let share = (cpu_time / running_count.max(1) as u32).min(2 * WATCHDOG_INTERVAL);
-        self.workers.iter_mut().filter(|worker| is_running(worker)).for_each(|worker| worker.cpu_time += share);
+        self.workers.iter_mut().filter(|worker| is_running(worker)).for_each(Worker::update_cpu_time);
 
         self.workers.retain(|worker| worker.job.is_some() || worker.idle_since.elapsed() < IDLE_TIMEOUT);
         let timeout = self.stuck_timeout;

@@ -18,15 +18,19 @@ use vatline_model::{
 use vatline_server::{
     ClusterDirectory, NodePlan, Server, ServerOptions,
     config::{Address, Config, MemberConfig},
+    get_process_cpu_seconds,
 };
 
 const SOURCE: &str = r#"
 import { Persistent } from "vatline";
 export default class Root extends Persistent {
   hang() {}
+  sleep() { return 2; }
   lackThread() { return 1; }
   getAnswer() { return 42; }
 }"#;
+
+const STUCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 static IS_THREAD_MISSING: AtomicBool = AtomicBool::new(true);
 static IS_TEST_FINISHED: AtomicBool = AtomicBool::new(false);
@@ -49,6 +53,13 @@ impl Engine for StuckEngine {
         }
         if invocation.method == "lackThread" && IS_THREAD_MISSING.load(Ordering::Relaxed) {
             return Execution::Failed(Failure::new(ErrorCode::Overloaded, "cannot start a thread"));
+        }
+        if invocation.method == "sleep" {
+            // The abandoned thread of `hang` uses this time.
+            let end_cpu_seconds = get_process_cpu_seconds() + 2.0 * STUCK_TIMEOUT.as_secs_f64();
+            while get_process_cpu_seconds() < end_cpu_seconds {
+                std::thread::sleep(Duration::from_millis(20));
+            }
         }
         while invocation.method == "hang" && !IS_TEST_FINISHED.load(Ordering::Relaxed) {
             std::hint::spin_loop();
@@ -79,7 +90,7 @@ async fn a_stuck_execution_is_aborted_and_its_thread_replaced() {
         create_engine: Arc::new(move |lane, sink, memory| {
             Box::new(StuckEngine(lane, create_engine(lane, sink, memory)))
         }),
-        stuck_timeout: Duration::from_secs(1),
+        stuck_timeout: STUCK_TIMEOUT,
         ..ServerOptions::default()
     };
     let server = Server::start(config.clone(), options).unwrap();
@@ -90,6 +101,9 @@ async fn a_stuck_execution_is_aborted_and_its_thread_replaced() {
     let result = call.send().await;
     assert!(matches!(&result, Err(Error::Aborted(failure)) if failure.code == ErrorCode::LimitExceeded), "{result:?}");
     assert_eq!(client.call(root, "getAnswer", &[]).await.unwrap().as_i64(), Some(42));
+
+    // A job is not charged for the CPU time of other threads.
+    assert_eq!(client.call(root, "sleep", &[]).await.unwrap().as_i64(), Some(2));
 
     // A job that gets no thread is refused, and its id stays usable.
     let mut refused_call = client.prepare_call(root, "lackThread", &[], CallOptions::default()).unwrap();

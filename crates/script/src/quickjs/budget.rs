@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::heap_account::HeapAccount;
+use super::{cpu_clock::read_thread_cpu_time, heap_account::HeapAccount};
 use crate::Limits;
 
 /// The number of calls and jumps between two polls. With QuickJS's own 10,000, a loop around a built-in function that
@@ -251,12 +251,4 @@ impl Budget {
 fn get_stack_address() -> usize {
     let marker = 0u8;
     std::ptr::from_ref(std::hint::black_box(&marker)).addr()
-}
-
-fn read_thread_cpu_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `time` is valid for writes.
-    let status = unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
-    assert_eq!(status, 0, "clock_gettime(CLOCK_THREAD_CPUTIME_ID) failed");
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

@@ -14,6 +14,7 @@ mod allocator;
 mod budget;
 mod callbacks;
 mod context;
+mod cpu_clock;
 pub mod heap_account;
 pub mod loader;
 mod race_hooks;
@@ -23,6 +24,7 @@ mod value;
 pub use budget::{Budget, Resource};
 pub use callbacks::Host;
 pub use context::{Context, Snapshot};
+pub use cpu_clock::read_other_thread_cpu_time;
 pub use race_hooks::{ObjectAccess, StrandEvent};
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};
 
