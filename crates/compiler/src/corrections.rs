@@ -1,7 +1,7 @@
 //! Corrects the output of oxc where its meaning differs from the source.
 
 use oxc::{
-    allocator::{Allocator, CloneIn},
+    allocator::{Allocator, CloneIn, TakeIn},
     ast::ast::*,
     ast_visit::{Visit, VisitMut, walk, walk_mut},
     span::Span,
@@ -57,6 +57,19 @@ impl<'a> VisitMut<'a> for Corrector<'a> {
                 [&member.expression, object, object, name, name].map(|operand| operand.clone_in(self.allocator));
             statement.expression =
                 instantiate_template(self.allocator, "typeof $ === 'string' || ($[$[$]] = $)", operands);
+        }
+    }
+
+    /// `(variable) = function () {}` does not name the function, but the parser drops the parentheses.
+    fn visit_assignment_expression(&mut self, assignment: &mut AssignmentExpression<'a>) {
+        walk_mut::walk_assignment_expression(self, assignment);
+        if let AssignmentTarget::AssignmentTargetIdentifier(variable) = &assignment.left
+            && !assignment.span.is_empty()
+            && assignment.span.start < variable.span.start
+            && assignment.right.is_anonymous_function_definition()
+        {
+            assignment.right =
+                instantiate_template(self.allocator, "0, $", [assignment.right.take_in(&self.allocator)]);
         }
     }
 

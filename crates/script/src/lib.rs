@@ -16,6 +16,7 @@
 //! - The first failure ends the execution. Application code cannot catch it.
 
 mod application;
+mod collation;
 mod console;
 mod engine;
 mod execution;

@@ -1,11 +1,9 @@
 //! The native functions that need no transaction, and so also work while modules load.
 
-use std::sync::LazyLock;
-
-use icu_collator::{CollatorBorrowed, CollatorPreferences, options::CollatorOptions};
 use url::{Url, quirks};
 
 use crate::{
+    collation::compare_texts,
     native::Native,
     quickjs::{Context, JsResult, Value},
 };
@@ -24,12 +22,6 @@ const URL_PARTS: [fn(&Url) -> &str; 10] = [
     quirks::hash,
 ];
 
-/// Unicode's root collation, which is also that of English.
-static COLLATOR: LazyLock<CollatorBorrowed> = LazyLock::new(|| {
-    CollatorBorrowed::try_new(CollatorPreferences::default(), CollatorOptions::default())
-        .expect("the root collation is compiled in")
-});
-
 pub fn call_pure_native(context: &Context, native: Native, arguments: &[Value]) -> JsResult<Value> {
     match (native, arguments) {
         (Native::FreezePrivateMembers, [object]) => object.freeze_private_members(),
@@ -40,8 +32,7 @@ pub fn call_pure_native(context: &Context, native: Native, arguments: &[Value]) 
         }
         (Native::UnfreezeObject, [object]) => object.unfreeze().map(|()| context.new_undefined()),
         (Native::CollateText, [first, second]) => {
-            let ordering =
-                first.with_text(|first| second.with_text(|second| COLLATOR.compare_utf8(first, second)))??;
+            let ordering = first.with_text(|first| second.with_text(|second| compare_texts(first, second)))??;
             context.budget().check_clock();
             context.check_interrupt().map(|()| context.new_number((ordering as i8).into()))
         }

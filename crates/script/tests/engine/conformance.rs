@@ -112,6 +112,30 @@ fn dates_ignore_the_host_and_locales_are_refused() {
 }
 
 #[test]
+fn a_date_can_have_an_offset_without_a_time_and_any_number_of_fractional_digits() {
+    expect_results(&[(
+        "return ['Jan 5 2024 GMT+0100', '2024/01/05 GMT-0500', '5 Mar 24 UTC+05:30', 'Jan 5 2024 +0100', 'Jan 5 2024 GMT+2500',
+           '2024-01-05T00:00:00.123456789012Z', new Date('-000100-01-05T00:00Z').toString()].map((text) => new Date(text).toJSON());",
+        r#"["2024-01-04T23:00:00.000Z", "2024-01-05T05:00:00.000Z", "2024-03-04T18:30:00.000Z", null, null,
+            "2024-01-05T00:00:00.123Z", "-000100-01-05T00:00:00.000Z"]"#,
+    )]);
+}
+
+#[test]
+fn an_assignment_to_a_parenthesized_variable_names_no_function() {
+    expect_results(&[(
+        "let first, second, third, fourth; (first) = function () {}; (second) ??= () => {}; (third) = class {}; fourth = (() => {});
+         return [first.name, second.name, third.name, fourth.name];",
+        r#"["", "", "", "fourth"]"#,
+    )]);
+}
+
+#[test]
+fn regexp_escape_keeps_letters_and_surrogate_pairs() {
+    expect_results(&[(r"return RegExp.escape('é😀\u00a0\ud800.\udc00');", r#""é😀\\xa0\\ud800\\.\\udc00""#)]);
+}
+
+#[test]
 fn long_chains_do_not_overflow_the_native_stack() {
     expect_results(&[
         (

@@ -43,7 +43,7 @@ fn random_programs_behave_as_in_node() {
 
 #[test]
 fn strings_collate_as_in_node() {
-    let body = r"const parts = ['', ...'aAbBeEzZäÄéÉßøæłİı019 _-.,@$€яЯωあア中한😀\0\u0301\u0323\u00ad', 'ss', 'ae'];
+    let body = r"const parts = ['', ...'aAbBeEzZäÄéÉßøæłİı019 _-.,@$€яЯωあア中主丽乡书埋城𠮷山⼭㊥⺟母㍻한😀\0\u0301\u0323\u00ad', 'ss', 'ae'];
         const texts = parts.flatMap((first) => parts.map((second) => first + second));
         const sorted = texts.toSorted(compare);
         return JSON.stringify(sorted.map((text, index) => [text, compare(text, sorted.at(index - 1))]));";
