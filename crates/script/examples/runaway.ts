@@ -8,6 +8,13 @@ function recurse(depth: number): number {
   return recurse(depth + 1) + 1;
 }
 
+/** Returns a string of length 1000 * 2 ** depth that takes almost no memory. */
+function createRope(depth: number): string {
+  let text = "a".repeat(1000);
+  for (let level = 0; level < depth; level++) text += text;
+  return text;
+}
+
 export default class Runaway extends Persistent {
   ping() { return 1; }
 
@@ -57,4 +64,16 @@ export default class Runaway extends Persistent {
   compareStrings() { const [first, second] = ["é", "😀"].map((last) => "a".repeat(200_000).concat(last).trim()); for (;;) first < second; }
   searchManyStrings() { const text = "a".repeat(200_000); const list = Array(30_000).fill(text + "b"); for (;;) list.indexOf(text + "c"); }
   hashLongKeys() { const text = "a".repeat(400_000); const set = new Set([text]); for (;;) set.has(text); }
+  replaceEmptyString() { "a".repeat(200_000).replaceAll("", "$&".repeat(200_000)); }
+  substituteEmptyCapture() { "a".repeat(200_000).replace(/(b?)a/g, "$1".repeat(200_000)); }
+  substituteUnclosedName() { for (;;) "a".repeat(100).replace(/(?<name>a)/g, "€$<".repeat(80_000)); }
+  stringifyExponential() { let tree = {}; for (let depth = 0; depth < 40; depth++) tree = { left: tree, right: tree }; JSON.stringify(tree); }
+  searchLongRopes() { Array(20_000).fill(createRope(19) + "x").includes(createRope(19) + "y"); }
+  searchManyRopes() { for (;;) Array(30_000).fill(createRope(16) + "x").lastIndexOf(createRope(16) + "y"); }
+  hashLongRope() { const [text, set] = [createRope(20), new Set([""])]; for (;;) set.has(text); }
+  convertManyStrings() { for (;;) new Float64Array(Array(30_000).fill("1".repeat(4_000_000))); }
+  assignOverLongChain() { let target = {}; for (let depth = 0; depth < 10_000; depth++) target = Object.create(target); for (;;) Object.assign(target, new Uint8Array(4_000_000)); }
+  deleteEmptyMatches() { "a".repeat(10_000_000).replace(/(?=a{3000})/g, ""); }
+  matchLongLiteral() { new RegExp("a".repeat(500_000) + "b").test("a".repeat(10_000_000)); }
+  compileForwardReferences() { for (;;) new RegExp("\\k<a>".repeat(900_000) + "(?<a>)"); }
 }

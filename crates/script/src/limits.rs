@@ -43,7 +43,7 @@ pub struct Limits {
     /// The size of one string, array or buffer, in bytes. It bounds the built-in functions that take linear time.
     pub block_bytes: usize,
     /// Replaces `block_bytes` in an execution that can compute with `bigint`, whose operators take quadratic time and
-    /// cannot be interrupted.
+    /// cannot be interrupted. In every execution it bounds one `bigint` and the text of one URL.
     pub bigint_block_bytes: usize,
     /// The JavaScript stack, in bytes. It is reduced to what the thread has left, less 512 KiB.
     pub stack_bytes: usize,

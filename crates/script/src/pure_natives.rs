@@ -43,12 +43,12 @@ pub fn call_pure_native(context: &Context, native: Native, arguments: &[Value]) 
             context.new_array([context.new_string(&*text)?, context.new_boolean(text.as_bytes() == bytes)])
         }
         (Native::ParseUrl, [text, base]) => {
-            let text = text.to_text()?;
-            let url = if base.is_undefined() {
-                Url::parse(&text)
-            } else {
-                Url::parse(&base.to_text()?).and_then(|base| base.join(&text))
-            };
+            let (text, base) = (text.to_text()?, (!base.is_undefined()).then(|| base.to_text()).transpose()?);
+            // Punycode is quadratic in the length of each label of the host.
+            context.budget().check_quadratic_input(text.len() + base.as_ref().map_or(0, String::len));
+            context.check_interrupt()?;
+            let url = base.map_or_else(|| Url::parse(&text), |base| Url::parse(&base)?.join(&text));
+            context.budget().check_clock();
             let Ok(url) = url else { return Ok(context.new_undefined()) };
             let origin = quirks::origin(&url);
             let parts = [origin.as_str()].into_iter().chain(URL_PARTS.map(|get_part| get_part(&url)));

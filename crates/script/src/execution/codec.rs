@@ -224,6 +224,7 @@ impl Runner<'_> {
 
     #[inline]
     fn read_value(&self, decoder: &mut Decoder, depth: usize) -> JsResult<Value> {
+        self.context.check_interrupt()?;
         let offset = decoder.reader.offset() as u32;
         let value = self.read_tree(decoder, depth)?;
         let Some((annotation, shared_objects)) = &mut decoder.annotation else { return Ok(value) };

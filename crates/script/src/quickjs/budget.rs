@@ -4,7 +4,8 @@
 //! built-in functions, and when it allocates.
 //!
 //! Once a budget is interrupted, every poll throws, so code that swallows the interrupt (a promise executor does)
-//! cannot continue, and pending jobs end at their first call.
+//! cannot continue, and pending jobs end at their first call. The poll ends the execution, not the allocation that
+//! exceeds a limit: QuickJS's paths for a refused allocation are rarely used, so refusal is the last resort.
 
 use std::{
     cell::{Cell, RefCell},
@@ -21,8 +22,10 @@ use crate::Limits;
 const POLL_INTERVAL: c_int = 32;
 /// Reading the thread's CPU clock is a system call, so an execution that is shorter than this never does it.
 const UNMETERED_TIME: Duration = Duration::from_millis(1);
-/// Blocks up to this size are granted for a while after an interrupt, so that QuickJS unwinds on its ordinary paths.
-const SMALL_BLOCK_BYTES: usize = 4096 + 64;
+/// The heap may grow by this much after an interrupt, so that the current operation reaches its next poll.
+const OVERDRAFT_BYTES: usize = 4 << 20;
+/// Blocks up to this size are granted beyond the overdraft, up to `UNWINDING_HEAP_BYTES` between two polls.
+pub(super) const SMALL_BLOCK_BYTES: usize = 4096 + 64;
 const UNWINDING_HEAP_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +45,10 @@ pub struct Budget {
     is_interrupted: Cell<bool>,
     exhausted: Cell<Option<Resource>>,
     allocated_bytes: Cell<usize>,
-    /// The value of `allocated_bytes` above which the heap is exhausted or, after an interrupt, allocation fails.
+    /// The value of `allocated_bytes` above which the heap is exhausted or, after an interrupt, small blocks are refused.
     heap_ceiling: Cell<usize>,
+    /// The value of `allocated_bytes` above which large blocks are refused after an interrupt.
+    overdraft_ceiling: Cell<usize>,
     /// The heap headroom before the current interrupt.
     interrupted_headroom: Cell<usize>,
     max_block_bytes: Cell<usize>,
@@ -66,6 +71,7 @@ impl Budget {
             exhausted: Cell::new(None),
             allocated_bytes: Cell::new(0),
             heap_ceiling: Cell::new(0),
+            overdraft_ceiling: Cell::new(0),
             interrupted_headroom: Cell::new(0),
             max_block_bytes: Cell::new(0),
             stack_floor: Cell::new(0),
@@ -104,8 +110,10 @@ impl Budget {
     /// Makes all JavaScript unwind, and grants it the memory for that.
     pub fn interrupt(&self) {
         self.interrupted_headroom.set(self.get_heap_headroom());
-        self.is_interrupted.set(true);
-        self.heap_ceiling.set(self.allocated_bytes.get() + UNWINDING_HEAP_BYTES);
+        if !self.is_interrupted.replace(true) {
+            self.overdraft_ceiling.set(self.allocated_bytes.get() + OVERDRAFT_BYTES);
+        }
+        self.heap_ceiling.set(self.allocated_bytes.get().max(self.overdraft_ceiling.get()) + UNWINDING_HEAP_BYTES);
         self.schedule_poll(0);
     }
 
@@ -158,6 +166,13 @@ impl Budget {
         self.max_block_bytes.set(self.limits.get().bigint_block_bytes);
     }
 
+    /// Applies [`Limits::bigint_block_bytes`] to the input of an operation that takes quadratic time and cannot poll.
+    pub fn check_quadratic_input(&self, byte_count: usize) {
+        if byte_count > self.limits.get().bigint_block_bytes {
+            self.exhaust(Resource::Heap);
+        }
+    }
+
     /// Extends the CPU limit by [`Limits::cpu_time_per_object`].
     pub fn credit_object(&self) {
         self.loaded_object_count.set(self.loaded_object_count.get() + 1);
@@ -204,12 +219,23 @@ impl Budget {
         if get_stack_address() < self.stack_floor.get() {
             self.exhaust(Resource::Stack);
         }
+        self.schedule_poll(POLL_INTERVAL);
+        self.check_limits(0, 0)
+    }
+
+    /// Like [`Self::poll`], but ignores the stack, and checks the size of a rope or a bigint that is being created.
+    pub(super) fn check_limits(&self, rope_bytes: usize, bigint_bytes: usize) -> bool {
+        if !self.is_running.get() {
+            return false;
+        }
+        if rope_bytes > self.limits.get().block_bytes {
+            self.exhaust(Resource::Heap);
+        }
+        self.check_quadratic_input(bigint_bytes);
         self.check_clock();
         if self.is_interrupted() {
             // QuickJS aborts the process if it cannot allocate the interrupt's error inside an async function.
             self.interrupt();
-        } else {
-            self.schedule_poll(POLL_INTERVAL);
         }
         self.is_interrupted()
     }
@@ -219,12 +245,16 @@ impl Budget {
         if !self.is_running.get() {
             return true;
         }
-        let is_below_ceiling = || self.allocated_bytes.get().saturating_add(added_bytes) <= self.heap_ceiling.get();
-        if block_bytes > self.max_block_bytes.get() || !is_below_ceiling() || !self.admit_growth(added_bytes) {
+        let total_bytes = self.allocated_bytes.get().saturating_add(added_bytes);
+        if block_bytes > self.max_block_bytes.get()
+            || total_bytes > self.heap_ceiling.get()
+            || !self.admit_growth(added_bytes)
+        {
             self.exhaust(Resource::Heap);
         }
         self.check_clock();
-        !self.is_interrupted() || (block_bytes <= SMALL_BLOCK_BYTES && is_below_ceiling())
+        let ceiling = if block_bytes <= SMALL_BLOCK_BYTES { &self.heap_ceiling } else { &self.overdraft_ceiling };
+        !self.is_interrupted() || total_bytes <= ceiling.get()
     }
 
     /// Asks the node's memory budget, unless the execution is unwinding.
@@ -251,4 +281,25 @@ impl Budget {
 fn get_stack_address() -> usize {
     let marker = 0u8;
     std::ptr::from_ref(std::hint::black_box(&marker)).addr()
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::Lane;
+
+    use super::*;
+
+    #[test]
+    fn exceeding_a_limit_interrupts_without_refusing_the_allocation() {
+        let limits = Limits { cpu_time: Duration::MAX, ..Limits::for_lane(Lane::Inline) };
+        for (allocated_bytes, block_bytes) in [(limits.heap_bytes, limits.block_bytes), (0, 2 * limits.block_bytes)] {
+            let budget = Budget::new(limits);
+            budget.start(&limits, Instant::now());
+            budget.record_resize(0, allocated_bytes);
+            assert!(budget.admit_allocation(block_bytes, block_bytes));
+            assert_eq!(budget.get_exhausted(), Some(Resource::Heap));
+            assert!(budget.poll() && budget.admit_allocation(block_bytes, block_bytes));
+            assert!(!budget.admit_allocation(64 << 20, 64 << 20));
+        }
+    }
 }

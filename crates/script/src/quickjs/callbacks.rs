@@ -290,6 +290,15 @@ pub(super) unsafe extern "C" fn poll_interrupt(raw_context: *mut qjs::JSContext,
     unsafe { Context::borrow_raw(raw_context) }.budget().poll().into()
 }
 
+pub(super) unsafe extern "C" fn check_limits(
+    raw_context: *mut qjs::JSContext,
+    rope_bytes: usize,
+    bigint_bytes: usize,
+) -> c_int {
+    // SAFETY: see the module.
+    unsafe { Context::borrow_raw(raw_context) }.budget().check_limits(rope_bytes, bigint_bytes).into()
+}
+
 /// Returns the specifier unchanged: the compiler has resolved it.
 pub(super) unsafe extern "C" fn normalize_module_name(
     raw_context: *mut qjs::JSContext,

@@ -22,9 +22,13 @@ use super::{
 };
 use crate::Limits;
 
-// Added by `patches/interrupts.patch`.
+// Added by `patches/interrupts.patch` and `patches/limit-hook.patch`.
 unsafe extern "C" {
-    fn JS_GetInterruptCounter(context: *mut qjs::JSContext) -> NonNull<c_int>;
+    pub(super) fn JS_GetInterruptCounter(context: *mut qjs::JSContext) -> NonNull<c_int>;
+    pub(super) fn JS_SetLimitHook(
+        runtime: *mut qjs::JSRuntime,
+        hook: unsafe extern "C" fn(*mut qjs::JSContext, usize, usize) -> c_int,
+    );
 }
 
 /// The distance between the budget's stack limit and QuickJS's own, whose error the application could catch. It holds
@@ -130,6 +134,7 @@ impl Context {
             let runtime = Rc::from_raw(opaque);
             qjs::JS_SetContextOpaque(raw_context, opaque.cast_mut().cast());
             qjs::JS_SetInterruptHandler(raw_runtime, Some(callbacks::poll_interrupt), ptr::null_mut());
+            JS_SetLimitHook(raw_runtime, callbacks::check_limits);
             qjs::JS_SetHostPromiseRejectionTracker(raw_runtime, Some(callbacks::track_rejection), ptr::null_mut());
             JS_SetPromiseConversionHook(raw_runtime, callbacks::track_conversion);
             JS_SetConstantComparisonHook(raw_runtime, callbacks::track_constant_comparison);

@@ -10,6 +10,8 @@
 //! - `Err(Thrown)` means that an exception is pending in the context, or that the execution has been interrupted.
 #![allow(unsafe_code, reason = "it calls the C interface of QuickJS")]
 
+#[cfg(test)]
+mod allocation_sweep;
 mod allocator;
 mod budget;
 mod callbacks;

@@ -47,11 +47,19 @@ fn limits_of_the_inline_lane_are_never_reported_as_failures() {
           allocate() { try { return new Uint8Array(8 << 20).length; } catch { return -1; } }
           descend() { try { return recurse(1500); } catch { return -1; } }
           join() { try { return new Array(1e6).join('-').length; } catch { return -1; } }
+          doubleRope() { let text = 'a'.repeat(1000); while (text.length < 1e6) text += text; return text.length; }
+          parseUrl() { return new URL('http://a/' + 'b'.repeat(30_000)).pathname.length; }
         }";
     let limits = Limits { cpu_time: Duration::from_secs(60), ..Limits::for_lane(Lane::Inline) };
     let mut inline = Harness::with_engine(ScriptEngine::with_limits(Lane::Inline, limits), source);
     let mut background = Harness::new(source);
-    for (method, expected) in [("allocate", "8388608"), ("descend", "1500"), ("join", "999999")] {
+    for (method, expected) in [
+        ("allocate", "8388608"),
+        ("descend", "1500"),
+        ("join", "999999"),
+        ("doubleRope", "1024000"),
+        ("parseUrl", "30001"),
+    ] {
         assert_eq!(
             inline.execute(InvocationKind::Call, inline.root, method, &[]),
             Execution::OverBudget,
