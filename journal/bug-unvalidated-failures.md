@@ -2,6 +2,7 @@
 
 Found by the `transactions`, `streams` and `history` testers, all models (D18, D19). Scripts: `transactions/limit_error_from_torn_read`,
 `streams/stale_hot_copy_names_lost_timeline` and `history/stale_copy_of_a_hot_object_aborts_calls_for_a_lost_timeline`.
+The `audit` tester's `history/stale_read_names_lost_timeline` shows the same with no hot object.
 
 ## Symptom
 
@@ -10,8 +11,8 @@ Found by the `transactions`, `streams` and `history` testers, all models (D18, D
 
 ## Cause
 
-A thrown error commits with its reads, which validates them. Other failures committed without any: the limits of a commit, of fetched bytes
-and of a scan, a lost timeline, a lock in doubt, missing spare vats and the watchdog. Only guessed rows had a rule against that.
+A thrown error commits with its reads, which validates them. Other failures committed without any: the limits of a commit and of
+fetched bytes, a lost timeline, a lock in doubt, missing spare vats and the watchdog. Only guessed rows had a rule against that.
 
 ## Fix
 

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    Caller, DeployNumber, ENCODED_UNDEFINED, Engine, Execution, Invocation, Key, KeySpace, Message, RowAddress,
-    TimelineId, Timestamp, Turn, TurnRecord,
+    Caller, DeployNumber, ENCODED_UNDEFINED, Engine, ErrorCode, Execution, Failure, Invocation, Key, KeySpace, Message,
+    RowAddress, TimelineId, Timestamp, Turn, TurnRecord,
 };
 
 use crate::{
@@ -177,11 +177,16 @@ pub(crate) fn execute_turn(
     if engine.get_deploy() < required_deploy {
         return (Execution::DeployMissing(required_deploy), workspace);
     }
-    let execution = engine.execute(invocation, &mut turn);
+    let mut execution = engine.execute(invocation, &mut turn);
     if source.is_over_budget() {
         return (Execution::OverBudget, workspace);
     }
+    if let Some((timeline, byte_count)) = workspace.needs.oversized_scan {
+        let message = format!("a scan in timeline {timeline} returned {byte_count} bytes; use a smaller limit");
+        execution = Execution::Failed(Failure::new(ErrorCode::LimitExceeded, message));
+    }
     workspace.read_large_rows();
+    workspace.remove_duplicate_scans();
     match claim.map(|_| workspace.check_limits()) {
         Some(Err(failure)) => (Execution::Failed(failure), Workspace::without_reads()),
         _ => (execution, workspace),

@@ -254,9 +254,6 @@ pub(crate) enum FetchResult {
     InDoubt {
         acceptors: Vec<TimelineId>,
     },
-    TooLarge {
-        byte_count: u64,
-    },
     /// The rows exceed [`Fetch::credit_kib`]. The executor repeats the fetch when it has room for them.
     Deferred {
         byte_count: usize,

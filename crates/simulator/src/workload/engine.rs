@@ -147,6 +147,11 @@ impl Interpreter<'_> {
                     steps.iter().try_for_each(|step| self.run_step(step))?;
                 }
             }
+            Step::Probe { field, queued } => {
+                let read =
+                    |turn: &mut dyn Turn, field: Field| turn.read_cell(&get_object_row(field.object), &[]).map(drop);
+                self.fetch(|turn| read(turn, field).inspect_err(|_| _ = read(turn, queued)))?;
+            }
             Step::Transfer { from, to, amount } => {
                 self.append(to, amount)?;
                 if self.append(from, -amount)?.balance < -BALANCE_LIMIT {

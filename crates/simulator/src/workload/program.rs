@@ -147,6 +147,11 @@ pub enum Step {
         fields: [Field; 2],
         steps: Vec<Step>,
     },
+    /// Fetches `field`. While that is missing, it also requests `queued`, as the script engine does for the calls that follow.
+    Probe {
+        field: Field,
+        queued: Field,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,3 +46,21 @@ fn stale_copy_of_a_hot_row_aborts_no_call_for_a_timeline_that_it_does_not_use() 
     }
     simulation.verify()
 }
+
+#[test]
+fn queued_operation_that_never_runs_aborts_no_call_for_its_timeline() -> TestResult {
+    for first_steps in [vec![], vec![Step::ExceedBudget]] {
+        let mut simulation = start_cluster()?;
+        for node in simulation.move_to_exclusive_majority(C)? {
+            simulation.cluster.crash_node(node, Crash::PowerLoss);
+        }
+        let steps = [first_steps, vec![Step::Probe { field: get_field(B, 0), queued: get_field(C, 0) }]].concat();
+        // The root learns of the loss during the first call.
+        for _ in 0..2 {
+            let (_, task) = simulation.submit_call(A, steps.clone());
+            expect_commit(&mut simulation, task)?;
+        }
+        simulation.verify()?;
+    }
+    Ok(())
+}

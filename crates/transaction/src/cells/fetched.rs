@@ -97,6 +97,10 @@ pub struct Needs {
     pub(crate) vats: Vec<Option<u8>>,
     /// It is one of the results of [`Self::split_rounds`].
     pub(crate) is_partial: bool,
+    /// The timeline of the first miss. Later ones can be for queued operations that never run, so their loss fails nothing.
+    pub(crate) blocking_timeline: Option<TimelineId>,
+    /// The timeline and the size of a scan's result that exceeds [`super::MAX_SCAN_BYTES`]. No fetch can help.
+    pub(crate) oversized_scan: Option<(TimelineId, usize)>,
 }
 
 impl Needs {
@@ -129,7 +133,10 @@ impl Needs {
             rounds.entry(choose_round(address.timeline, 1)).or_default().rows.insert(address, is_needed);
         }
         rounds.entry(0).or_default().vats = self.vats;
-        rounds.into_values().map(|needs| Self { is_partial: true, ..needs }).collect()
+        rounds
+            .into_values()
+            .map(|needs| Self { is_partial: true, blocking_timeline: self.blocking_timeline, ..needs })
+            .collect()
     }
 
     /// Leaves the needed rows and scans that did not fit in the replies.

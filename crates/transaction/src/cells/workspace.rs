@@ -15,7 +15,7 @@ use super::{
     Write, can_grow,
     cost::MAX_COMMIT_COST,
     limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
-    overlay_scan,
+    scan::{MAX_SCAN_BYTES, OverlaidScan},
     table::Table,
 };
 
@@ -198,6 +198,14 @@ impl Workspace {
         }
     }
 
+    /// The engine repeats the scan of an operation that it has probed.
+    pub fn remove_duplicate_scans(&mut self) {
+        for Footprint { scans, .. } in self.footprints.values_mut() {
+            scans.sort_unstable_by(|first, second| (&first.range, first.version).cmp(&(&second.range, second.version)));
+            scans.dedup_by(|next, previous| next.range == previous.range && next.version == previous.version);
+        }
+    }
+
     /// Checks the limits of a call, counting the new vats that the execution is waiting for.
     pub fn check_limits(&self) -> Result<(), Failure> {
         self.check_new_vat_count()?;
@@ -278,6 +286,22 @@ impl Workspace {
         footprint
     }
 
+    /// Records a read of `range`. `rows` ascend, and include all of it.
+    fn record_scan(&mut self, timeline: TimelineId, range: KeyRange, rows: &[(Key, Row)]) {
+        let select_rows = |range: &KeyRange| {
+            let [start, end] = [&range.start, &range.end].map(|bound| rows.partition_point(|(key, _)| key < bound));
+            &rows[start..end]
+        };
+        let scans = &mut self.get_footprint(timeline).scans;
+        // Each scan of a loop that deletes what it finds implies the previous one. Keeping all would make the cost quadratic.
+        scans.pop_if(|last| {
+            (range.start <= last.range.start && last.range.end <= range.end)
+                && last.version == Digest::from_rows(select_rows(&last.range))
+        });
+        let rows = select_rows(&range);
+        scans.push(ScanRead { range, row_count: rows.len() as u32, version: Digest::from_rows(rows) });
+    }
+
     fn get_state(&mut self, address: &RowAddress) -> &mut RowState {
         self.record_row(address);
         self.rows.get_or_insert(address)
@@ -302,6 +326,7 @@ impl WorkspaceTurn<'_> {
             state.original = self.source.get_row(address);
             if state.original.is_none() {
                 self.workspace.needs.rows.insert(address.clone(), true);
+                self.workspace.needs.blocking_timeline.get_or_insert(address.timeline);
                 return Err(NotFetched);
             }
         }
@@ -344,30 +369,27 @@ impl Turn for WorkspaceTurn<'_> {
         let states = workspace.rows.iter_range(locate(&scan.range.start)..locate(&scan.range.end));
         let changed_keys: Vec<Key> =
             states.filter(|(_, state)| state.footprint.is_changed()).map(|(address, _)| address.key.clone()).collect();
-        // Rounding the margin lets a loop that writes and scans reuse one fetch.
-        let margin = if changed_keys.is_empty() { 0 } else { changed_keys.len().next_power_of_two().max(16) };
-        let base_scan = Scan { limit: scan.limit.saturating_add(margin as u32), ..scan.clone() };
-        let Some(base) = self.source.get_scan(timeline, &base_scan) else {
-            workspace.needs.scans.insert((timeline, base_scan), true);
-            return Err(NotFetched);
-        };
-        let rows =
-            overlay_scan(scan, &base, changed_keys, |key, row| workspace.get_state(&locate(key)).footprint.apply(&row));
-
-        let KeyRange { start, end } = scan.range.clone();
-        let range = match rows.last().filter(|_| rows.len() == scan.limit as usize) {
-            Some((last_key, _)) if scan.is_reverse => KeyRange { start: last_key.clone(), end },
-            Some((last_key, _)) => KeyRange { start, end: last_key.get_successor() },
-            None => KeyRange { start, end },
-        };
-        let mut covered: Vec<_> = base.iter().filter(|(key, _)| range.contains(key)).collect();
-        if scan.is_reverse {
-            covered.reverse();
+        let mut overlaid = OverlaidScan::new(scan, changed_keys);
+        while let Some(base_scan) = overlaid.get_base_scan() {
+            let Some(mut base) = self.source.get_scan(timeline, &base_scan) else {
+                workspace.needs.scans.insert((timeline, base_scan), true);
+                workspace.needs.blocking_timeline.get_or_insert(timeline);
+                return Err(NotFetched);
+            };
+            let view = |key: &Key, row| workspace.get_state(&locate(key)).footprint.apply(&row);
+            let range = overlaid.add_base_page(&base_scan, &base, view);
+            if scan.is_reverse {
+                base.reverse();
+            }
+            workspace.record_scan(timeline, range, &base);
         }
-        let read = ScanRead { range, row_count: covered.len() as u32, version: Digest::from_rows(covered) };
-        workspace.get_footprint(timeline).scans.push(read);
-
-        Ok(rows)
+        if overlaid.result.byte_count > MAX_SCAN_BYTES {
+            if workspace.needs.blocking_timeline.is_none() {
+                workspace.needs.oversized_scan.get_or_insert((timeline, overlaid.result.byte_count));
+            }
+            return Err(NotFetched);
+        }
+        Ok(overlaid.result.rows)
     }
 
     fn create_row(&mut self, row: &RowAddress) {
@@ -426,6 +448,7 @@ impl Turn for WorkspaceTurn<'_> {
             let cursor = self.workspace.vat_cursors.entry(replica_count).or_default();
             let Some(&(spare_replica_count, timeline)) = self.source.get_vats().get(*cursor) else {
                 self.workspace.needs.vats.push(replica_count);
+                self.workspace.needs.blocking_timeline.get_or_insert(TimelineId::DIRECTORY);
                 return Err(NotFetched);
             };
             *cursor += 1;
@@ -479,7 +502,9 @@ impl Turn for WorkspaceTurn<'_> {
     }
 
     fn wait_for_fetches(&mut self) -> bool {
-        let is_fetched = self.workspace.check_new_vat_count().is_ok() && self.source.fetch(&self.workspace.needs);
+        let is_fetched = self.workspace.check_new_vat_count().is_ok()
+            && self.workspace.needs.oversized_scan.is_none()
+            && self.source.fetch(&self.workspace.needs);
         if is_fetched {
             self.workspace.needs = Needs::default();
         }

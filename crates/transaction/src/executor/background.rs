@@ -85,9 +85,11 @@ impl RowSource for BlockingSource<'_> {
         for mut round in needs.split_rounds() {
             loop {
                 let Some(fetched) = (self.fetch)(round.clone()) else { return false };
+                let requested_count = round.rows.len() + round.scans.len();
                 round.retain_missing(&fetched);
                 self.cache.merge(fetched);
-                if round.is_empty() {
+                // No reply has the rows of a lost timeline.
+                if round.is_empty() || round.rows.len() + round.scans.len() == requested_count {
                     break;
                 }
             }

@@ -53,8 +53,8 @@ impl Executor {
             *is_fetch_needed |= is_needed;
         }
         let is_lost = |timeline| context.services.router.get_health(timeline) == Health::Unavailable;
-        if let Some((&timeline, _)) =
-            fetches.iter().find(|(timeline, (_, is_needed))| *is_needed && is_lost(**timeline))
+        if let Some(timeline) =
+            needs.blocking_timeline.filter(|&timeline| fetches.contains_key(&timeline) && is_lost(timeline))
         {
             return self.wait_for_timeline(context, transaction, timeline);
         }
@@ -65,7 +65,9 @@ impl Executor {
             self.plan_snapshot_reads(context, query, transaction.lane, &mut fetches, create_fetch);
         }
         let mut round = Round::new(context.host, &self.fetch_window, fetches.len());
+        round.blocking_timeline = needs.blocking_timeline;
         for (timeline, (fetch, is_needed)) in fetches {
+            let is_needed = is_needed && context.services.router.get_health(timeline) != Health::Unavailable;
             round.send(context.services, context.host, timeline, fetch, is_needed);
         }
         round.missing_vats = needs.vats;
@@ -207,12 +209,6 @@ impl Executor {
                 transaction.is_prefetching = false;
             }
             FetchResult::Deferred { byte_count } => round.defer_fetch(timeline, pending, byte_count),
-            // The scan may be one that only a speculation asked for. If not, the execution asks for it again.
-            FetchResult::TooLarge { .. } if transaction.is_prefetching => transaction.is_prefetching = false,
-            FetchResult::TooLarge { byte_count } => {
-                let message = format!("a scan in timeline {timeline} returned {byte_count} bytes; use a smaller limit");
-                return self.fail(context, transaction, Failure::new(ErrorCode::LimitExceeded, message));
-            }
         }
         self.continue_round(context, transaction, round);
     }

@@ -115,8 +115,7 @@ impl RowSource for GuessingSource<'_> {
     fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
         self.fetched.get_scan(timeline, scan).or_else(|| {
             self.leaders?.get(&timeline)?;
-            let page = self.timelines.scan_page(timeline, scan, MAX_SCAN_BYTES);
-            let rows = (page.byte_count <= MAX_SCAN_BYTES).then_some(page.rows)?;
+            let rows = self.timelines.scan_page(timeline, scan, MAX_SCAN_BYTES).rows;
             self.guesses.scans.insert((timeline, scan.clone()), rows.clone());
             Some(rows)
         })

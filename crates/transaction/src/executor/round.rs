@@ -87,6 +87,8 @@ pub(super) struct Round {
     empty_share: FetchShare,
     first_step_cost: usize,
     pub started_at: Duration,
+    /// See [`crate::Needs::blocking_timeline`].
+    pub blocking_timeline: Option<TimelineId>,
     /// The replica count of each spare vat that is still missing.
     pub missing_vats: Vec<Option<u8>>,
 }
@@ -101,6 +103,7 @@ impl Round {
             empty_share: window.empty_share.create_share(0),
             first_step_cost: 0,
             started_at: host.now.monotonic,
+            blocking_timeline: None,
             missing_vats: Vec::new(),
         }
     }
@@ -186,7 +189,7 @@ impl Round {
         self.queue.is_empty()
     }
 
-    /// Probes and resends what is late. Returns a needed timeline that is unavailable, if there is one.
+    /// Probes and resends what is late. Returns the blocking timeline if it is unavailable.
     pub fn poll(&mut self, services: &mut Services, host: &mut Host) -> Option<TimelineId> {
         let (now, probe_delay) = (host.now.monotonic, services.timeouts().probe_delay);
         let mut unavailable = None;
@@ -203,8 +206,9 @@ impl Round {
                 pending.flow_state = FlowState::Limited;
                 Arc::make_mut(&mut pending.fetch).credit_kib = self.credit_kib;
             }
-            if health == Health::Unavailable && pending.is_needed {
-                unavailable = Some(timeline);
+            if health == Health::Unavailable {
+                unavailable = unavailable.or(self.blocking_timeline.filter(|&blocking| blocking == timeline));
+                return false;
             }
             if health != Health::Healthy {
                 return pending.is_needed;

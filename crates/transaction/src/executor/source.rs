@@ -42,9 +42,7 @@ impl RowSource for LocalSource<'_> {
 
     fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
         if self.leaders.contains_key(&timeline) {
-            // A page that is too large is fetched, and the fetch fails the transaction.
-            let page = self.timelines.scan_page(timeline, scan, MAX_SCAN_BYTES);
-            return (page.byte_count <= MAX_SCAN_BYTES).then_some(page.rows);
+            return Some(self.timelines.scan_page(timeline, scan, MAX_SCAN_BYTES).rows);
         }
         self.fetched.get_scan(timeline, scan)
     }

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use vatline_commit::AttemptId;
-use vatline_model::{Key, NodeId, Row, Scan};
+use vatline_model::{Key, NodeId, Row};
 
 use super::{
     Leader, LockRequest,
     history::Change,
     locks::{LockGrant, Owner, StreamLock, Waiter},
 };
+pub(crate) use crate::cells::MAX_SCAN_BYTES;
 use crate::{
     Host,
     cells::{Footprint, MAX_FETCH_COST, SCAN_COST, overlay_scan},
@@ -21,7 +22,6 @@ use crate::{
 
 /// A reply takes no further row or scan beyond this size.
 const TARGET_REPLY_BYTES: usize = 2 << 20;
-pub(crate) const MAX_SCAN_BYTES: usize = 20 << 20;
 
 /// For each changed key, its changes to undo in order.
 pub(super) type Undo<'a> = BTreeMap<&'a Key, Vec<&'a Change>>;
@@ -224,16 +224,10 @@ impl Leader {
         for scan in &fetch.scans {
             let changed_keys: Vec<Key> =
                 undo.keys().filter(|key| scan.range.contains(key)).map(|&key| key.clone()).collect();
-            let base_scan = Scan { limit: scan.limit.saturating_add(changed_keys.len() as u32), ..scan.clone() };
-            let base = host.timelines.scan_page(self.timeline, &base_scan, MAX_SCAN_BYTES);
-            let scanned = overlay_scan(scan, &base.rows, changed_keys, view);
-            let scan_bytes: usize = scanned.iter().map(|(key, row)| key.len() + row.get_byte_count()).sum();
-            if scan_bytes.max(base.byte_count) > MAX_SCAN_BYTES {
-                return FetchResult::TooLarge { byte_count: scan_bytes.max(base.byte_count) as u64 };
-            }
-            cost += SCAN_COST + scanned.len();
-            scans.push(scanned);
-            byte_count += scan_bytes;
+            let page = overlay_scan(host.timelines, self.timeline, scan, changed_keys, view);
+            cost += SCAN_COST + page.rows.len();
+            byte_count += page.byte_count;
+            scans.push(page.rows);
             if byte_count > TARGET_REPLY_BYTES || cost >= MAX_FETCH_COST {
                 break;
             }

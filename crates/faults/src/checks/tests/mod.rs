@@ -242,6 +242,17 @@ fn detects_query_that_misses_what_another_saw() {
 }
 
 #[test]
+fn detects_query_that_sees_the_second_of_two_sequential_calls_without_the_first() {
+    assert_detected("query snapshots", |builder, is_corrupted| {
+        let old = builder.observe(1);
+        let start = builder.commit(transfer(&[(1, 5)], None)).exchanges[0].start;
+        builder.commit(transfer(&[(3, 5)], None));
+        builder.read(Request::Query, &[builder.observe(3), if is_corrupted { old } else { builder.observe(1) }]);
+        builder.0.operations.last_mut().unwrap().exchanges[0].start = start;
+    });
+}
+
+#[test]
 fn detects_query_that_sees_delivery_before_send() {
     assert_detected("query snapshots", |builder, is_corrupted| {
         let old = builder.observe(1);

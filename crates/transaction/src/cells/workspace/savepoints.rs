@@ -61,6 +61,10 @@ impl Workspace {
             *self.needs.scans.entry(scan).or_default() |= is_needed && end != SavepointEnd::Forget;
         }
         self.needs.vats.extend(later_needs.vats);
+        if end != SavepointEnd::Forget {
+            self.needs.blocking_timeline = self.needs.blocking_timeline.or(later_needs.blocking_timeline);
+            self.needs.oversized_scan = self.needs.oversized_scan.or(later_needs.oversized_scan);
+        }
 
         for (address, earlier) in rows {
             if let Some(outer) = self.savepoints.last_mut() {

@@ -7,7 +7,7 @@ use vatline_model::{Key, Row, RowAddress, Scan, TimelineId, Timelines};
 
 use crate::{
     cells::{RowFootprint, RowSource, overlay_scan},
-    leader::{Leader, MAX_SCAN_BYTES},
+    leader::Leader,
     stream::{PreparedBranch, Submission, overlay::Overlay},
 };
 
@@ -43,15 +43,12 @@ impl PredictedRows {
         footprints.fold(applied, |row, footprint| footprint.apply(&row))
     }
 
-    fn scan_rows(&self, leader: &Leader, timelines: &mut dyn Timelines, scan: &Scan) -> Option<Vec<(Key, Row)>> {
+    fn scan_rows(&self, leader: &Leader, timelines: &mut dyn Timelines, scan: &Scan) -> Vec<(Key, Row)> {
         let forming = self.footprints.range(scan.range.start.clone()..scan.range.end.clone()).map(|(key, _)| key);
         let mut keys: Vec<Key> = leader.iter_locked_keys(&scan.range).chain(forming).cloned().collect();
         keys.sort_unstable();
         keys.dedup();
-        let base_scan = Scan { limit: scan.limit.saturating_add(keys.len() as u32), ..scan.clone() };
-        let base = timelines.scan_page(leader.timeline, &base_scan, MAX_SCAN_BYTES);
-        (base.byte_count <= MAX_SCAN_BYTES)
-            .then(|| overlay_scan(scan, &base.rows, keys, |key, row| self.predict_row(leader, key, row)))
+        overlay_scan(timelines, leader.timeline, scan, keys, |key, row| self.predict_row(leader, key, row)).rows
     }
 }
 
@@ -86,7 +83,7 @@ impl RowSource for SubmissionSource<'_> {
 
     fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
         if timeline == self.leader.timeline {
-            return self.predicted.scan_rows(self.leader, self.timelines, scan);
+            return Some(self.predicted.scan_rows(self.leader, self.timelines, scan));
         }
         let snapshot = &self.get_branch(timeline)?.snapshot;
         let known = snapshot.rows.iter().filter(|(key, _)| scan.range.contains(key));
