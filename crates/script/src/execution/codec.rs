@@ -344,9 +344,12 @@ impl Encoder<'_, '_> {
     /// The format has room only for the contents of `object`.
     fn refuse_other_properties(&self, object: &Value) -> Result<(), EncodeError> {
         let Some(key) = object.find_named_property() else { return Ok(()) };
-        let error = EncodeError::new_invalid(
-            "a property of an array, a Uint8Array, a Date, a Map or a Set cannot be stored or passed",
-        );
+        let error = EncodeError::new_invalid(match object.get_kind() {
+            Kind::Plain => {
+                "a property that is not enumerable cannot be stored or passed: make it enumerable, or spread the object"
+            }
+            _ => "a property of an array, a Uint8Array, a Date, a Map or a Set cannot be stored or passed",
+        });
         Err(error.within(|| format!(".{}", self.runner.describe_key(key.as_atom()))))
     }
 
@@ -354,8 +357,6 @@ impl Encoder<'_, '_> {
         let (helpers, kind) = (&self.runner.application.helpers, value.get_kind());
         if matches!(kind, Kind::Array | Kind::Bytes | Kind::Date | Kind::Map | Kind::Plain | Kind::Set) {
             self.record_object(value, kind);
-        }
-        if matches!(kind, Kind::Array | Kind::Bytes | Kind::Date | Kind::Map | Kind::Set) {
             self.refuse_other_properties(value)?;
         }
         match kind {

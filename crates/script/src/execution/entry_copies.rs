@@ -1,7 +1,7 @@
 //! Detects lost writes to collections. The application works on copies of entries, which only `set` and `append` store.
 //!
 //! Each mutable copy that was read or stored is kept with its encoding. A change of a copy is lost, and aborts the
-//! transaction, unless the copy is stored in its collection again or its entry is replaced.
+//! transaction, unless the copy is stored in its collection again or a later value of its entry may derive from it.
 
 use std::{
     cell::RefCell,
@@ -9,7 +9,7 @@ use std::{
     rc::{Rc, Weak},
 };
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use vatline_model::{CellValue, ErrorCode, Key};
 use vatline_value::split_annotation;
@@ -33,6 +33,10 @@ type Copies = SmallVec<[Rc<EntryCopy>; 1]>;
 pub struct EntryCopies {
     /// By the key of the entry's row, in the order of creation.
     by_entry: BTreeMap<Key, Copies>,
+    /// The copies whose entries have since been set to a value that derives from another copy.
+    replaced: BTreeMap<Key, Vec<Rc<EntryCopy>>>,
+    /// The identities of those that no collection has stored since.
+    replaced_identities: FxHashSet<Option<usize>>,
     by_identity: FxHashMap<(Option<CollectionId>, Option<usize>), Weak<EntryCopy>>,
 }
 
@@ -51,7 +55,8 @@ impl Runner<'_> {
         }
         self.charge_heap(size_of::<EntryCopy>() + key.len() + cell.len())?;
         let mut copies = self.entry_copies.borrow_mut();
-        let EntryCopies { by_entry, by_identity } = &mut **copies.get_or_insert_default();
+        let EntryCopies { by_entry, by_identity, replaced_identities, .. } = &mut **copies.get_or_insert_default();
+        replaced_identities.remove(&value.get_identity());
         let known_copy =
             by_identity.entry((collection.descriptor.get_collection_id(), value.get_identity())).or_default();
         let copy = known_copy.upgrade().unwrap_or_else(|| {
@@ -85,23 +90,51 @@ impl Runner<'_> {
             let released = copies.clone();
             |copies: &mut Copies| *copies = released
         });
+        if copies.iter().all(|copy| replacement.is_none_or(|replacement| !copy.value.is_same(replacement))) {
+            self.forget_replaced_copies(key);
+        }
         let Some(replacement) = replacement else { return Ok(()) };
         let source = copies.iter().find(|copy| copy.value.is_same(replacement)).or(copies.last());
         let mut others = copies.iter().filter(|copy| source.is_none_or(|source| !Rc::ptr_eq(copy, source)));
-        others.try_for_each(|copy| self.check_entry_copy(key, copy))
+        others.try_for_each(|copy| self.check_entry_copy(key, copy).map(|()| self.keep_replaced_copy(key, copy)))
+    }
+
+    fn keep_replaced_copy(&self, key: &Key, copy: &Rc<EntryCopy>) {
+        let mut copies = self.entry_copies.borrow_mut();
+        let copies = copies.get_or_insert_default();
+        copies.replaced_identities.insert(copy.value.get_identity());
+        copies.replaced.entry(key.clone()).or_default().push(copy.clone());
+        self.record_undo(|| {
+            let key = key.clone();
+            move |runner: &Runner| {
+                runner.entry_copies.borrow_mut().get_or_insert_default().replaced.entry(key).or_default().pop();
+                Ok(())
+            }
+        });
+    }
+
+    fn forget_replaced_copies(&self, key: &Key) {
+        let Some((key, copies)) = self.entry_copies.borrow_mut().get_or_insert_default().replaced.remove_entry(key)
+        else {
+            return;
+        };
+        self.record_undo(|| {
+            move |runner: &Runner| {
+                runner.entry_copies.borrow_mut().get_or_insert_default().replaced.insert(key, copies);
+                Ok(())
+            }
+        });
     }
 
     /// Fails if a copy of an entry that still exists has changed.
     pub(super) fn check_entry_copies(&self) -> JsResult<()> {
         let Some(copies) = self.entry_copies.take() else { return Ok(()) };
-        for (key, copies) in &copies.by_entry {
-            for copy in
-                copies.iter().filter(|copy| copy.collection.is_bound() && !copy.collection.owner.is_destroyed.get())
-            {
-                self.check_entry_copy(key, copy)?;
-            }
-        }
-        Ok(())
+        let current = copies.by_entry.iter().flat_map(|(key, copies)| copies.iter().map(move |copy| (key, copy)));
+        let replaced = copies.replaced.iter().flat_map(|(key, copies)| copies.iter().map(move |copy| (key, copy)));
+        current
+            .chain(replaced.filter(|(_, copy)| copies.replaced_identities.contains(&copy.value.get_identity())))
+            .filter(|(_, copy)| copy.collection.is_bound() && !copy.collection.owner.is_destroyed.get())
+            .try_for_each(|(key, copy)| self.check_entry_copy(key, copy))
     }
 
     fn check_entry_copy(&self, key: &Key, EntryCopy { collection, value, cell }: &EntryCopy) -> JsResult<()> {

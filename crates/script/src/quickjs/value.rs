@@ -384,7 +384,7 @@ impl Value {
         }
     }
 
-    /// Returns the key of an enumerable own property that is not an element of an array or a typed array.
+    /// Returns the key of an own property that is not enumerable, or that is no element of an object other than a plain one.
     pub fn find_named_property(&self) -> Option<OwnedAtom> {
         unsafe extern "C" {
             fn JS_FindNamedProperty(context: *mut qjs::JSContext, object: qjs::JSValue) -> qjs::JSAtom;

@@ -100,3 +100,26 @@ fn collections_move_between_fields_and_are_purged_when_dropped() {
     harness.expect_result("read", "[0, []]");
     assert_eq!(harness.count_rows(KeySpace::Entry), 0);
 }
+
+#[test]
+fn a_copy_is_checked_after_its_entry_has_been_set() {
+    for (body, is_lost) in [
+        ("await this.countView(); await this.countView(); copy.isSold = true;", true),
+        ("await this.countView(); copy.isSold = true; this.map.set(1, copy);", false),
+        ("while (copy.viewCount++ < 3) this.map.set(1, { ...copy }); this.map.delete(1);", false),
+        ("await this.countView(); copy.isSold = true; await this.history.append(copy);", false),
+    ] {
+        let mut harness = Harness::new(&format!(
+            "export default class Root extends Persistent {{
+               map = new PersistentMap<number, any>(); history = new PersistentList<any>();
+               constructor() {{ super(); this.map.set(1, {{ viewCount: 0 }}); }}
+               async countView() {{ const entry = await this.map.get(1); entry.viewCount++; this.map.set(1, entry); }}
+               async run() {{ const copy = await this.map.get(1); {body} }}
+             }}"
+        ));
+        match is_lost {
+            true => harness.expect_failure("run", vatline_model::ErrorCode::InvalidValue, "changed and not stored"),
+            false => harness.expect_success("run"),
+        }
+    }
+}

@@ -73,3 +73,17 @@ fn values_round_trip_exactly() {
     });
     result.unwrap();
 }
+
+#[test]
+fn a_property_that_is_not_enumerable_is_refused() {
+    for value in ["{}", "[]", "new Map()"] {
+        for descriptor in ["{ value: 70 }", "{ get: () => 70 }"] {
+            let mut harness = Harness::new(&format!(
+                "export default class Root extends Persistent {{
+                   value: any; run() {{ this.value = Object.defineProperty({value}, 'cents', {descriptor}); }}
+                 }}"
+            ));
+            harness.expect_failure("run", vatline_model::ErrorCode::InvalidValue, "Root.value.cents");
+        }
+    }
+}
