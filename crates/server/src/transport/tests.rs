@@ -239,6 +239,37 @@ fn loses_no_frame_when_udp_stops_working() {
 }
 
 #[test]
+fn replaces_a_connection_whose_tcp_stops_while_datagrams_arrive() {
+    for sender_index in [0, 1] {
+        let config = NetworkConfig { peer_timeout: Duration::from_secs(1), ..NetworkConfig::default() };
+        let mut endpoints = connect_with_datagrams(&config);
+        endpoints.swap(0, sender_index);
+        let [sender, recipient] = [0, 1].map(|index| endpoints[index].transport.node);
+        // The sender now writes to a socket that nobody reads, and the recipient's stays open.
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let (_, connection) = endpoints[0].transport.connections.iter_mut().next().unwrap();
+        let _original_socket = mem::replace(&mut connection.stream.socket, mio::net::TcpStream::from_std(socket));
+
+        endpoints[0].transport.send_frame(recipient, &[7; 100_000]);
+        // At this rate the recipient's frames stay on datagrams, and are acknowledged.
+        let mut next_send_time = Instant::now();
+        run_until(&mut endpoints, |endpoints| {
+            if Instant::now() >= next_send_time {
+                next_send_time = Instant::now() + Duration::from_millis(100);
+                endpoints[1].transport.send_frame(sender, b"heartbeat");
+            }
+            endpoints[0].transport.report.connections_established_total > 1
+        });
+        run_until(&mut endpoints, |endpoints| {
+            endpoints[0].transport.send_frame(recipient, b"again");
+            endpoints[1].recorder.frames.first().is_some_and(|(_, frame)| frame == b"again")
+        });
+    }
+}
+
+#[test]
 fn refuses_a_node_of_another_cluster() {
     let mut endpoints = create_mesh(1, &build_on_demand_config());
     endpoints.push(Endpoint::new(&CertificateAuthority::generate().unwrap(), 2, build_on_demand_config()));
