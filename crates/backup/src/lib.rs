@@ -11,6 +11,7 @@ mod location;
 mod pins;
 mod restore;
 mod s3;
+mod salvage;
 mod sources;
 mod take;
 
@@ -18,6 +19,7 @@ pub use cut::BackupMode;
 pub use format::{ChunkRecord, Manifest, TimelineRecord};
 pub use location::Location;
 pub use restore::{Backup, RestoredNode};
+pub use salvage::{PartialTransaction, SalvageReport, find_partial_transactions};
 pub use take::{BackupOptions, BackupProgress, take_backup};
 
 /// The file in which a backup in a directory keeps the cluster key.

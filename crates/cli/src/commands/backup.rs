@@ -5,7 +5,10 @@ use std::time::Instant;
 use anyhow::Context;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
-use vatline_backup::{BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, take_backup};
+use vatline_backup::{
+    BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, SalvageReport,
+    find_partial_transactions, take_backup,
+};
 use vatline_server::ClusterDirectory;
 
 use crate::{
@@ -61,7 +64,39 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let path = cluster.directory.join(CLUSTER_KEY_FILE);
         eprintln!("Keep a copy of {} elsewhere: a restore needs it for tokens to work.", path.display());
     }
-    print_summary(&cluster, &location, &manifest)
+    let mut report = None;
+    if !manifest.salvaged_timelines.is_empty() {
+        eprintln!("Searching the record for partial transactions.");
+        warn_of_partial_transactions(report.insert(find_partial_transactions(&client, &manifest).await));
+    }
+    print_summary(&cluster, &location, &manifest, report.as_ref())
+}
+
+fn warn_of_partial_transactions(
+    SalvageReport { partial_transactions, searched_since, unsearched_timelines }: &SalvageReport,
+) {
+    for partial in partial_transactions {
+        let turn = &partial.turns[0];
+        eprintln!(
+            "warning: transaction={} at {} is in timeline={}, and is missing in: {}",
+            turn.transaction,
+            turn.time,
+            turn.timeline,
+            format_list(&Vec::from_iter(&partial.missing_timelines), 20)
+        );
+    }
+    if !unsearched_timelines.is_empty() {
+        eprintln!(
+            "warning: some turns of these timelines could not be searched: {}",
+            format_list(unsearched_timelines, 20)
+        );
+    }
+    eprintln!(
+        "Found {} partial transaction(s) since {}; --json has their changes. The record cannot show which messages \
+         from or to a salvaged timeline are lost or repeated.",
+        partial_transactions.len(),
+        format_wall_time(searched_since.0 / 1_000_000)
+    );
 }
 
 pub fn create_progress_bar(unit: &str) -> anyhow::Result<ProgressBar> {
@@ -69,7 +104,12 @@ pub fn create_progress_bar(unit: &str) -> anyhow::Result<ProgressBar> {
     Ok(ProgressBar::new(0).with_style(style).with_message(unit.to_owned()))
 }
 
-pub fn print_summary(cluster: &ClusterOptions, location: &Location, manifest: &Manifest) -> anyhow::Result<()> {
+pub fn print_summary(
+    cluster: &ClusterOptions,
+    location: &Location,
+    manifest: &Manifest,
+    report: Option<&SalvageReport>,
+) -> anyhow::Result<()> {
     let Manifest { start_time_ms, salvaged_timelines, timelines, .. } = manifest;
     if !salvaged_timelines.is_empty() {
         eprintln!(
@@ -88,6 +128,7 @@ pub fn print_summary(cluster: &ClusterOptions, location: &Location, manifest: &M
             "byte_count": byte_count,
             "version": manifest.code.as_ref().map(|code| code.number),
             "salvaged_timelines": salvaged_timelines,
+            "salvage": report,
         }));
     }
     let (timeline_count, size) = (timelines.len(), HumanBytes(byte_count));

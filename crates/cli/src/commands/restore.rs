@@ -45,6 +45,9 @@ pub struct Arguments {
     /// Generate a key, so that old tokens do not work, and new ones do not work on the old cluster.
     #[arg(long = "new-cluster-key", conflicts_with = "cluster_key_path")]
     is_key_replaced: bool,
+    /// Restore a salvage, although it can have partial transactions.
+    #[arg(long = "accept-salvage")]
+    is_salvage_accepted: bool,
     /// Only check that the backup is complete and intact.
     #[arg(long = "verify-only", conflicts_with_all = ["node_count", "hosts_file", "is_key_replaced"])]
     is_verification: bool,
@@ -56,6 +59,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { location, cluster, .. } = &arguments;
     let backup = Backup::open(location).await?;
     let key_ring = find_key_ring(&arguments, &backup)?;
+    let salvaged_count = backup.manifest().salvaged_timelines.len();
+    ensure!(
+        salvaged_count == 0 || arguments.is_salvage_accepted || arguments.is_verification,
+        "{location} is a salvage of timeline_count={salvaged_count} without a majority, and can have partial transactions; \
+         review those that `vatline backup` listed, and pass --accept-salvage"
+    );
     let bar = create_progress_bar("chunks")?;
     bar.set_length(backup.manifest().chunks.len() as u64);
     let result = if arguments.is_verification {
@@ -76,7 +85,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             .context("the data is restored; start the nodes with `vatline cluster start`")?;
         eprintln!("{} node(s) are serving; {path}/cluster.json lists them.", arguments.node_count);
     }
-    print_summary(cluster, location, backup.manifest())
+    print_summary(cluster, location, backup.manifest(), None)
 }
 
 /// Returns `None` if the old key is not needed.

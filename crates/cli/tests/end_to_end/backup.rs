@@ -189,7 +189,7 @@ fn a_lost_majority_is_salvaged_only_on_request() {
     let timeline = parse_token(&account).unwrap().reference.timeline;
     let summary = cluster.run_json(&["backup", &path, "--salvage"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timeline)), "{summary}");
-    assert_eq!(restore_cluster(&path, 3, &[]).run(&["query", &account, "getBalance"]), "70");
+    assert_eq!(restore_cluster(&path, 3, &["--accept-salvage"]).run(&["query", &account, "getBalance"]), "70");
 }
 
 #[test]
@@ -207,9 +207,49 @@ fn a_salvage_omits_a_vat_without_a_replica_only_on_request() {
     cluster.assert_failure(&["backup", &path, "--salvage"], "--omit-missing-timelines");
     let summary = cluster.run_json(&["backup", &path, "--salvage", "--omit-missing-timelines"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timelines[1])), "{summary}");
-    let restored = restore_cluster(&path, 1, &[]);
+    let restored = restore_cluster(&path, 1, &["--accept-salvage"]);
     assert_eq!(restored.run(&["query", &accounts[0], "getBalance"]), "70");
     restored.assert_failure(&["query", &accounts[1], "getBalance"], "object_destroyed");
+}
+
+#[test]
+fn a_salvage_names_its_partial_transaction_and_is_restored_only_on_request() {
+    let cluster = TestCluster::start(5);
+    cluster.run(&["deploy", LEDGER_PATH]);
+    let [payer, payee] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
+    let timelines = [&payer, &payee].map(|account| parse_token(account).unwrap().reference.timeline.0);
+    for (timeline, nodes) in timelines.iter().zip(["1,2,3", "4,5,3"]) {
+        cluster.run(&["timeline", "move", &timeline.to_string(), "--to", nodes]);
+    }
+    let wait_for_turns = |timeline: u32, node, expected_count| {
+        let arguments = ["timeline", "turns", &timeline.to_string(), "--node", node];
+        wait_until(|| {
+            cluster.run(&arguments).lines().filter(|line| line.contains("\"transfer\"")).count() == expected_count
+        });
+    };
+    cluster.run(&["call", &payer, "transfer", &payee, "5"]);
+    wait_for_turns(timelines[0], "3", 1);
+    cluster.run(&["cluster", "stop", "--node", "3"]);
+    cluster.run(&["call", &payer, "transfer", &payee, "30"]);
+    wait_for_turns(timelines[1], "4", 2);
+    ["1", "2"].into_iter().for_each(|node| _ = cluster.run(&["cluster", "stop", "--node", node]));
+    cluster.run(&["cluster", "start", "--node", "3"]);
+    wait_until(|| {
+        cluster.run_json(&["status"])["unavailable_timelines"].as_array().unwrap().contains(&json!(timelines[0]))
+    });
+
+    let path = get_backup_path(&cluster, "backup");
+    let report = &cluster.run_json(&["backup", &path, "--salvage"])["salvage"];
+    let partial = report["partial_transactions"].as_array().unwrap().last().unwrap();
+    assert_eq!(partial["missing_timelines"], json!([timelines[0]]), "{report}");
+    assert_eq!(partial["turns"][0]["changes"][0]["value"], 35, "{report}");
+    // Node 3 can have the first transfer in its log without knowing that it is committed.
+    assert!(report["partial_transactions"][1].is_null() || report["unsearched_timelines"] != json!([]), "{report}");
+    TestCluster::new().assert_failure(&["restore", &path, "--new-cluster-key"], "--accept-salvage");
+    assert_eq!(
+        restore_cluster(&path, 1, &["--accept-salvage"]).run_json(&["query", &payee, "getState"])["result"][0],
+        35
+    );
 }
 
 #[test]
@@ -233,7 +273,7 @@ fn a_salvage_has_the_commits_that_only_a_copy_of_the_files_holds() {
 
     let summary = cluster.run_json(&["backup", &path, "--salvage"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&timeline), "{summary}");
-    assert_eq!(restore_cluster(&path, 3, &[]).run(&["query", &account, "getBalance"]), "77");
+    assert_eq!(restore_cluster(&path, 3, &["--accept-salvage"]).run(&["query", &account, "getBalance"]), "77");
 }
 
 #[test]
