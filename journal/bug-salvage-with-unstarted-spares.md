@@ -11,5 +11,9 @@ that had restarted said nothing at all.
 and lists it in `salvaged_timelines`. The founder's answer now rests on the coverage of its disk, which outlasts a restart. If no node
 knows anything of a timeline, it may be a vat with data, so only `--omit-missing-timelines` gives it up.
 
+The first fix still failed after a restart of the only survivor: it reported only pending creations, and a node has none until a peer
+has confirmed its map. So a salvage now names the timelines that it lacks.
+
 **Tests.** `only_a_salvage_accepts_one_founder_as_evidence_that_a_spare_has_not_started`, which fails with the rule removed, and
-`a_salvage_omits_a_vat_without_a_replica_only_on_request`. The script passed three times.
+`a_salvage_omits_a_vat_without_a_replica_only_on_request`. The script passed three times, also in a
+version that restarts the survivor.

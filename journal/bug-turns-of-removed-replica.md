@@ -11,9 +11,9 @@ that no job had taken, and so did the replay of their log records. A snapshot ca
 
 **Fix.** Both, and the replay, pass the committed entries to `DetachedRuns`, which the next job that truncates the log stores. The
 commit index is logged before the removal, because the one in an entry's record lags. Readers see these runs until the job ends.
-With an archive, `node drain` waits for that checkpoint before it takes an empty spool as final, which can add a checkpoint interval.
+`node drain` waits for that checkpoint before it takes an empty spool as final, which can add a checkpoint interval.
 
-**Tests.** `replication/tests/cluster/history.rs`, both of which failed before. The three scripts passed three times.
+**Tests.** `replication/tests/cluster/history.rs`, both of which failed before. The three scripts passed three times, as did `--archive` and `--drain`.
 
 **Not changed.** A replica that was down while turns were committed, and catches up by a snapshot, never has them. A disk that turns
 out to be old counts as lost, with its uncheckpointed turns.

@@ -77,7 +77,7 @@ impl Pins {
         let deadline = Instant::now() + DECISION_TIMEOUT;
         while lost_timelines.is_empty() && cut.timelines.iter().any(is_undecided) && Instant::now() < deadline {
             sleep(SEAL_INTERVAL).await;
-            cut.update_statuses(&self.request_seals().await);
+            cut.update_statuses(&self.request_seals(Vec::new()).await);
         }
         let suspects = cut.find_timelines(|_, timeline| match timeline.status {
             Some(CutStatus::Decided) => false,
@@ -117,7 +117,9 @@ impl Pins {
         };
         let deadline = Instant::now() + SEAL_TIMEOUT;
         loop {
-            let has_new_rows = cut.update_sources(&self.request_seals().await, &lost_timelines);
+            let missing =
+                cut.find_timelines(|id, timeline| timeline.source <= Source::Uncreated && lost_timelines.contains(&id));
+            let has_new_rows = cut.update_sources(&self.request_seals(missing).await, &lost_timelines);
             self.check_majorities(&cut, &lost_timelines, refusal.as_ref())?;
             let late = cut.find_timelines(|_, timeline| timeline.is_late);
             if !late.is_empty() {
@@ -185,8 +187,8 @@ impl Pins {
         Ok(())
     }
 
-    async fn request_seals(&self) -> Vec<SealReply> {
-        let replies = self.broadcast(BackupRequest::Seal { id: self.id }).await;
+    async fn request_seals(&self, lost_timelines: Vec<TimelineId>) -> Vec<SealReply> {
+        let replies = self.broadcast(BackupRequest::Seal { id: self.id, lost_timelines }).await;
         replies.into_iter().map(|(node, reply)| (node, reply.ok())).collect()
     }
 }

@@ -80,7 +80,8 @@ impl Cut {
                 states.get_mut(timeline.0 as usize).into_iter().for_each(|states| states.push((*node, state)));
             }
         }
-        for ((id, timeline), states) in (0..).map(TimelineId).zip(&mut self.timelines).zip(states) {
+        for ((id, timeline), mut states) in (0..).map(TimelineId).zip(&mut self.timelines).zip(states) {
+            states.retain(|(node, state)| *state != CutState::Uncreated || timeline.entry.replicas.contains(node));
             let is_lost = lost_timelines.contains(&id);
             timeline.update_source(&states, is_lost);
             let is_unstarted = timeline.source == Source::Unknown
@@ -150,7 +151,7 @@ mod tests {
 
     const SPARE: TimelineId = TimelineId(1);
 
-    /// The founders are nodes 1 to 3, and `replies` are those of the first ones.
+    /// The founders are nodes 1 to 3, and `replies` are those of nodes 1, 2 and so on.
     fn find_source(replies: &[Option<&[CutState]>], is_lost: bool) -> Source {
         let replicas = (1..=3).map(NodeId).collect();
         let entry =
@@ -171,6 +172,7 @@ mod tests {
         assert_eq!(find_source(&[uncreated, uncreated], false), Source::Uncreated);
         assert_eq!(find_source(&[uncreated], false), Source::Unknown);
         assert_eq!(find_source(&[uncreated], true), Source::Lost);
+        assert_eq!(find_source(&[Some(&[]), Some(&[]), Some(&[]), uncreated], true), Source::Unknown);
         // A silent node may have a replica, and an empty disk knows nothing.
         assert_eq!(find_source(&[uncreated, None], true), Source::Unknown);
         assert_eq!(find_source(&[Some(&[])], true), Source::Unknown);

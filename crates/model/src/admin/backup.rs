@@ -43,6 +43,8 @@ pub enum BackupRequest {
     /// Answered with a list of [`PinnedReplica`]; repeat the request until they are sealed.
     Seal {
         id: BackupId,
+        /// For a salvage. The node reports these as [`CutState::Uncreated`] even if no peer has confirmed its cluster map.
+        lost_timelines: Vec<TimelineId>,
     },
     /// Only keeps the pin from expiring.
     Renew {
@@ -84,7 +86,7 @@ pub enum CutStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CutState {
-    /// The node is one of the founders of a new timeline, and has never had a replica of it.
+    /// No disk of the node has had a replica. That is evidence only from a founder of the timeline.
     Uncreated,
     /// The replica knows of no committed entry above the cut. Its log ends at this term and index.
     Open {

@@ -147,9 +147,10 @@ impl Replicator {
             }
             BackupRequest::SetCut { id, cut } => self.set_cut(id, cut).map(|()| encode_document(&()))?,
             BackupRequest::Release { id } => self.release_hold(id).map(|()| encode_document(&()))?,
-            BackupRequest::Seal { id } => {
+            BackupRequest::Seal { id, lost_timelines } => {
                 let mut replicas = self.seal_pin(id, clock, check_cut)?;
-                let uncreated = self.creations.timelines().filter(|timeline| self.is_uncreated(*timeline));
+                let uncreated =
+                    self.creations.timelines().chain(lost_timelines).filter(|timeline| self.is_uncreated(*timeline));
                 replicas.extend(uncreated.map(|timeline| PinnedReplica {
                     timeline,
                     state: CutState::Uncreated,

@@ -19,7 +19,9 @@ fn send_request(cluster: &mut Cluster, node: NodeId, request: BackupRequest) -> 
 
 /// Returns true if all replicas of `node` are sealed.
 fn request_seal(cluster: &mut Cluster, node: NodeId) -> bool {
-    let BackupReply::Document(document) = send_request(cluster, node, BackupRequest::Seal { id: ID }) else {
+    let BackupReply::Document(document) =
+        send_request(cluster, node, BackupRequest::Seal { id: ID, lost_timelines: Vec::new() })
+    else {
         panic!("a seal is answered with a document");
     };
     let replicas: Vec<PinnedReplica> = serde_json::from_str(&document).unwrap();
@@ -86,4 +88,17 @@ fn cut_below_a_fence_that_was_logged_during_the_hold_is_refused() {
     start_move(&mut cluster, 1, &[1, 2, 4]);
     let (now, request) = (cluster.get_now(), BackupRequest::SetCut { id: ID, cut: CUT });
     assert!(cluster.get_replicator(NODE_1).handle_backup_request(now, CUT, request, |_, _| None).is_err());
+}
+
+#[test]
+fn lost_timeline_is_reported_as_uncreated_without_a_pending_creation() {
+    let (mut cluster, lost_timelines) = (begin_backup(2), vec![TimelineId(1), TimelineId(2)]);
+    let BackupReply::Document(document) =
+        send_request(&mut cluster, NODE_1, BackupRequest::Seal { id: ID, lost_timelines })
+    else {
+        panic!("a seal is answered with a document");
+    };
+    let mut replicas: Vec<PinnedReplica> = serde_json::from_str(&document).unwrap();
+    replicas.retain(|replica| replica.state == CutState::Uncreated);
+    assert_eq!(replicas, [PinnedReplica { timeline: TimelineId(2), state: CutState::Uncreated, status: None }]);
 }

@@ -120,7 +120,8 @@ fn take_disturbed_backup(
         assert!(simulation.time() < deadline, "only sealed_count={} timelines", sealed_timelines.len());
         let mut is_late = BTreeMap::new();
         for &node in &nodes {
-            let replicas: Option<Vec<_>> = ask_node(simulation, node, BackupRequest::Seal { id: ID })?;
+            let replicas: Option<Vec<_>> =
+                ask_node(simulation, node, BackupRequest::Seal { id: ID, lost_timelines: Vec::new() })?;
             for PinnedReplica { timeline, state, .. } in replicas.unwrap_or_default() {
                 *is_late.entry(timeline).or_insert(true) &= state == CutState::Late;
                 if matches!(state, CutState::Sealed | CutState::Empty | CutState::Late) {
@@ -228,7 +229,8 @@ fn read_statuses(
 ) -> Result<BTreeMap<TimelineId, Option<CutStatus>>, Violation> {
     let mut statuses = BTreeMap::new();
     for node in simulation.cluster.list_nodes() {
-        let replicas: Option<Vec<PinnedReplica>> = ask_node(simulation, node, BackupRequest::Seal { id: ID })?;
+        let replicas: Option<Vec<PinnedReplica>> =
+            ask_node(simulation, node, BackupRequest::Seal { id: ID, lost_timelines: Vec::new() })?;
         statuses.extend(replicas.into_iter().flatten().filter_map(|replica| Some((replica.timeline, replica.status?))));
     }
     let is_prepared = |page: &RowPage| decode_rows(page).iter().any(|(key, _)| key.is_in(KeySpace::Prepared));
