@@ -1,6 +1,6 @@
 //! Bounds the messages that a node keeps in memory, over all its channels. The others wait in their senders' rows.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use vatline_model::TimelineId;
 
@@ -16,6 +16,9 @@ pub(crate) struct ChannelMemory {
     pub shipments: ByteShare,
     /// The source and the destination of each channel that waits for room in `shipments`. Any item can be stale.
     pub queued_channels: VecDeque<(TimelineId, TimelineId)>,
+    /// The monotonic time of the latest step that fired timers, and the size of their messages.
+    fired_at: Duration,
+    fired_bytes: usize,
 }
 
 fn get_max_inbox_bytes(settings: &Settings) -> usize {
@@ -23,6 +26,16 @@ fn get_max_inbox_bytes(settings: &Settings) -> usize {
 }
 
 impl ChannelMemory {
+    /// Returns false if further timers must wait for the next step. Replication counts their entries only after this one.
+    pub fn can_fire_timers(&self, settings: &Settings, now: Duration) -> bool {
+        now > self.fired_at || self.fired_bytes < settings.max_shipped_bytes / 2
+    }
+
+    pub fn record_fired_timers(&mut self, now: Duration, byte_count: usize) {
+        let earlier_bytes = if now > self.fired_at { 0 } else { self.fired_bytes };
+        (self.fired_at, self.fired_bytes) = (now, earlier_bytes + byte_count);
+    }
+
     /// Returns true if a shipment need not wait in `queued_channels`.
     pub fn can_ship(&self, settings: &Settings, is_small: bool) -> bool {
         let byte_count = self.shipments.get_total_bytes();

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, TimelineId, Timestamp, Urgency};
+use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, ScanPage, TimelineId, Timestamp, Urgency};
 
 use super::{Gated, Leader};
 use crate::{
@@ -298,12 +298,16 @@ impl Leader {
                 LeaderTimer::FireTimers(scheduled_ms),
             );
         }
+        if !services.channel_memory.can_fire_timers(&services.settings, host.now.monotonic) {
+            return self.schedule(services, host, Duration::ZERO, LeaderTimer::FireTimers(scheduled_ms));
+        }
         self.next_timer_ms = None;
         let end = Key::new(KeySpace::Timer)
             .with_suffix(&(host.timelines.get_wall_time(host.now).as_millis() as u64 + 1).to_be_bytes());
         let scan = Scan::forward(KeyRange { start: Key::new(KeySpace::Timer), end }, MAX_FIRED_TIMERS);
         // The messages become one log entry, which must fit in a frame.
-        let rows = host.timelines.scan_page(self.timeline, &scan, MAX_DELIVERY_BYTES).rows;
+        let ScanPage { rows, byte_count, .. } = host.timelines.scan_page(self.timeline, &scan, MAX_DELIVERY_BYTES);
+        services.channel_memory.record_fired_timers(host.now.monotonic, byte_count);
         if !rows.is_empty() {
             rows.iter().for_each(|(key, _)| host.timelines.write_row(self.timeline, key.clone(), Row::default()));
             let messages = rows.iter().filter_map(|(_, row)| decode_row::<(u64, Message)>(row));
