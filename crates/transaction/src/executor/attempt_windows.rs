@@ -13,11 +13,13 @@ use vatline_model::{Lane, TimelineId};
 use super::{Executor, Origin, Phase, Transaction};
 use crate::{admission::CongestionWindow, context::Context, router::Health, timers::Timers, wire::TaskId};
 
-/// The sum of the smallest windows of all nodes. They keep a cluster working whose disks alone exceed the target latency.
-const MIN_TOTAL_SIZE: f64 = 2400.0;
-const MIN_NODE_SIZE: f64 = 32.0;
-/// The smallest window of a timeline, as a part of the smallest window of the node.
-const MIN_TIMELINE_FRACTION: f64 = 0.25;
+/// The sum of the initial windows of all nodes.
+const INITIAL_TOTAL_SIZE: f64 = 2400.0;
+const MIN_INITIAL_NODE_SIZE: f64 = 32.0;
+/// The initial window of a timeline, as a part of that of the node.
+const INITIAL_TIMELINE_FRACTION: f64 = 0.25;
+/// A window keeps this part of its initial size, so that a cluster whose disks alone exceed the target latency still works.
+const MIN_SIZE_FRACTION: f64 = 0.25;
 /// The part of the node's window that the transactions of one timeline may take.
 const MAX_TIMELINE_FRACTION: f64 = 0.75;
 /// One very wide transaction must not close the node's window.
@@ -87,9 +89,10 @@ impl AttemptWindows {
 
     fn get_window(&mut self, context: &Context, key: WindowKey) -> &mut CongestionWindow {
         self.windows.entry(key).or_insert_with(|| {
-            let node_size = MIN_NODE_SIZE.max(MIN_TOTAL_SIZE / context.host.placement.get_node_count().max(1) as f64);
-            let size = if key.is_some() { node_size * MIN_TIMELINE_FRACTION } else { node_size };
-            CongestionWindow::new(&context.services.settings, size, size)
+            let node_size =
+                MIN_INITIAL_NODE_SIZE.max(INITIAL_TOTAL_SIZE / context.host.placement.get_node_count().max(1) as f64);
+            let size = if key.is_some() { node_size * INITIAL_TIMELINE_FRACTION } else { node_size };
+            CongestionWindow::new(&context.services.settings, size, size * MIN_SIZE_FRACTION)
         })
     }
 
