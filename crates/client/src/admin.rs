@@ -12,6 +12,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::{Application, DeployReply, DirectoryRequest},
+        transaction::TransactionRequest,
     },
     client::{CallKind, RequestBody, ResponseBody},
 };
@@ -37,7 +38,14 @@ impl Client {
         request: &AdminRequest,
     ) -> Result<Reply, Error> {
         let json = serde_json::to_string(request).expect("an operator request is valid JSON");
-        serde_json::from_str(&self.send_admin_json(destination, json).await?).map_err(Error::from_invalid_response)
+        let reply = match (destination, request) {
+            (
+                Destination::Leader(timeline),
+                AdminRequest::Transaction(TransactionRequest::ResolveDeadLetter { .. }),
+            ) => self.resolve_dead_letter(timeline, json).await?,
+            _ => self.send_admin_json(destination, json).await?,
+        };
+        serde_json::from_str(&reply).map_err(Error::from_invalid_response)
     }
 
     /// Sends each request to its node, several at a time, and returns the replies in order of node id.

@@ -4,8 +4,10 @@ use std::{cmp::Reverse, time::Duration};
 
 use serde::Serialize;
 use vatline_model::{
-    ErrorCode, Failure, InvocationKind, Now,
-    admin::transaction::{DeadLetterCount, PreparedRange, TransactionReport, TransactionRequest},
+    ErrorCode, Failure, InvocationKind, Now, TimelineId, Urgency,
+    admin::transaction::{
+        DeadLetter, DeadLetterCount, NodeDeadLetters, PreparedRange, TransactionReport, TransactionRequest,
+    },
     client::ResponseBody,
 };
 
@@ -13,7 +15,7 @@ use crate::{
     Requester,
     context::Context,
     executor::{Executor, Target},
-    leader::{Leaders, list_dead_letters},
+    leader::{Gated, JointResponse, Leader, Leaders, list_dead_letters},
     services::Services,
 };
 
@@ -51,23 +53,19 @@ pub(crate) fn handle_admin_request(
             if timeline.is_some_and(|timeline| context.require_leadership(requester, timeline).is_none()) {
                 return;
             }
-            let leaders = context.leaders.values().filter(|leader| timeline.is_none_or(|id| id == leader.timeline));
-            let body = match list_dead_letters(leaders.map(Box::as_ref), context.host, after_id.as_deref(), limit) {
-                Some(letters) => encode_answer(&letters),
-                None => ResponseBody::Refused(Failure::new(
-                    ErrorCode::InvalidRequest,
-                    "the id of a dead letter is 32 hexadecimal digits",
-                )),
-            };
-            // A letter that is not committed can be lost in a failover, after which its handler runs again.
-            match timeline.and_then(|timeline| context.leaders.get_mut(&timeline)) {
-                Some(leader) => leader.respond_after_commit(context.services, context.host, requester, body),
-                None => context.services.respond(requester, body),
-            }
+            answer_with_dead_letters(context, requester, timeline, after_id.as_deref(), limit, |letters| letters);
+        }
+        TransactionRequest::ListNodeDeadLetters { limit, after_id } => {
+            let timelines = context.leaders.keys().copied().collect();
+            answer_with_dead_letters(context, requester, None, after_id.as_deref(), limit, |letters| NodeDeadLetters {
+                letters,
+                timelines,
+            });
         }
         TransactionRequest::CountDeadLetters => {
             let counts = context.leaders.values_mut().map(|leader| leader.count_dead_letters(context.host));
-            context.services.respond(requester, encode_answer(&counts.sum::<DeadLetterCount>()));
+            let body = encode_answer(&counts.sum::<DeadLetterCount>());
+            respond_after_commits(context, requester, body, Leader::has_uncommitted_dead_letters);
         }
         TransactionRequest::ResolveDeadLetter { timeline, id, is_discarded } => {
             if context.require_leadership(requester, timeline).is_none() {
@@ -88,6 +86,44 @@ pub(crate) fn handle_admin_request(
             executor.start_query(context, requester, target, INSPECT_TIMEOUT);
         }
     }
+}
+
+fn answer_with_dead_letters<Answer: Serialize>(
+    context: &mut Context,
+    requester: Requester,
+    timeline: Option<TimelineId>,
+    after_id: Option<&str>,
+    limit: u32,
+    create_answer: impl FnOnce(Vec<DeadLetter>) -> Answer,
+) {
+    let leaders = context.leaders.values().filter(|leader| timeline.is_none_or(|id| id == leader.timeline));
+    let Some(letters) = list_dead_letters(leaders.map(Box::as_ref), context.host, after_id, limit) else {
+        let failure = Failure::new(ErrorCode::InvalidRequest, "the id of a dead letter is 32 hexadecimal digits");
+        return context.services.respond(requester, ResponseBody::Refused(failure));
+    };
+    // A letter that is not committed can be lost in a failover, after which its handler runs again.
+    let is_awaited =
+        |leader: &Leader| timeline.map_or(leader.has_uncommitted_dead_letters(), |id| id == leader.timeline);
+    respond_after_commits(context, requester, encode_answer(&create_answer(letters)), is_awaited);
+}
+
+/// Responds when each leader that `is_awaited` has committed what it has written so far.
+fn respond_after_commits(
+    context: &mut Context,
+    requester: Requester,
+    body: ResponseBody,
+    is_awaited: impl Fn(&Leader) -> bool,
+) {
+    let response = JointResponse::new(requester, body);
+    for leader in context.leaders.values_mut().filter(|leader| is_awaited(leader)) {
+        leader.after_commit(
+            context.services,
+            context.host,
+            Urgency::Immediate,
+            Gated::RespondJointly(response.clone()),
+        );
+    }
+    response.release(context.services);
 }
 
 pub(crate) fn create_report(

@@ -1,21 +1,20 @@
 //! `vatline dead-letters`.
 
-use anyhow::ensure;
+use anyhow::{anyhow, bail};
 use serde_json::json;
-use vatline_client::{Client, Destination, NodeId};
+use vatline_client::{Destination, Error};
 use vatline_model::{
     TimelineId,
     admin::{
         AdminRequest,
-        directory::{ClusterStatus, DirectoryRequest, NodeStatus},
         transaction::{DeadLetterSelection, TransactionRequest},
     },
 };
 
 use super::inspect::format_value;
 use crate::{
-    options::{ClusterOptions, NODE_TIMEOUT, ask_directory, explain_error},
-    output::{format_list, format_wall_time, print_json, print_line, print_table},
+    options::{ClusterOptions, NODE_TIMEOUT, explain_error},
+    output::{format_wall_time, print_json, print_line, print_table},
 };
 
 #[derive(clap::Subcommand)]
@@ -72,7 +71,11 @@ async fn list_dead_letters(
     let mut letters = Vec::new();
     loop {
         let page = client.with_timeout(NODE_TIMEOUT).list_dead_letters(&selection).await.map_err(explain_error)?;
-        check_completeness(&client, &page.unreachable_nodes).await?;
+        if let Some(timeline) = page.missing_timeline {
+            bail!(
+                "the list would be incomplete: no leader of timeline {timeline} answered; try again, or pass --timeline"
+            );
+        }
         selection.limit -= page.letters.len();
         selection.after_id = page.next_after_id;
         letters.extend(page.letters);
@@ -105,23 +108,6 @@ async fn list_dead_letters(
     Ok(())
 }
 
-/// Fails if one of `silent_nodes` may lead a timeline.
-async fn check_completeness(client: &Client, silent_nodes: &[NodeId]) -> anyhow::Result<()> {
-    if silent_nodes.is_empty() {
-        return Ok(());
-    }
-    let status: ClusterStatus = ask_directory(client, DirectoryRequest::GetStatus).await?;
-    let may_lead = |node: &NodeStatus| silent_nodes.contains(&node.member.id) && node.is_reachable;
-    ensure!(
-        status.leaderless_timeline_count == 0 && !status.nodes.iter().any(may_lead),
-        "the list would be incomplete: nodes {} did not answer, and leaderless_timeline_count={}; \
-         try again, or pass --timeline",
-        format_list(silent_nodes, 20),
-        status.leaderless_timeline_count
-    );
-    Ok(())
-}
-
 async fn resolve_dead_letter(arguments: ResolveArguments, is_discarded: bool) -> anyhow::Result<()> {
     let ResolveArguments { timeline, id, cluster } = arguments;
     let timeline = TimelineId(timeline);
@@ -129,7 +115,10 @@ async fn resolve_dead_letter(arguments: ResolveArguments, is_discarded: bool) ->
     let _: serde_json::Value = (cluster.create_operator_client()?)
         .send_admin_request(Destination::Leader(timeline), &AdminRequest::Transaction(request))
         .await
-        .map_err(explain_error)?;
+        .map_err(|error| match error {
+            Error::Timeout { .. } => anyhow!("{error}\nThe request may have taken effect. If it has, `vatline dead-letters list --timeline {timeline}` no longer has the letter."),
+            error => explain_error(error),
+        })?;
     if cluster.is_json {
         return print_json(&json!({"timeline": timeline, "id": id, "is_discarded": is_discarded}));
     }

@@ -6,6 +6,7 @@ use std::{
     process::Stdio,
 };
 
+use rustix::process::Signal;
 use serde_json::{Value as Json, json};
 
 use crate::harness::{BANK_PATH, TestCluster, wait_until};
@@ -100,6 +101,21 @@ fn dead_letters_are_listed_retried_and_discarded() {
     }
     wait_until(|| cluster.run_json(&["query", &receiver, "getNotes"])["result"] == json!(["retried"]));
     assert_eq!(cluster.run_json(&["dead-letters", "list"]), json!([]));
+}
+
+#[test]
+fn list_of_dead_letters_is_complete_or_fails_during_a_failover() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let account = cluster.open_account(0);
+    cluster.run(&["call", &account, "setFrozen", "true"]);
+    cluster.run(&["call", &account, "sendNote", &account, "note"]);
+    wait_until(|| cluster.run(&["dead-letters", "list"]).contains("addNote"));
+    let leader = cluster.find_leader(&account);
+    cluster.pause_node(leader);
+    let output = cluster.try_run(&["dead-letters", "list"]);
+    cluster.signal_node(leader, Signal::CONT);
+    assert!(!output.status.success() || String::from_utf8_lossy(&output.stdout).contains("addNote"), "{output:?}");
 }
 
 #[test]

@@ -1,16 +1,25 @@
-//! Reads the dead letters of the whole cluster in pages, in order of id.
+//! Reads the dead letters of the whole cluster in pages, in order of id, and resolves them.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, stream};
+use tokio::time::Instant;
 use vatline_model::{
-    NodeId,
+    NodeId, TimelineId,
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, MemberState, Membership},
-        transaction::{DeadLetter, DeadLetterPage, DeadLetterSelection, TransactionRequest},
+        transaction::{DeadLetter, DeadLetterPage, DeadLetterSelection, NodeDeadLetters, TransactionRequest},
     },
+    client::{RequestBody, ResponseBody},
 };
 
-use crate::{Client, Destination, Error};
+use crate::{
+    Client, Destination, Error,
+    client::check_request_size,
+    delivery::{Delivery, send_to_node},
+    progress::CallProgress,
+};
 
 const MAX_CONCURRENT_NODES: usize = 64;
 const REQUEST_LETTER_COUNT: u32 = 200;
@@ -29,7 +38,7 @@ impl Client {
     /// Returns one page of the messages whose handlers failed, in the order in which they were sent.
     pub async fn list_dead_letters(&self, selection: &DeadLetterSelection) -> Result<DeadLetterPage, Error> {
         let mut page = match selection.timeline {
-            Some(timeline) => self.read_dead_letters(Destination::Leader(timeline), selection).await?,
+            Some(timeline) => self.read_dead_letters(Destination::Leader(timeline), selection).await?.0,
             None => self.merge_dead_letters(selection).await?,
         };
         // Two nodes can list one timeline while its leader changes.
@@ -51,34 +60,94 @@ impl Client {
         Ok(current.map(|membership| membership.member.id).collect())
     }
 
+    /// Sends the `ResolveDeadLetter` request in `json`. A refusal says nothing of a copy that was interrupted before it.
+    pub(super) async fn resolve_dead_letter(&self, timeline: TimelineId, json: String) -> Result<String, Error> {
+        check_request_size(json.len())?;
+        let (request, progress, start_time) = (RequestBody::Admin(json), CallProgress::default(), Instant::now());
+        let response = Delivery::new(&self.shared.router, timeline, &request, &progress).run(self.timeout).await;
+        match response {
+            Ok(ResponseBody::Admin(json)) => Ok(json),
+            Ok(response) => Err(Error::from_response(response)),
+            Err(Error::Refused(_)) if progress.may_have_effect() => {
+                Err(Error::Timeout { id: None, timeout: start_time.elapsed() })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Asks every node, and then the leader of each vat that no answer has covered.
     async fn merge_dead_letters(&self, selection: &DeadLetterSelection) -> Result<DeadLetterPage, Error> {
+        let add_part = |page: &mut DeadLetterPage, part: DeadLetterPage| {
+            page.letters.extend(part.letters);
+            page.next_after_id = page.next_after_id.take().into_iter().chain(part.next_after_id).min();
+        };
+        let (mut page, mut uncovered_vats) = (DeadLetterPage::default(), self.list_vat_replicas().await?);
         let read_part = |node| async move { (node, self.read_dead_letters(Destination::Node(node), selection).await) };
         let mut parts = stream::iter(self.list_node_ids().await?).map(read_part).buffer_unordered(MAX_CONCURRENT_NODES);
-        let mut page = DeadLetterPage::default();
         while let Some((node, part)) = parts.next().await {
             match part {
-                Ok(part) => {
-                    page.letters.extend(part.letters);
-                    page.next_after_id = page.next_after_id.into_iter().chain(part.next_after_id).min();
+                Ok((part, timelines)) => {
+                    add_part(&mut page, part);
+                    timelines.iter().for_each(|timeline| drop(uncovered_vats.remove(timeline)));
                 }
                 Err(error) if error.is_retryable() => page.unreachable_nodes.push(node),
                 Err(error) => return Err(error),
             }
         }
+        let read_vat = |(timeline, replicas)| async move {
+            (timeline, replicas, self.read_dead_letters(Destination::Leader(timeline), selection).await)
+        };
+        let mut parts = stream::iter(uncovered_vats).map(read_vat).buffer_unordered(MAX_CONCURRENT_NODES);
+        while let Some((timeline, replicas, part)) = parts.next().await {
+            match part {
+                Ok((part, _)) => add_part(&mut page, part),
+                Err(error) if error.is_retryable() => {
+                    page.missing_timeline = Some(timeline);
+                    page.unreachable_nodes.extend(replicas);
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
         page.unreachable_nodes.sort_unstable();
+        page.unreachable_nodes.dedup();
         Ok(page)
     }
 
+    async fn list_vat_replicas(&self) -> Result<BTreeMap<TimelineId, Vec<NodeId>>, Error> {
+        let mut replicas = Vec::new();
+        loop {
+            let request =
+                RequestBody::Topology { first_timeline: TimelineId(replicas.len() as u32), timeline_count: u32::MAX };
+            match send_to_node(&self.shared.router, None, &request, self.timeout).await?.1 {
+                ResponseBody::Topology(topology) if topology.replicas.is_empty() => break,
+                ResponseBody::Topology(topology) => replicas.extend(topology.replicas),
+                response => return Err(Error::from_response(response)),
+            }
+        }
+        let timelines = (0..).map(TimelineId).zip(replicas);
+        Ok(timelines.filter(|(timeline, nodes)| *timeline != TimelineId::DIRECTORY && !nodes.is_empty()).collect())
+    }
+
+    /// Also returns the timelines that every answer of `source` has covered.
     async fn read_dead_letters(
         &self,
         source: Destination,
         selection: &DeadLetterSelection,
-    ) -> Result<DeadLetterPage, Error> {
+    ) -> Result<(DeadLetterPage, BTreeSet<TimelineId>), Error> {
         let mut page = DeadLetterPage { next_after_id: selection.after_id.clone(), ..DeadLetterPage::default() };
-        for _ in 0..MAX_REQUESTS_PER_NODE {
-            let (timeline, after_id) = (selection.timeline, page.next_after_id.take());
-            let request = TransactionRequest::ListDeadLetters { timeline, limit: REQUEST_LETTER_COUNT, after_id };
-            let letters: Vec<DeadLetter> = self.send_admin_request(source, &AdminRequest::Transaction(request)).await?;
+        let mut covered_timelines = BTreeSet::new();
+        for index in 0..MAX_REQUESTS_PER_NODE {
+            let (limit, after_id) = (REQUEST_LETTER_COUNT, page.next_after_id.take());
+            let NodeDeadLetters { letters, timelines } = if let Destination::Leader(timeline) = source {
+                let request = TransactionRequest::ListDeadLetters { timeline: Some(timeline), limit, after_id };
+                let letters = self.send_admin_request(source, &AdminRequest::Transaction(request)).await?;
+                NodeDeadLetters { letters, timelines: [timeline].into() }
+            } else {
+                let request = TransactionRequest::ListNodeDeadLetters { limit, after_id };
+                self.send_admin_request(source, &AdminRequest::Transaction(request)).await?
+            };
+            covered_timelines = if index == 0 { timelines } else { &covered_timelines & &timelines };
             page.next_after_id = letters.last().map(|letter| letter.id.clone());
             page.letters.extend(
                 letters
@@ -89,6 +158,6 @@ impl Client {
                 break;
             }
         }
-        Ok(page)
+        Ok((page, covered_timelines))
     }
 }

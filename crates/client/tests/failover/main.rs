@@ -11,7 +11,10 @@ use mock::{
 use tokio::{task::JoinSet, time::sleep};
 use vatline_client::*;
 use vatline_model::OverloadScope;
-use vatline_model::{ClassId, ObjectId, Reference};
+use vatline_model::{
+    ClassId, ObjectId, Reference,
+    admin::{AdminRequest, transaction::TransactionRequest},
+};
 
 const LED_BY_1: [Role; 3] = [Leader, Follower(Some(1)), Follower(Some(1))];
 const LEADERLESS: [Role; 3] = [Follower(None); 3];
@@ -368,5 +371,23 @@ async fn time_without_searches_is_no_outage() {
             sleep(Duration::from_secs(2)).await;
         }
         assert_eq!(send_call(&client).await.unwrap_err().code(), ErrorCode::Timeout);
+    }
+}
+
+#[tokio::test]
+async fn retry_of_a_dead_letter_is_refused_only_if_no_leader_may_have_proposed_it() {
+    let refusing = Refusing(ErrorCode::InvalidRequest);
+    let timeline = TimelineId(1);
+    let request = AdminRequest::Transaction(TransactionRequest::ResolveDeadLetter {
+        timeline,
+        id: "0".into(),
+        is_discarded: false,
+    });
+    for (first_role, expected) in [(refusing, ErrorCode::InvalidRequest), (Deposed, ErrorCode::Timeout)] {
+        let cluster = MockCluster::start([first_role, refusing, Follower(Some(2))]).await;
+        let client = cluster.create_client();
+        client.warm_connections().await.unwrap();
+        let error = client.send_admin_request::<()>(Destination::Leader(timeline), &request).await.unwrap_err();
+        assert_eq!(error.code(), expected, "error={error}");
     }
 }

@@ -25,7 +25,7 @@ pub enum Role {
     Paused,
     /// A leader that is cut off from its followers: it answers everything but calls.
     Isolated,
-    /// Answers a call with `Interrupted`, and becomes a follower without a leader.
+    /// Answers a call or an operator request with `Interrupted`, and becomes a follower without a leader.
     Deposed,
     /// Cut off since before the timelines were created, so it has no placement.
     Outdated,
@@ -153,7 +153,7 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
                 .with_retry_delay(Duration::from_secs(60))
                 .with_scope(scope),
         ),
-        (Role::Deposed, RequestBody::TimedCall { .. }) => {
+        (Role::Deposed, RequestBody::TimedCall { .. } | RequestBody::Admin(_)) => {
             *role = Role::Follower(None);
             ResponseBody::Interrupted { leader: None }
         }

@@ -20,6 +20,8 @@ pub enum TransactionRequest {
         #[serde(default)]
         after_id: Option<String>,
     },
+    /// Like `ListDeadLetters` for every timeline that the node leads, but answered with [`NodeDeadLetters`].
+    ListNodeDeadLetters { limit: u32, after_id: Option<String> },
     /// Answered with the [`DeadLetterCount`] of the timelines that the node leads.
     CountDeadLetters,
     /// Sends the message again, or only deletes it if `is_discarded`. Sent to the leader of `timeline`.
@@ -103,12 +105,21 @@ pub struct DeadLetterSelection {
     pub limit: usize,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeDeadLetters {
+    pub letters: Vec<DeadLetter>,
+    /// The timelines that were searched.
+    pub timelines: std::collections::BTreeSet<TimelineId>,
+}
+
 #[derive(Debug, Default)]
 pub struct DeadLetterPage {
     pub letters: Vec<DeadLetter>,
     /// The `after_id` of the next page, if there can be one. A page that has one can be short or empty.
     pub next_after_id: Option<String>,
-    /// The page lacks the letters of any timeline that these lead.
+    /// A timeline whose leader did not answer. The page lacks its letters, and possibly those of others.
+    pub missing_timeline: Option<TimelineId>,
+    /// The nodes that did not answer, and the replicas of `missing_timeline`.
     pub unreachable_nodes: Vec<NodeId>,
 }
 

@@ -2,9 +2,17 @@
 
 use std::time::Duration;
 
-use vatline_model::TimelineId;
+use vatline_model::{
+    TimelineId,
+    admin::{
+        AdminRequest,
+        transaction::{DeadLetterCount, TransactionRequest},
+    },
+    client::ResponseBody,
+};
 use vatline_simulator::{
     Simulation,
+    clients::Route,
     cluster::{Crash, WALL_CLOCK_ORIGIN},
     workload::Step,
 };
@@ -218,5 +226,33 @@ fn timer_of_a_handler_that_waited_for_a_timeline_has_its_whole_delay() -> TestRe
         simulation.run_for(Duration::from_secs(duration_s))?;
         assert_eq!(get_length(&mut simulation, A, 1)?, expected);
     }
+    simulation.verify()
+}
+
+#[test]
+fn node_neither_lists_nor_counts_a_dead_letter_before_it_is_committed() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let leader = simulation.find_leader(B)?;
+    let handler = simulation.generator.create_program(vec![Step::Throw]);
+    simulation.generator.throwing_handlers.push(handler.id);
+    let followers = simulation.clients.placement[B.0 as usize].clone().into_iter().filter(|&node| node != leader);
+    followers.for_each(|follower| simulation.cluster.network.block_link(leader, follower));
+    simulation
+        .submit_call(A, vec![Step::Send { sender: get_field(A, 0).object, destination: B, delay_ms: 0, handler }]);
+    assert!(
+        simulation
+            .run_until(TIMEOUT, |simulation| sum_reports(simulation, None, |report| report.dead_letters_total) > 0)?
+    );
+
+    let list = TransactionRequest::ListDeadLetters { timeline: None, limit: 10, after_id: None };
+    let requests = [list, TransactionRequest::CountDeadLetters].map(AdminRequest::Transaction);
+    let tasks = requests.each_ref().map(|request| simulation.submit_admin(Route::Node(leader), request));
+    simulation.run_for(20 * MILLISECOND)?;
+    assert_eq!(tasks.map(|task| simulation.clients.get_task(task).result.is_some()), [false; 2]);
+    simulation.cluster.network.heal();
+    for task in tasks {
+        assert!(matches!(simulation.wait_for_task(task, TIMEOUT)?, ResponseBody::Admin(_)));
+    }
+    assert_eq!(simulation.request_admin::<DeadLetterCount>(Route::Node(leader), &requests[1])?.count, 1);
     simulation.verify()
 }

@@ -139,6 +139,7 @@ impl Leader {
                 self.schedule_purge(services, host);
             } else if key.is_in(KeySpace::DeadLetter) {
                 self.dead_letter_count = self.dead_letter_count.filter(|count| count.is_partial);
+                self.dead_letter_clock = Some(services.clock.get_latest());
             }
             if is_new {
                 host.timelines.insert_row(self.timeline, key.clone(), after);

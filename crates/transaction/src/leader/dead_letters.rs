@@ -85,6 +85,10 @@ impl Leader {
         host.timelines.scan_page(self.timeline, &Scan::forward(range, limit), MAX_SCAN_BYTES)
     }
 
+    pub fn has_uncommitted_dead_letters(&self) -> bool {
+        self.dead_letter_clock.is_some_and(|clock| !self.has_committed_writes(clock))
+    }
+
     pub fn count_dead_letters(&mut self, host: &mut Host) -> DeadLetterCount {
         let count = self.dead_letter_count.unwrap_or_else(|| {
             let page = self.scan_dead_letters(host, KeyRange::from_space(KeySpace::DeadLetter), MAX_COUNTED_LETTERS);
@@ -107,7 +111,7 @@ impl Leader {
             return false;
         };
         host.timelines.write_row(self.timeline, key, Row::default());
-        self.dead_letter_count = None;
+        (self.dead_letter_count, self.dead_letter_clock) = (None, Some(services.clock.get_latest()));
         // The operator vouches for a message to a reference that has been replaced.
         if message.target.get_revision().is_some() {
             message.target = message.target.with_revision(vatline_model::Revision::ANY);

@@ -13,6 +13,7 @@ mod dead_letters;
 mod fetch;
 mod history;
 mod inbox;
+mod joint_response;
 mod large_footprints;
 mod legacy;
 mod locks;
@@ -36,6 +37,7 @@ pub(crate) use contention::touches_columns;
 pub(crate) use dead_letters::{StoredDeadLetter, list_dead_letters};
 pub(crate) use fetch::MAX_SCAN_BYTES;
 pub(crate) use history::HistoryAccount;
+pub(crate) use joint_response::JointResponse;
 pub(crate) use locks::LockRequest;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -66,6 +68,7 @@ pub(crate) type Leaders = FxHashMap<TimelineId, Box<Leader>>;
 #[derive(Debug)]
 pub(crate) enum Gated {
     Respond(Requester, ResponseBody),
+    RespondJointly(std::sync::Arc<JointResponse>),
     Reply(NodeId, Reply),
     Body(NodeId, Body),
     Mirror(NodeId, MirrorMessage),
@@ -116,6 +119,8 @@ pub(crate) struct Leader {
     purge_cursor: Option<(Key, Key)>,
     /// `None` unless they have been counted since their last change.
     dead_letter_count: Option<DeadLetterCount>,
+    /// The node's clock when this leader last wrote or deleted a dead letter.
+    dead_letter_clock: Option<Timestamp>,
 }
 
 impl Leader {
@@ -166,6 +171,7 @@ impl Leader {
             next_timer_ms: None,
             purge_cursor: None,
             dead_letter_count: None,
+            dead_letter_clock: None,
         };
         for record in prepared {
             let attempt = record.vote.descriptor.id;
@@ -208,6 +214,8 @@ impl Leader {
         for (_, gated) in self.gated {
             if let Gated::Respond(requester, _) = gated {
                 services.respond(requester, ResponseBody::Interrupted { leader: successor });
+            } else if let Gated::RespondJointly(response) = gated {
+                response.interrupt(services);
             }
         }
     }
@@ -339,6 +347,7 @@ impl Gated {
     pub fn release(self, services: &mut Services, host: &mut Host) {
         match self {
             Self::Respond(requester, body) => services.respond(requester, body),
+            Self::RespondJointly(response) => response.release(services),
             Self::Reply(node, reply) => services.router.reply(node, reply),
             Self::Body(node, body) => services.router.send(node, body, false),
             Self::Mirror(node, message) => {
