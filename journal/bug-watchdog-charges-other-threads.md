@@ -11,4 +11,5 @@ is at most wall time; that branch was not run.
 
 **Test.** In `a_stuck_execution_is_aborted_and_its_thread_replaced`, a job sleeps while an abandoned thread uses twice the timeout. It was aborted before.
 
-**Script:** `review/watchdog_aborts_legal_execution`.
+**Script:** `review/watchdog_aborts_legal_execution`. It passed five of six runs. In the other, on saturated cores, the call itself took over 20 s of
+CPU time, which the script reports as a failed setup.
