@@ -12,7 +12,7 @@ use vatline_model::{
 };
 use vatline_replication::{BackupReply, ExportJob, Replicator};
 use vatline_storage::{DiskCondition, LogSequence};
-use vatline_transaction::{Host, JobId, JobResult, Needs, Output, Requester, Transactions};
+use vatline_transaction::{ClientRequest, Host, JobId, JobResult, Needs, Output, Requester, Transactions};
 use vatline_value::KeyRing;
 
 use crate::{
@@ -149,6 +149,12 @@ impl Node {
         let claimed_vat = get_claimed_vat(&body);
         let (authorized, key_id) = self.keys.verify_request(|verifier| authorize_request(verifier, is_operator, body));
         let body = match authorized {
+            // No token precedes the first deploy. So this node is behind, or its cluster was founded a second time.
+            Ok(AuthorizedRequest::Transaction(ClientRequest::Outcome { .. }))
+                if self.directory.get_report().deploy == 0 =>
+            {
+                ResponseBody::NotLeader { leader: None }
+            }
             Ok(AuthorizedRequest::Transaction(request)) => {
                 let is_unknown =
                     |vat: &TimelineId| !self.directory.has_timeline(*vat) && self.replicator.is_replica_missing(*vat);
@@ -246,6 +252,16 @@ impl Node {
     pub fn handle_log_sync(&mut self, now: Now, durable_sequence: LogSequence) {
         self.replicator.handle_log_sync(now, durable_sequence);
         self.deliver_timeline_events(now);
+    }
+
+    /// Returns true if a restart would find the members of the last [`Effect::UpdateMembers`] in the map.
+    pub fn is_map_durable(&self) -> bool {
+        self.replicator.are_node_values_durable()
+    }
+
+    /// See [`Directory::has_sole_replica`].
+    pub fn has_sole_replica(&self) -> bool {
+        self.directory.has_sole_replica()
     }
 
     /// Returns true once the disk holds a replica. When [`Self::handle_log_sync`] has made it true, the driver deletes

@@ -1,7 +1,8 @@
 //! The file that lets a node help to found its cluster, once.
 //!
 //! It is written with the cluster's configuration, and deleted when the node has stored its first replica. Permission is
-//! the presence of a file, so no loss of files can grant it. See `journal/founding.md`.
+//! the presence of a file, so no loss of files can grant it. It is kept under another name, so that a copy which is put back
+//! permits nothing. See `journal/founding.md`.
 
 use std::{
     fs, io,
@@ -30,9 +31,13 @@ pub fn format_permit(cluster_id: &str, node_id: NodeId) -> String {
     )
 }
 
-/// Durably deletes the permit at `path`, if there is one.
+fn get_spent_path(path: &Path) -> PathBuf {
+    path.with_added_extension("spent")
+}
+
+/// Durably deletes the permit at `path`, if there is one, by renaming it.
 pub fn delete_permit(path: &Path) -> anyhow::Result<()> {
-    match fs::remove_file(path) {
+    match fs::rename(path, get_spent_path(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => result.with_context(|| format!("cannot delete {}", path.display()))?,
     }
@@ -47,7 +52,9 @@ impl FoundingPermit {
         condition: DiskCondition,
     ) -> anyhow::Result<Option<Self>> {
         let Config { founding_permit_file: path, data_directory, node_id, .. } = config;
-        if path.exists() && read_text_file(path)?.trim() == format_permit(&config.cluster_id, *node_id).trim() {
+        let (permit, spent_path) = (format_permit(&config.cluster_id, *node_id), get_spent_path(path));
+        let has_permit = |path: &Path| anyhow::Ok(path.exists() && read_text_file(path)?.trim() == permit.trim());
+        if has_permit(path)? && !has_permit(&spent_path)? {
             check_replaceable(path).with_context(|| {
                 format!(
                     "cannot delete {}: move it to a writable directory, and set founding_permit_file",
@@ -67,6 +74,11 @@ impl FoundingPermit {
             );
             ensure!(known_members.has_other_member(*node_id), "{cause}: {LOST_TIMELINES_MESSAGE}");
             tracing::info!("{cause}, so this node waits for the data of other nodes; see `vatline status`");
+        } else if !spent_path.exists()
+            && let Err(error) = fs::write(&spent_path, &permit)
+        {
+            // Release 0.2.0 kept no spent permit, and needed no writable directory after the founding.
+            tracing::debug!(%error, ?spent_path, "cannot record that the founding permit is spent");
         }
         Ok(None)
     }

@@ -11,6 +11,8 @@ use std::{
 
 use anyhow::Context;
 use vatline_model::{NodeId, admin::directory::Member};
+use vatline_node::Node;
+use vatline_storage::DataDirectory;
 
 use crate::{
     config::Config,
@@ -28,6 +30,11 @@ pub struct KnownMembers {
     /// The members of the node's map.
     current: BTreeMap<NodeId, Member>,
     is_updated: bool,
+    /// `recorded` is ahead of the file.
+    is_write_due: bool,
+    data_directory: PathBuf,
+    /// What this process has last passed to [`DataDirectory::set_unreplicated`].
+    has_sole_replica: Option<bool>,
 }
 
 impl KnownMembers {
@@ -48,6 +55,9 @@ impl KnownMembers {
             recorded,
             current: BTreeMap::new(),
             is_updated: false,
+            is_write_due: false,
+            data_directory: config.data_directory.clone(),
+            has_sole_replica: None,
         })
     }
 
@@ -76,8 +86,8 @@ impl KnownMembers {
         self.current.values().chain(configured).map(|member| (member.id, member.peer_address.as_str()))
     }
 
-    /// Takes the members of the map, and returns the client addresses that are new. It rewrites the file if they have
-    /// changed. While all are founders at their configured addresses, there is no file.
+    /// Takes the members of the map, and returns the client addresses that are new. While
+    /// all are founders at their configured addresses, there is no file.
     pub fn update(&mut self, mut members: Vec<Member>) -> Vec<(NodeId, String)> {
         let previous =
             mem::replace(&mut self.current, members.iter().map(|member| (member.id, member.clone())).collect());
@@ -88,14 +98,27 @@ impl KnownMembers {
         }
         let has_only_founders = self.recorded.is_empty() && members.iter().all(|member| self.founders.contains(member));
         if !has_only_founders && members != self.recorded {
-            match write_known_members(&self.path, &members) {
-                Ok(()) => self.recorded = members,
-                Err(error) => tracing::error!("{error:#}; the next change of the cluster or restart tries again"),
-            }
+            (self.recorded, self.is_write_due) = (members, true);
         }
         self.is_updated = true;
         let changed = self.current.values().filter(|member| previous.get(&member.id) != Some(member));
         changed.map(|member| (member.id, member.client_address.clone())).collect()
+    }
+
+    /// Stores what the next start must know before it reads the data. The members wait until the map is durable, because
+    /// a file that is ahead of the map is the sign of an old disk.
+    pub fn write_changes(&mut self, node: &Node) -> anyhow::Result<()> {
+        if node.is_map_durable()
+            && mem::take(&mut self.is_write_due)
+            && let Err(error) = write_known_members(&self.path, &self.recorded)
+        {
+            tracing::error!("{error:#}; the next change of the cluster or restart tries again");
+        }
+        let has_sole_replica = node.has_sole_replica();
+        if self.has_sole_replica.replace(has_sole_replica) != Some(has_sole_replica) {
+            DataDirectory::set_unreplicated(&self.data_directory, has_sole_replica)?;
+        }
+        Ok(())
     }
 
     /// Returns true if [`Self::update`] was called since the last call.

@@ -161,6 +161,7 @@ impl ProtocolThread {
             self.poll_secrets();
             self.answer_server_requests();
             self.run_node(&mut pacer, &mut batches);
+            self.known_members.write_changes(&self.dispatcher.node)?;
             if self.known_members.take_update_flag() {
                 self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
             }

@@ -11,13 +11,13 @@ use vatline_client::{Client, Token, format_token};
 use vatline_compiler::Bundle;
 use vatline_model::{
     DeployNumber, Engine, Lane,
-    admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
+    admin::directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, MAX_BUNDLE_BYTES},
 };
 use vatline_script::ScriptEngine;
 use vatline_server::{ClusterDirectory, replace_secret_file};
 
 use crate::{
-    options::{ClusterOptions, ROOT_TOKEN_FILE, explain_error},
+    options::{ClusterOptions, ROOT_TOKEN_FILE, ask_directory, explain_error},
     output::{format_list, print_json, print_line},
 };
 
@@ -91,6 +91,7 @@ pub async fn deploy_application(
     application: Application,
     cluster_directory: &Path,
 ) -> anyhow::Result<DeployReply> {
+    check_earlier_deploy_exists(client, &application, cluster_directory).await?;
     let reply = client.with_timeout(DEPLOY_TIMEOUT).deploy(application).await.map_err(explain_error)?;
     if !reply.unreachable_nodes.is_empty() {
         eprintln!("warning: these nodes install it when they return: {}", format_list(&reply.unreachable_nodes, 20));
@@ -113,6 +114,27 @@ pub async fn deploy_application(
         directory.delete_founding_permits().unwrap_or_else(|error| eprintln!("warning: {error:#}"));
     }
     Ok(reply)
+}
+
+/// Refuses a cluster that was founded a second time. Once it had code, it would take the first one's tokens for its own.
+async fn check_earlier_deploy_exists(
+    client: &Client,
+    application: &Application,
+    cluster_directory: &Path,
+) -> anyhow::Result<()> {
+    let (token_path, client) = (cluster_directory.join(ROOT_TOKEN_FILE), client.with_timeout(DEPLOY_TIMEOUT));
+    // The status is cheaper than the check, but can come from a node that is behind.
+    let is_deploy_lost = token_path.exists()
+        && ask_directory::<ClusterStatus>(&client, DirectoryRequest::GetStatus).await?.deploy == DeployNumber(0)
+        && client.check_deploy(application.clone()).await.map_err(explain_error)? == DeployNumber(1);
+    ensure!(
+        !is_deploy_lost,
+        "the cluster is empty, but {} is from an earlier deploy: its nodes have started without their data and with their \
+         founding permits. Put their data directories back, restore a backup, or create a cluster in a new --cluster \
+         directory. If that file belongs to another cluster, delete it",
+        token_path.display()
+    );
+    Ok(())
 }
 
 pub fn write_root_token(cluster_directory: &Path, root: &Token) -> anyhow::Result<()> {

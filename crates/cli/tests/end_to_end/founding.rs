@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use serde_json::json;
 
-use crate::harness::{TestCluster, reserve_ports};
+use crate::harness::{TestCluster, reserve_ports, wait_until};
 
 const REMEDY: &str = "put their data directories back";
 
@@ -18,6 +18,27 @@ fn commit_payment(cluster: &TestCluster) -> String {
 
 fn get_path(cluster: &TestCluster, node: u64, name: &str) -> PathBuf {
     cluster.path.join(format!("nodes/{node}/{name}"))
+}
+
+/// Returns a running cluster of 3 nodes, and the path and the content of each permit.
+fn start_and_copy_permits() -> (TestCluster, [(PathBuf, Vec<u8>); 3]) {
+    let cluster = TestCluster::new();
+    let base_port = reserve_ports(6).to_string();
+    cluster.run(&["cluster", "init", "--hosts", "127.0.0.1", "--nodes-per-host", "3", "--base-port", &base_port]);
+    let paths = [1, 2, 3].map(|node| get_path(&cluster, node, "founding.permit"));
+    let permits = paths.map(|path| (path.clone(), fs::read(path).unwrap()));
+    cluster.run(&["cluster", "start"]);
+    (cluster, permits)
+}
+
+/// With `is_reinstalled`, no trace of their use remains.
+fn return_permits(permits: &[(PathBuf, Vec<u8>)], is_reinstalled: bool) {
+    for (path, permit) in permits {
+        fs::write(path, permit).unwrap();
+        if is_reinstalled {
+            fs::remove_file(path.with_added_extension("spent")).unwrap();
+        }
+    }
 }
 
 fn stop_and_rename(cluster: &TestCluster, nodes: &[u64], old_name: &str, new_name: &str) {
@@ -58,15 +79,10 @@ fn an_unknown_file_on_every_node_changes_nothing() {
 
 #[test]
 fn damage_on_every_node_founds_no_cluster_even_with_copies_of_the_permits() {
-    let cluster = TestCluster::new();
-    let base_port = reserve_ports(6).to_string();
-    cluster.run(&["cluster", "init", "--hosts", "127.0.0.1", "--nodes-per-host", "3", "--base-port", &base_port]);
-    let permit_paths = [1, 2, 3].map(|node| get_path(&cluster, node, "founding.permit"));
-    let permits = permit_paths.each_ref().map(|path| fs::read(path).unwrap());
-    cluster.run(&["cluster", "start"]);
+    let (cluster, permits) = start_and_copy_permits();
     let account = commit_payment(&cluster);
     stop_and_rename(&cluster, &[1, 2, 3], "data/active/state/current", "current");
-    permit_paths.iter().zip(permits).for_each(|(path, permit)| fs::write(path, permit).unwrap());
+    return_permits(&permits, true);
     assert_loss_is_reported(&cluster, &account);
 
     stop_and_rename(&cluster, &[1, 2, 3], "data/damaged-1", "data/active");
@@ -103,4 +119,38 @@ fn a_vat_that_has_lost_all_disks_is_not_created_again() {
     assert_loss_is_reported(&cluster, &account);
     stop_and_rename(&cluster, &nodes, "unmounted", "data");
     assert_payment_is_committed(&cluster, &account);
+}
+
+#[test]
+fn permits_that_return_do_not_replace_the_cluster_with_an_empty_one() {
+    let (cluster, permits) = start_and_copy_permits();
+    let account = commit_payment(&cluster);
+    stop_and_rename(&cluster, &[1, 2, 3], "data", "unmounted");
+    return_permits(&permits, false);
+    assert_loss_is_reported(&cluster, &account);
+
+    // These nodes cannot be told from new ones, so they start. They must not answer for the earlier cluster.
+    return_permits(&permits, true);
+    cluster.run(&["cluster", "start"]);
+    let (status, body) = cluster.post(1, "/v1/outcome", json!({"ref": account, "id": "payment", "timeout_ms": 1000}));
+    assert!(status != 200, "{body}");
+    cluster.assert_failure(&["deploy", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/bank.ts")], "root.token");
+    fs::remove_file(cluster.path.join("root.token")).unwrap();
+    cluster.deploy_bank();
+
+    stop_and_rename(&cluster, &[1, 2, 3], "unmounted", "data");
+    assert_payment_is_committed(&cluster, &account);
+}
+
+#[test]
+fn damaged_node_keeps_its_only_replicas_while_a_third_node_is_announced() {
+    let cluster = TestCluster::start(2);
+    let account = commit_payment(&cluster);
+    cluster.run(&["node", "add", "--no-start", "--port", &reserve_ports(2).to_string()]);
+    wait_until(|| get_path(&cluster, 2, "known-members.json").exists());
+    stop_and_rename(&cluster, &[2], "data/active/state/current", "current");
+    cluster.assert_failure(&["cluster", "start", "--node", "2"], "no other node has this data");
+    stop_and_rename(&cluster, &[2], "current", "data/active/state/current");
+    assert_payment_is_committed(&cluster, &account);
+    wait_until(|| !get_path(&cluster, 2, "data/unreplicated").exists());
 }

@@ -7,6 +7,7 @@
 //!   boot.json      with boot-<id>, detects a copy
 //!   log/
 //!   state/
+//! unreplicated     exists while `active` has the only replica of a timeline
 //! damaged-<n>/     a former `active`, kept until an operator deletes it
 //! unknown-<n>/     files of other programs that were in the way of the state store
 //! ```
@@ -33,6 +34,7 @@ use crate::{
 const ACTIVE_NAME: &str = "active";
 const DAMAGED_PREFIX: &str = "damaged-";
 const UNKNOWN_PREFIX: &str = "unknown-";
+const UNREPLICATED_NAME: &str = "unreplicated";
 const LOG_NAME: &str = "log";
 const STATE_NAME: &str = "state";
 
@@ -80,7 +82,9 @@ impl DataDirectory {
         let path = &std::path::absolute(path).map_err(StorageError::wrap_io("resolve", path))?;
         let lock = lock_directory(path)?;
         match Self::open_active(path, options, &lock) {
-            Err(error @ StorageError::Damaged { .. }) if options.is_replicated => {
+            Err(error @ StorageError::Damaged { .. })
+                if options.is_replicated && !path.join(UNREPLICATED_NAME).exists() =>
+            {
                 let damaged_path = find_unused_path(path, DAMAGED_PREFIX);
                 tracing::error!(%error, ?damaged_path, "moving damaged data aside to rejoin with an empty disk");
                 files::rename_durably(&path.join(ACTIVE_NAME), &damaged_path)?;
@@ -94,6 +98,18 @@ impl DataDirectory {
     /// made the condition durable in its own records, or has resolved it.
     pub fn clear_copy_flag(path: &Path) -> Result<(), StorageError> {
         boot::record_boot(&path.join(ACTIVE_NAME), false)
+    }
+
+    /// Durably records whether the open directory at `path` has data that no other node has. That overrides
+    /// [`DataDirectoryOptions::is_replicated`].
+    pub fn set_unreplicated(path: &Path, is_unreplicated: bool) -> Result<(), StorageError> {
+        let marker_path = path.join(UNREPLICATED_NAME);
+        if marker_path.exists() == is_unreplicated {
+            return Ok(());
+        }
+        let result = if is_unreplicated { fs::write(&marker_path, "") } else { fs::remove_file(&marker_path) };
+        result.map_err(StorageError::wrap_io("create or remove", &marker_path))?;
+        files::sync_directory(path)
     }
 
     /// Returns true if the directory at `path` has data that was moved aside as damaged.
