@@ -216,3 +216,21 @@ fn old_disk_does_not_refute_a_node_whose_replicas_are_all_newer() {
         cluster.verify_replicas();
     }
 }
+
+#[test]
+fn copy_of_a_sole_replica_waits_for_every_member() {
+    let mut cluster = Cluster::new(1, 2, |_| {});
+    cluster.create_timelines(1, &[NODE_1]);
+    cluster.wait_for_commits(ms(500));
+    cluster.crash_node(NODE_2);
+    for is_disk_copied in [false, true] {
+        cluster.crash_node(NODE_1);
+        cluster.get_machine(NODE_1).is_disk_copied = is_disk_copied;
+        cluster.start_node(NODE_1);
+        cluster.get_replicator(NODE_1).set_members(&[NODE_1, NODE_2], &[]);
+        cluster.run_for(ms(5_000));
+        assert_eq!(cluster.find_leader(TIMELINE).is_none(), is_disk_copied);
+    }
+    cluster.start_node(NODE_2);
+    cluster.wait_for_commits(ms(1_000));
+}
