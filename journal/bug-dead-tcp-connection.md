@@ -15,4 +15,5 @@ is unchanged.
 Two designs on the sender's side were not built. The link acknowledges only whole records of up to 256 KiB, so a timer on its
 acknowledgements would close a slow connection that works. `TCP_USER_TIMEOUT` also shortens the keepalive's retries, and CI cannot test it.
 
-**Tests.** `replaces_a_connection_whose_tcp_stops_while_datagrams_arrive`, which fails without the fix. Both scripts passed three times.
+**Tests.** `replaces_a_connection_whose_tcp_stops_while_datagrams_arrive`, which fails without the fix. Its first version did not,
+because 20 kB fit the datagrams of the loopback interface. Both scripts passed three times.

@@ -16,7 +16,12 @@ it fails. Confirming last keeps the turns of a timeline without a majority reada
 reported it, and waits in the same way before it denies an id. If a node is silent or dead, a follower with nothing to return, the
 search for the end, and a search by id ask a node's map whether each vat has a majority among the nodes that answered.
 
-**Limits.** A search by id without a target does not confirm each vat's end, which would take requests for each. It waits for the
+A test that passed without the fix showed a further case: the end omitted turns that were logged and not yet known to be committed.
+After a restart, those can be all turns since the last checkpoint. Finding the end now waits up to 3 s for them, or fails; the test is in
+`record-follower.test.ts`, and the Rust client has none of its own.
+
+**Limits.** A transaction that is answered and still prepared gets its turns after the end's cursor.
+A search by id without a target does not confirm each vat's end, which would take requests for each. It waits for the
 nodes' prepared attempts and then 1.5 s, and only if it has found no call. A node that answers counts toward a majority even if it
 has lost its disk.
 

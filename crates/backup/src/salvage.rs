@@ -109,7 +109,7 @@ impl SurvivorReader {
             (client.with_timeout(NODE_TIMEOUT), AdminRequest::Directory(DirectoryRequest::ListMembers));
         let members: Vec<Membership> =
             client.send_admin_request(Destination::AnyNode, &request).await.unwrap_or_default();
-        let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: None });
+        let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: None, includes_pending: false });
         let members = members.iter().filter(|listed| listed.state != MemberState::Removed);
         let replies =
             client.send_admin_requests::<TurnCounts>(members.map(|listed| (listed.member.id, request.clone()))).await;

@@ -74,11 +74,16 @@ impl RecordService {
         let (store, class_names) = (self.store.clone(), self.class_names.clone());
         let resolve_filter_id = |request: &PageRequest| request.filter.id.as_deref().map(resolve_id);
         match request {
-            RecordRequest::CountTurns { mut timelines } => {
+            RecordRequest::CountTurns { mut timelines, includes_pending } => {
                 timelines.iter_mut().for_each(|timelines| timelines.sort_unstable());
                 let is_listed =
                     |timeline: &_| timelines.as_ref().is_none_or(|listed| listed.binary_search(timeline).is_ok());
-                let counts = replicator.iter_turn_counts().filter(|(timeline, _)| is_listed(timeline)).collect();
+                let mut counts: Vec<_> = if includes_pending {
+                    replicator.iter_logged_turn_counts().collect()
+                } else {
+                    replicator.iter_turn_counts().collect()
+                };
+                counts.retain(|(timeline, _)| is_listed(timeline));
                 let body = build_reply(Ok(TurnCounts { cluster_id: self.cluster_id.clone(), counts }));
                 self.inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
             }

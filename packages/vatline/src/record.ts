@@ -13,6 +13,8 @@ import { sleep, waitAtMost } from "./timing.js";
 const COUNT_TIMEOUT_MS = 1000;
 /** For a node that answers pings, since asking others instead would multiply the work. A silent one is disconnected earlier. */
 const READ_TIMEOUT_MS = 60_000;
+/** Covers an election. */
+const COMMIT_TIMEOUT_MS = 3000;
 const POLL_INTERVAL_MS = 100;
 const PAGE_TURN_COUNT = 1000;
 const MAX_CONCURRENT_TIMELINES = 64;
@@ -123,11 +125,23 @@ export class RecordFollower {
 
   /** Throws if a node does not answer, because a timeline that no other node reports would keep its position. */
   async findEnd(): Promise<RecordCursor> {
-    const { backlogs, answeredNodes, error } = await this.#findBacklogs();
+    // After a restart, no replica may know yet that its last turns are committed.
+    const loggedCounts = [...(await this.#countAllTurns(true))];
+    for (const deadline = performance.now() + COMMIT_TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
+      const counts = await this.#countAllTurns(false);
+      const pending = loggedCounts.find(([timeline, turnCount]) => (counts.get(timeline) ?? 0) < turnCount);
+      if (!pending) return { ...this.#cursor, positions: { ...this.#cursor.positions, ...Object.fromEntries(counts) } };
+      const message = `timeline=${pending[0]} has turns that are not known to be committed`;
+      if (performance.now() >= deadline) throw new RefusedError({ code: "timeline_unavailable", message });
+    }
+  }
+
+  /** Returns the turn count of each timeline that has unread turns. */
+  async #countAllTurns(includesPending: boolean): Promise<Map<number, number>> {
+    const { backlogs, answeredNodes, error } = await this.#findBacklogs(includesPending);
     if (error) throw error;
     await this.#requireMajorities(answeredNodes);
-    for (const { timeline, turnCount } of backlogs) this.#cursor.positions[timeline] = turnCount;
-    return this.#cursor;
+    return new Map(backlogs.map(({ timeline, turnCount }) => [timeline, turnCount]));
   }
 
   /** Throws a retryable error only after `timeoutMs` of nothing but failures. */
@@ -138,7 +152,7 @@ export class RecordFollower {
       let turns: RecordedTurn[] = [];
       try {
         if (backlogs.length === 0) {
-          const found = await this.#findBacklogs();
+          const found = await this.#findBacklogs(false);
           backlogs = found.backlogs;
           if (backlogs.length === 0) await this.#requireMajorities(found.answeredNodes);
         }
@@ -230,7 +244,7 @@ export class RecordFollower {
   }
 
   /** `error` is that of a node that is not dead and has not answered, if others have. */
-  async #findBacklogs(): Promise<{ backlogs: Backlog[]; answeredNodes: number[]; error: unknown }> {
+  async #findBacklogs(includesPending: boolean): Promise<{ backlogs: Backlog[]; answeredNodes: number[]; error: unknown }> {
     type Membership = { member: { id: number }; state: string };
     const members = await this.#askAnyNode<Membership[]>({ directory: "list_members" });
     this.#members = members.filter(({ state }) => state !== "removed").map(({ member, state }) => ({ ...member, state }));
@@ -238,7 +252,7 @@ export class RecordFollower {
 
     const backlogs = new Map<number, Backlog>();
     const answeredNodes: number[] = [];
-    const request = { record: { count_turns: { timelines: this.#timelines } } };
+    const request = { record: { count_turns: { timelines: this.#timelines, includes_pending: includesPending } } };
     const countTurns = async ({ id: node }: Member) => {
       type TurnCounts = { cluster_id: string; counts: [number, number][] };
       const { cluster_id, counts } = await this.#askNode<TurnCounts>(node, request, COUNT_TIMEOUT_MS);

@@ -21,15 +21,16 @@ function createRefusal(code: "overloaded" | "timeline_unavailable"): Response {
   return { type: "refused", failure: { code, message: code } };
 }
 
-/** Timeline 1 has one turn. `handleRead` answers the requests for pages. */
-function createFollower(handleRead: Handler, deadNode?: number): RecordFollower {
+/** Timeline 1 has one committed turn. `handleRead` answers the requests for pages. */
+function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount = 0): RecordFollower {
   const exchange = async (node: number, body: Buffer) => {
     const { directory, record } = JSON.parse(body.subarray(body.indexOf('{"')).toString());
     if (directory === "list_members") {
       return createReply(NODES.map((id) => ({ member: { id }, state: id === deadNode ? "dead" : "active" })));
     }
     if (directory) return createReply(null);
-    if (record.count_turns) return createReply({ cluster_id: "mock", counts: [[1, 1]] });
+    const turnCount = 1 + (record.count_turns?.includes_pending ? pendingTurnCount : 0);
+    if (record.count_turns) return createReply({ cluster_id: "mock", counts: [[1, turnCount]] });
     return handleRead(node, Object.keys(record)[0]!);
   };
   const getConnection = (node: number) => ({
@@ -72,4 +73,9 @@ test("the archive is read through further nodes after an error", async () => {
 test("the end is found although the first seed is dead", async () => {
   const follower = createFollower(() => assert.fail("no page is needed"), 1);
   assert.deepEqual((await follower.findEnd()).positions, { 1: 1 });
+});
+
+test("the end is unknown while logged turns are not known to be committed", async () => {
+  const follower = createFollower(() => assert.fail("no page is needed"), undefined, 1);
+  await assert.rejects(follower.findEnd(), { code: "timeline_unavailable" });
 });

@@ -115,11 +115,12 @@ test("the end of the record is unknown while a node does not answer", async () =
 
 test("a follower fails instead of idling while a timeline has no majority", async () => {
   runVatline("cluster", "start");
+  await waitUntil(() => runVatline("status").prepared_count === 0);
   const cursor = await client.findRecordEnd();
   for (const node of ["2", "3"]) runVatline("cluster", "stop", "--node", node);
   const batches = client.followRecord({ cursor, signal: AbortSignal.timeout(120_000) });
   const readAll = async () => {
     while (!(await batches.next()).done);
   };
-  await assert.rejects(readAll(), { code: "timeline_unavailable" });
+  await assert.rejects(readAll(), { code: "timeline_unavailable", message: /may have further turns/ });
 });

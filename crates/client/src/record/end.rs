@@ -18,7 +18,7 @@ use super::{POLL_INTERVAL, build_outage_error};
 use crate::{Client, Destination, Error};
 
 /// Covers an election.
-const RETRY_TIME: Duration = Duration::from_secs(3);
+pub(super) const RETRY_TIME: Duration = Duration::from_secs(3);
 /// How long a reader waits for prepared transactions to become turns.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
 

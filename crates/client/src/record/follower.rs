@@ -18,7 +18,7 @@ use vatline_model::{
     },
 };
 
-use super::{FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL, build_outage_error};
+use super::{FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL, build_outage_error, end::RETRY_TIME};
 use crate::{Client, Error};
 
 /// Another replica reports the same turns, so a silent node must not hold up the follower for long.
@@ -76,13 +76,33 @@ impl RecordFollower {
     /// Moves the cursor past the turns that exist now. It fails if a node does not answer, because a timeline that no other
     /// node reports would keep its position.
     pub async fn skip_to_end(&mut self) -> Result<(), Error> {
-        let coverage = self.find_backlogs().await?;
+        // After a restart, no replica may know yet that its last turns are committed.
+        let (logged_counts, start_time) = (self.count_all_turns(true).await?, Instant::now());
+        loop {
+            let counts = self.count_all_turns(false).await?;
+            let Some((timeline, _)) = logged_counts.iter().find(|(timeline, count)| counts.get(timeline) < Some(count))
+            else {
+                self.cursor.positions.extend(counts);
+                return Ok(());
+            };
+            if start_time.elapsed() >= RETRY_TIME {
+                return Err(build_outage_error(format!(
+                    "timeline={timeline} has turns that are not known to be committed"
+                )));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the turn count of each timeline that has unread turns.
+    async fn count_all_turns(&mut self, includes_pending: bool) -> Result<BTreeMap<TimelineId, u64>, Error> {
+        let coverage = self.find_backlogs(includes_pending).await?;
+        let counts = self.backlogs.drain(..).map(|backlog| (backlog.timeline, backlog.turn_count)).collect();
         if let Some((node, error)) = coverage.failure {
             return Err(build_outage_error(format!("cannot count the turns of node={node}: {error}")));
         }
         self.check_coverage(coverage).await?;
-        self.cursor.positions.extend(self.backlogs.drain(..).map(|backlog| (backlog.timeline, backlog.turn_count)));
-        Ok(())
+        Ok(counts)
     }
 
     /// Returns at most `limit` further turns, in order per timeline, or none if there is none within `wait_time`. It
@@ -115,7 +135,7 @@ impl RecordFollower {
     /// Reads at most one page of each timeline. One that is unavailable does not hold up the others.
     async fn read_available_turns(&mut self, limit: usize) -> Result<Vec<RecordedTurn>, Error> {
         if self.backlogs.is_empty() {
-            let coverage = self.find_backlogs().await?;
+            let coverage = self.find_backlogs(false).await?;
             if self.backlogs.is_empty() {
                 self.check_coverage(coverage).await?;
             }
@@ -178,8 +198,9 @@ impl RecordFollower {
         Ok((nodes, has_dead_nodes))
     }
 
-    async fn find_backlogs(&mut self) -> Result<CountCoverage, Error> {
-        let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: self.timelines.clone() });
+    async fn find_backlogs(&mut self, includes_pending: bool) -> Result<CountCoverage, Error> {
+        let request =
+            AdminRequest::Record(RecordRequest::CountTurns { timelines: self.timelines.clone(), includes_pending });
         let (mut answered_nodes, has_dead_nodes) = self.list_nodes().await?;
         let requests: Vec<_> = answered_nodes.iter().map(|node| (*node, request.clone())).collect();
         let mut replies = self.client.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await;

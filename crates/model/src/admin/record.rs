@@ -13,7 +13,12 @@ pub type JsonText = Box<RawValue>;
 #[serde(rename_all = "snake_case")]
 pub enum RecordRequest {
     /// Answered with [`TurnCounts`]. `None` asks for every vat that the node hosts.
-    CountTurns { timelines: Option<Vec<TimelineId>> },
+    CountTurns {
+        timelines: Option<Vec<TimelineId>>,
+        /// Also counts the turns of [`ReplicaProgress::pending_turn_count`].
+        #[serde(default)]
+        includes_pending: bool,
+    },
     /// Answered with a [`RecordPage`] from the node's memory and disk.
     Read(PageRequest),
     /// Answered with a [`RecordPage`] from the archive.

@@ -10,6 +10,7 @@ use crate::{
     HistoryRun, RecentHistory,
     entry_log::{EntryLog, EntryRun},
     record::ReplicaImage,
+    replica::Replica,
 };
 
 /// The committed entries of removed and replaced replicas that no finished checkpoint job has had. A snapshot carries no
@@ -46,6 +47,13 @@ impl DetachedRuns {
     }
 }
 
+fn count_pending_turns(replica: &Replica) -> u64 {
+    match replica.leader.as_ref().filter(|leader| leader.is_serving) {
+        Some(leader) => leader.last_turn_index - replica.log().applied.turn_count,
+        None => replica.log().count_unapplied_turns(),
+    }
+}
+
 impl Replicator {
     /// Precedes the log record that removes or replaces the replica of `timeline`.
     pub(super) fn retain_history(&mut self, timeline: TimelineId) {
@@ -79,6 +87,13 @@ impl Replicator {
         counts.filter(|(_, turn_count)| *turn_count > 0)
     }
 
+    /// Like [`Self::iter_turn_counts`], but it includes the turns that are not known to be committed.
+    pub fn iter_logged_turn_counts(&self) -> impl Iterator<Item = (TimelineId, u64)> {
+        let count_turns = |replica: &Replica| replica.log().applied.turn_count + count_pending_turns(replica);
+        let counts = self.replicas.iter().map(move |(timeline, replica)| (*timeline, count_turns(replica)));
+        counts.filter(|(_, turn_count)| *turn_count > 0)
+    }
+
     /// Returns `None` unless the node hosts `timeline`. It copies about `max_bytes`, and omits entries that have only
     /// turns before `from_turn_index` or before `since`.
     pub fn copy_recent_history(
@@ -90,17 +105,16 @@ impl Replicator {
     ) -> Option<RecentHistory> {
         let replica = self.replicas.get(&timeline)?;
         let log = replica.log();
-        let pending_turn_count = match replica.leader.as_ref().filter(|leader| leader.is_serving) {
-            Some(leader) => leader.last_turn_index - log.applied.turn_count,
-            None => log.count_unapplied_turns(),
-        };
         let sealed = log.sealed_runs().rev().scan(log.open_run().base.turn_count, |last_turn_index, run| {
             (std::mem::replace(last_turn_index, run.base.turn_count) >= from_turn_index).then_some(run)
         });
         let mut sealed_runs: Vec<_> = sealed.map(|run| HistoryRun(run.clone())).collect();
         sealed_runs.reverse();
         Some(RecentHistory {
-            progress: ReplicaProgress { turn_count: log.applied.turn_count, pending_turn_count },
+            progress: ReplicaProgress {
+                turn_count: log.applied.turn_count,
+                pending_turn_count: count_pending_turns(replica),
+            },
             checkpointed_index: log.checkpointed_index,
             sealed_runs,
             open_run: HistoryRun(log.copy_open_entries(from_turn_index, since, max_bytes).into()),
