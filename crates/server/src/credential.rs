@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use vatline_node::CredentialId;
-use vatline_value::KeyRing;
+use vatline_value::{ClusterKey, KeyRing};
 
 use crate::files::read_text_file;
 
@@ -17,6 +17,14 @@ pub fn read_key_ring(path: &Path) -> anyhow::Result<KeyRing> {
 
 pub(crate) fn generate_operator_credential() -> String {
     format!("vto1_{}", hex::encode(generate_random_bytes::<32>()))
+}
+
+/// Starts the credential of a node's HTTP gateway, which grants only an exemption from `max_client_connections`.
+pub(crate) const GATEWAY_CREDENTIAL_PREFIX: &str = "vtg1_";
+
+pub(crate) fn derive_gateway_credential(key: &ClusterKey) -> String {
+    let digits = hex::encode(blake3::derive_key("vatline gateway credential 1", key.secret()));
+    format!("{GATEWAY_CREDENTIAL_PREFIX}{digits}")
 }
 
 /// Returns bytes from the operating system's cryptographic random number generator.

@@ -1,7 +1,10 @@
 //! The HTTP API, as `docs/http-api.md` describes it.
 
+use std::{fs, time::Duration};
+
 use rustix::process::Signal;
 use serde_json::{Value as Json, json};
+use vatline_client::{Client, ClientConfig, parse_token};
 
 use crate::harness::{TestCluster, wait_until};
 
@@ -213,5 +216,34 @@ fn a_repeat_is_not_refused_after_its_token_was_replaced() {
         cluster.run(rotation);
         assert_error(deposit("first", 500), 504, "timeout");
         assert_error(deposit("second", 60_000), 403, "invalid_reference");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn gateways_are_outside_the_limit_on_binary_clients() {
+    let cluster = TestCluster::start(1);
+    let root = cluster.deploy_bank();
+    cluster.run(&["cluster", "stop"]);
+    let path = cluster.path.join("nodes/1/node.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap() + "\n[network]\nmax_client_connections = 1\n").unwrap();
+    // The credential has the form of a gateway's, and no key of this cluster.
+    let config =
+        ClientConfig { operator_credential: Some("vtg1_00".into()), ..ClientConfig::load(&cluster.path).unwrap() };
+    let send_query = async |client: &Client| client.query(parse_token(&root).unwrap(), "echo", &[1.into()]).await;
+    for is_gateway_first in [false, true] {
+        cluster.run(&["cluster", "start"]);
+        wait_until(|| !is_gateway_first || cluster.call(1, &root, "echo", json!([1])).0 == 200);
+        let client = Client::new(ClientConfig { operator_credential: None, ..config.clone() }).unwrap();
+        let connect_client = async {
+            while send_query(&client).await.is_err() {
+                tokio::task::yield_now().await
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), connect_client).await.unwrap();
+        assert_eq!(cluster.call(1, &root, "echo", json!([1])).0, 200);
+        let error = send_query(&Client::new(config.clone()).unwrap()).await.unwrap_err();
+        assert!(error.to_string().contains("max_client_connections=1"), "{error}");
+        drop(client);
+        cluster.run(&["cluster", "stop"]);
     }
 }

@@ -33,6 +33,7 @@ impl ProtocolThread {
             *id_keys = current.key_ring.iter_all_keys().map(|key| IdKey::new(key.secret())).collect();
             id_keys.dedup();
             self.transport.set_secrets(secrets.tls().clone(), &current.operator_digests);
+            self.transport.set_gateway_keys(&current.key_ring);
             gossip.announce_version(current.version);
         }
         self.release_held_requests();

@@ -16,7 +16,7 @@ use super::{Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, par
 use crate::{
     certificates::{Identity, NodeTls, build_https_config},
     config::{Config, HttpConfig},
-    credential::{CredentialDigest, read_key_ring},
+    credential::{CredentialDigest, derive_gateway_credential, read_key_ring},
     files::read_text_file,
     sealed_id::IdKey,
 };
@@ -35,7 +35,8 @@ pub struct HttpSecrets {
 impl HttpSecrets {
     fn new(secrets: &Secrets, seeds: Vec<Seed>, https: Option<Arc<rustls::ServerConfig>>) -> anyhow::Result<Self> {
         let ca_certificate = secrets.get_oldest_authority().to_owned();
-        let client_config = ClientConfig { seeds, ca_certificate, operator_credential: None };
+        let operator_credential = Some(derive_gateway_credential(secrets.key_ring.current()));
+        let client_config = ClientConfig { seeds, ca_certificate, operator_credential };
         Ok(Self {
             client: Client::new(client_config.clone())?,
             client_config,

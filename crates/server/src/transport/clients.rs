@@ -9,12 +9,13 @@ use vatline_model::{
         ResponseBody, Topology, Welcome,
     },
 };
+use vatline_value::KeyRing;
 
 use super::{
     CLIENT_TIME_BUDGET, Connection, Handler, MAX_HELLO_BYTES, Role, StreamError, Transport, get_index,
     stream::decode_message,
 };
-use crate::credential::CredentialDigest;
+use crate::credential::{CredentialDigest, GATEWAY_CREDENTIAL_PREFIX, derive_gateway_credential};
 
 /// The `request_id` of the refusal that precedes closing a connection, when no id could be decoded.
 pub const CONNECTION_ERROR_REQUEST_ID: u64 = u64::MAX;
@@ -53,9 +54,15 @@ impl Transport {
         }
     }
 
+    /// Sets the keys with which HTTP gateways identify themselves.
+    pub fn set_gateway_keys(&mut self, key_ring: &KeyRing) {
+        let compute_digest = |key| CredentialDigest::from_credential(&derive_gateway_credential(key));
+        self.gateway_digests = key_ring.iter_accepted_keys().map(compute_digest).collect();
+    }
+
     /// Returns `None` unless `id` is the open connection of a client.
     pub fn get_protocol_version(&mut self, id: ConnectionId) -> Option<u32> {
-        let Role::Client { protocol_version } = self.find_connection(id)?.role else { return None };
+        let Role::Client { protocol_version, .. } = self.find_connection(id)?.role else { return None };
         Some(protocol_version)
     }
 
@@ -97,7 +104,8 @@ impl Transport {
         (connection.role, connection.operator_digest) =
             result.map_err(|failure| StreamError::Protocol(failure.message))?;
         connection.stream.consume_frame();
-        self.report.client_connection_count += 1;
+        self.report.client_connection_count +=
+            u64::from(matches!(connection.role, Role::Client { is_gateway: false, .. }));
         self.report.connections_established_total += 1;
         self.offer_datagrams(id);
         Ok(())
@@ -131,13 +139,18 @@ impl Transport {
         }
         let hello: Hello = decode_message(frame).map_err(build_failure)?;
         let max_count = self.config.max_client_connections;
-        match hello.operator_credential.as_deref().map(CredentialDigest::from_credential) {
-            Some(digest) => Ok((Role::Client { protocol_version }, Some(digest))),
-            None if self.report.client_connection_count >= max_count => {
-                Err(Failure::new(ErrorCode::Overloaded, format!("the node has max_client_connections={max_count}")))
-            }
-            None => Ok((Role::Client { protocol_version }, None)),
+        let credential = hello.operator_credential.as_deref();
+        let digest = credential.map(CredentialDigest::from_credential);
+        let is_gateway = digest.is_some_and(|digest| self.gateway_digests.contains(&digest));
+        // A gateway with an outdated key is an ordinary client.
+        let is_operator = credential.is_some_and(|credential| !credential.starts_with(GATEWAY_CREDENTIAL_PREFIX));
+        if !is_operator && !is_gateway && self.report.client_connection_count >= max_count {
+            return Err(Failure::new(
+                ErrorCode::Overloaded,
+                format!("the node has max_client_connections={max_count}"),
+            ));
         }
+        Ok((Role::Client { protocol_version, is_gateway }, digest.filter(|_| is_operator)))
     }
 
     pub(super) fn dispatch_requests(

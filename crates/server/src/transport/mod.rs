@@ -98,6 +98,8 @@ enum Role {
     Peer(NodeId),
     Client {
         protocol_version: u32,
+        /// It is the HTTP gateway of a node.
+        is_gateway: bool,
     },
 }
 
@@ -125,6 +127,7 @@ pub struct Transport {
     config: NetworkConfig,
     tls: NodeTls,
     operator_digests: Vec<CredentialDigest>,
+    gateway_digests: Vec<CredentialDigest>,
     /// See [`Self::take_unknown_operator`].
     unknown_operators: Vec<ConnectionId>,
     renewal: Renewal,
@@ -184,6 +187,7 @@ impl Transport {
             config,
             tls,
             operator_digests,
+            gateway_digests: Vec::new(),
             unknown_operators: Vec::new(),
             renewal: Renewal::default(),
             datagrams: Datagrams::bind(listener.local_addr()?, poll.registry()),
@@ -489,7 +493,7 @@ impl Transport {
         match connection.role {
             Role::Accepted => {}
             Role::Dialing(peer) | Role::Peer(peer) => self.handle_peer_close(peer, &connection, error),
-            Role::Client { .. } => self.report.client_connection_count -= 1,
+            Role::Client { is_gateway, .. } => self.report.client_connection_count -= u64::from(!is_gateway),
         }
         if !matches!(error, StreamError::Io(_)) {
             connection.stream.close();
