@@ -27,7 +27,7 @@ use crate::{
     corrections,
     diagnostics::Report,
     graph::{Definition, Graph, Meaning, SourceModule},
-    libraries::holds_library_value,
+    libraries::{holds_library_value, list_own_containers},
     migrations::{CallRemover, find_repeated_migrations},
     syntax::{SpanEraser, instantiate_template, list_fields, list_methods},
 };
@@ -151,15 +151,24 @@ fn append_epilogue<'a>(
     class_table: &ClassTable<'a>,
     has_library_state: bool,
 ) -> std::fmt::Result {
-    let select_function = |definition| {
-        if has_library_state && holds_library_value(graph, definition) { "__hardenData" } else { "__harden" }
+    let append_hardening = |code: &mut String, name: &str, definition: Option<Definition<'a>>| {
+        let is_persistent =
+            matches!(definition, Some(Definition::Class(_, class)) if class_table.find_class(class).is_some());
+        if !has_library_state || !(is_persistent || holds_library_value(graph, definition)) {
+            return writeln!(code, "__harden({name});");
+        }
+        for container in definition.into_iter().flat_map(|definition| list_own_containers(name, definition)) {
+            writeln!(code, "__hardenMembers({container});")?;
+        }
+        writeln!(code, "__hardenData({name});")
     };
     for (name, definition) in module.list_definitions() {
         let has_value = match definition {
             Definition::Class(_, class) => match class_table.find_class(class) {
                 Some(class) => {
                     writeln!(code, "export {{ {name} as {} }};", class.get_export_name())?;
-                    false
+                    // Otherwise the engine freezes every export.
+                    has_library_state
                 }
                 None => true,
             },
@@ -170,7 +179,7 @@ fn append_epilogue<'a>(
         let is_ambient =
             scoping.get_root_binding(name.into()).is_some_and(|symbol| scoping.symbol_flags(symbol).is_ambient());
         if has_value && !is_ambient {
-            writeln!(code, "{}({name});", select_function(Some(definition)))?;
+            append_hardening(code, name, Some(definition))?;
         }
     }
     let has_unnamed_default = module.program.body.iter().any(|statement| match statement {
@@ -183,8 +192,8 @@ fn append_epilogue<'a>(
         _ => false,
     });
     if has_unnamed_default {
-        let function = select_function(graph.resolve_export(module.index, "default", Meaning::Value));
-        writeln!(code, "import __default from {:?};\n{function}(__default);", module.file.name)?;
+        writeln!(code, "import __default from {:?};", module.file.name)?;
+        append_hardening(code, "__default", graph.resolve_export(module.index, "default", Meaning::Value))?;
     }
     if module.index == 0 {
         // An import that is only used for types has been removed, but the classes of that module must still load.

@@ -25,6 +25,7 @@ mod persistence;
 mod shapes;
 mod sources;
 mod syntax;
+mod version_conditions;
 
 use std::path::{Path, PathBuf};
 

@@ -29,6 +29,47 @@ pub(crate) fn holds_library_value<'a>(graph: &Graph<'a>, definition: Option<Defi
     finder.is_found
 }
 
+/// Returns an expression for each class and each literal in `definition`, whose value is in the variable `name`. These
+/// belong to the application even if they have functions.
+pub(crate) fn list_own_containers(name: &str, definition: Definition) -> Vec<String> {
+    match definition {
+        Definition::Class(_, class) => list_containers(
+            name,
+            class
+                .body
+                .body
+                .iter()
+                .filter_map(|element| match element {
+                    ClassElement::PropertyDefinition(field) if field.r#static => {
+                        Some((field.key.static_name()?.into(), field.value.as_ref()?))
+                    }
+                    _ => None,
+                })
+                .collect(),
+        ),
+        Definition::Constant(_, _, Some(value)) => list_literals(name, value),
+        _ => Vec::new(),
+    }
+}
+
+fn list_literals(path: &str, value: &Expression) -> Vec<String> {
+    let members = match value.get_inner_expression() {
+        Expression::ObjectExpression(object) => (object.properties.iter().filter_map(ObjectPropertyKind::as_property))
+            .filter_map(|property| Some((property.key.static_name()?.into(), &property.value)))
+            .collect(),
+        Expression::ArrayExpression(array) => (array.elements.iter().enumerate())
+            .map_while(|(index, element)| Some((index.to_string(), element.as_expression()?)))
+            .collect(),
+        _ => return Vec::new(),
+    };
+    list_containers(path, members)
+}
+
+fn list_containers(path: &str, members: Vec<(String, &Expression)>) -> Vec<String> {
+    let nested = members.iter().flat_map(|(key, value)| list_literals(&format!("{path}?.[{key:?}]"), value));
+    nested.chain([path.to_owned()]).collect()
+}
+
 struct LibraryFinder<'a, 'b> {
     graph: &'b Graph<'a>,
     index: usize,

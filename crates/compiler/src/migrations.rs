@@ -16,6 +16,7 @@ use crate::{
     diagnostics::Report,
     graph::{Definition, Graph},
     syntax::{instantiate_template, list_methods},
+    version_conditions::evaluate_flow,
 };
 
 pub(crate) fn declares_version(class: &Class) -> bool {
@@ -39,21 +40,38 @@ pub(crate) fn describe_migration<'a>(graph: &Graph<'a>, class: &PersistentClass<
     let function = find_migrate(owner)?;
     let version_parameter = function.params.items.first().and_then(|parameter| parameter.pattern.get_identifier_name());
     let location = Location { module_index, class_name: get_class_name(owner), max_from_version: u32::MAX };
-    let mut collector = NameCollector {
-        graph,
-        class,
-        location,
-        pending_code: vec![(location, Code::Function(function))],
-        version_parameter: version_parameter.map_or("", |name| name.as_str()),
-        used_names: BTreeMap::new(),
-        assigned_names: BTreeSet::new(),
+    let version_parameter = version_parameter.map_or("", |name| name.as_str());
+    let collect_names = |unreachable_spans: Vec<Span>| {
+        let mut collector = NameCollector {
+            graph,
+            class,
+            location,
+            pending_code: vec![(location, Code::Function(function))],
+            version_parameter,
+            unreachable_code: unreachable_spans.into_iter().map(|span| (module_index, span)).collect(),
+            used_names: BTreeMap::new(),
+            assigned_names: BTreeSet::new(),
+        };
+        collector.visit_pending_code();
+        collector
     };
-    collector.visit_pending_code();
-    let mut finder = ConditionFinder { collector: &collector, is_in_step: false, has_unevaluated_condition: false };
-    function.body.iter().for_each(|body| finder.visit_function_body(body));
-    if finder.has_unevaluated_condition || function.params.rest.is_some() {
-        collector.assigned_names.insert(Migration::UNEVALUATED_CONDITION.into());
+    let (mut collector, ignored_calls) = (collect_names(Vec::new()), find_repeated_migrations(class));
+    let (mut markers, mut next_version) = (Vec::new(), Some(1));
+    while let Some(version) = next_version {
+        let flow = evaluate_flow(function.body.as_ref()?, version_parameter, version, &ignored_calls);
+        if flow.has_unevaluated_condition || function.params.rest.is_some() {
+            markers = vec![Migration::UNEVALUATED_CONDITION.into()];
+            break;
+        }
+        let reachable_names = collect_names(flow.unreachable_spans).used_names;
+        for (name, &max_version) in &collector.used_names {
+            if version <= max_version && !reachable_names.contains_key(name) {
+                markers.push(Migration::format_skipped_name(name, version..=flow.last_version));
+            }
+        }
+        next_version = flow.last_version.checked_add(1);
     }
+    collector.assigned_names.extend(markers);
     let source = function.span.source_text(graph.modules[module_index].file.text);
     Some(Migration::new(source, collector.used_names, collector.assigned_names))
 }
@@ -81,6 +99,8 @@ struct NameCollector<'a, 'b> {
     pending_code: Vec<(Location<'a>, Code<'a>)>,
     /// The name of the parameter of `migrate`.
     version_parameter: &'a str,
+    /// The statements and expressions to omit, each with the index of its module.
+    unreachable_code: Vec<(usize, Span)>,
     used_names: BTreeMap<String, u32>,
     assigned_names: BTreeSet<String>,
 }
@@ -143,6 +163,12 @@ impl<'a> NameCollector<'a, '_> {
 impl<'a> Visit<'a> for NameCollector<'a, '_> {
     fn visit_ts_type(&mut self, _: &TSType<'a>) {}
 
+    fn visit_statement(&mut self, statement: &Statement<'a>) {
+        if !self.unreachable_code.contains(&(self.location.module_index, statement.span())) {
+            walk::walk_statement(self, statement);
+        }
+    }
+
     fn visit_if_statement(&mut self, statement: &IfStatement<'a>) {
         self.visit_expression(&statement.test);
         let outer = self.location;
@@ -171,6 +197,9 @@ impl<'a> Visit<'a> for NameCollector<'a, '_> {
     }
 
     fn visit_expression(&mut self, expression: &Expression<'a>) {
+        if self.unreachable_code.contains(&(self.location.module_index, expression.span())) {
+            return;
+        }
         let resolve = |expression| self.graph.resolve_expression(self.location.module_index, expression);
         let locate = |module_index| Location { module_index, class_name: "", ..self.location };
         match (resolve(expression), expression) {
@@ -191,50 +220,6 @@ impl<'a> Visit<'a> for NameCollector<'a, '_> {
             _ => {}
         }
         walk::walk_expression(self, expression);
-    }
-}
-
-/// Searches a `migrate` for any dependence on its parameter other than steps of the form `if (fromVersion < N) { ... }`.
-struct ConditionFinder<'a, 'b> {
-    collector: &'b NameCollector<'a, 'b>,
-    /// Whether a jump would skip the following steps for some versions.
-    is_in_step: bool,
-    has_unevaluated_condition: bool,
-}
-
-impl<'a> Visit<'a> for ConditionFinder<'a, '_> {
-    fn visit_if_statement(&mut self, statement: &IfStatement<'a>) {
-        let is_bound = matches!(&statement.test, Expression::BinaryExpression(test) if test.operator.is_compare());
-        if !is_bound || statement.alternate.is_some() || self.collector.find_max_version(&statement.test).is_none() {
-            return walk::walk_if_statement(self, statement);
-        }
-        let was_in_step = std::mem::replace(&mut self.is_in_step, true);
-        self.visit_statement(&statement.consequent);
-        self.is_in_step = was_in_step;
-    }
-
-    fn visit_function_body(&mut self, body: &FunctionBody<'a>) {
-        let was_in_step = std::mem::take(&mut self.is_in_step);
-        walk::walk_function_body(self, body);
-        self.is_in_step = was_in_step;
-    }
-
-    fn visit_statement(&mut self, statement: &Statement<'a>) {
-        let is_jump = matches!(statement, Statement::ReturnStatement(_))
-            || matches!(statement, Statement::BreakStatement(jump) if jump.label.is_some());
-        self.has_unevaluated_condition |= self.is_in_step && is_jump;
-        walk::walk_statement(self, statement);
-    }
-
-    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
-        if !find_repeated_migrations(self.collector.class).contains(&call.span) {
-            walk::walk_call_expression(self, call);
-        }
-    }
-
-    fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
-        self.has_unevaluated_condition |=
-            [self.collector.version_parameter, "arguments"].contains(&identifier.name.as_str());
     }
 }
 

@@ -17,6 +17,8 @@ pub struct Generations {
     keeps_base_calls: bool,
     /// By [`Header::initializer_hash`]: the fields that such an object lacks only if its own code has left them so.
     retained_absences: FxHashMap<[u8; 4], BTreeSet<String>>,
+    /// The [`Header::initializer_hash`] of each shape with the deployed initializers and that of a removed optional field.
+    retained_hashes: BTreeSet<[u8; 4]>,
     /// The collections that may have entries of an earlier type.
     pub retyped_collections: Vec<FieldShape>,
 }
@@ -57,6 +59,7 @@ impl Generations {
         let retained_absences = list_retained_absences(&history);
         Self {
             retyped_collections: history.list_retyped_collections(&classes),
+            retained_hashes: list_retained_hashes(&history),
             history,
             keeps_base_calls,
             retained_absences,
@@ -74,9 +77,14 @@ impl Generations {
         let (stored_generation, target) =
             (self.history.get_generation(stored.generation).filter(is_readable)?, self.get_current());
         let deployed_shape = target.shapes.last();
-        if stored_generation.is_ahead_of(target) {
+        // Code that only removes fields keeps the hash, which shows that their initializers have run if they return.
+        let initializer_hash =
+            if self.retained_hashes.contains(&stored.initializer_hash) { stored } else { current }.initializer_hash;
+        let is_same_generation = (stored.generation, stored.version) == (current.generation, current.version);
+        if stored_generation.is_ahead_of(target) || is_same_generation {
             // A rollback leaves the object in its generation, so that no migration runs twice.
-            let header = Header { version: stored.version, generation: stored.generation, ..*current };
+            let header =
+                Header { version: stored.version, generation: stored.generation, initializer_hash, ..*current };
             return Some(Upgrade {
                 header,
                 steps: Vec::new(),
@@ -112,6 +120,17 @@ impl Generations {
         self.retained_absences.get(&stored.initializer_hash).is_none_or(|names| !names.contains(name))
     }
 
+    /// Returns the fields that an object with `stored` has even if they have no cell, because they can be `undefined`.
+    pub fn list_optional_fields(&self, stored: &Header) -> BTreeSet<String> {
+        let shapes = self.history.get_generation(stored.generation).map_or(&[][..], |generation| &generation.shapes);
+        let is_optional = |field: &&FieldShape| field.origin == FieldOrigin::None || names_undefined(field);
+        let is_meant = |name: &String| {
+            shapes.last().is_some_and(|shape| shape.get_field(name).is_some()) || self.is_assigned_by_migration(name)
+        };
+        let fields = shapes.iter().flat_map(|shape| &shape.fields);
+        fields.filter(is_optional).map(|field| field.name.clone()).filter(is_meant).collect()
+    }
+
     /// Returns whether a `migrate` of the deployed hierarchy assigns or deletes a property `name`.
     pub fn is_assigned_by_migration(&self, name: &str) -> bool {
         let is_assigned =
@@ -127,17 +146,34 @@ pub fn hash_initializers<'a>(field_names: impl Iterator<Item = &'a str>) -> [u8;
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
+fn iter_initialized_names(shape: &Shape) -> impl Iterator<Item = &str> {
+    shape.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer).map(|field| &*field.name)
+}
+
+fn names_undefined(field: &FieldShape) -> bool {
+    matches!(&field.content, Content::Value(value) if value.has_member(ValueType::ROOT, &Guard::Undefined))
+}
+
+fn list_retained_hashes(history: &ClassHistory) -> BTreeSet<[u8; 4]> {
+    let Some(deployed) = history.get_deployed_shape() else { return BTreeSet::new() };
+    let is_retained = |shape: &&Shape| {
+        shape
+            .iter_extra_fields(deployed)
+            .any(|field| field.origin == FieldOrigin::Initializer && names_undefined(field))
+            && iter_initialized_names(deployed).all(|name| iter_initialized_names(shape).any(|other| other == name))
+    };
+    let shapes = history.generations.iter().flat_map(|generation| &generation.shapes);
+    shapes.filter(is_retained).map(|shape| hash_initializers(iter_initialized_names(shape))).collect()
+}
+
 /// A field stays absent if its initializer has run on the object, or if it was `undefined` and its type still names that.
 fn list_retained_absences(history: &ClassHistory) -> FxHashMap<[u8; 4], BTreeSet<String>> {
     let deployed = history.get_deployed_shape();
-    let is_optional = |name: &str| {
-        let content = deployed.and_then(|deployed| Some(&deployed.get_field(name)?.content));
-        matches!(content, Some(Content::Value(value)) if value.has_member(ValueType::ROOT, &Guard::Undefined))
-    };
+    let is_optional = |name: &str| deployed.and_then(|deployed| deployed.get_field(name)).is_some_and(names_undefined);
     let has_initializer = |field: &&FieldShape| field.origin == FieldOrigin::Initializer;
     let mut absences = FxHashMap::<_, BTreeSet<_>>::default();
     for shape in history.generations.iter().flat_map(|generation| &generation.shapes) {
-        let hash = hash_initializers(shape.fields.iter().filter(has_initializer).map(|field| &*field.name));
+        let hash = hash_initializers(iter_initialized_names(shape));
         let fields = shape.fields.iter().filter(|field| has_initializer(field) || is_optional(&field.name));
         absences.entry(hash).or_default().extend(fields.map(|field| field.name.clone()));
     }

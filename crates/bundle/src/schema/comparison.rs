@@ -90,7 +90,7 @@ struct Comparison<'a> {
 
 impl Comparison<'_> {
     fn is_migrated(&self, field: &FieldShape) -> bool {
-        self.migrations.iter().any(|(migration, from_version)| migration.uses_name(&field.name, *from_version))
+        self.migrations.iter().any(|(migration, from_version)| migration.reaches_name(&field.name, *from_version))
     }
 
     /// Records that the code can read `field` only after a migration has performed `action`.
@@ -266,7 +266,7 @@ impl Comparison<'_> {
         }
     }
 
-    /// Finds the fields that the deployed code lacks and the new code declares again. Objects still have their old values.
+    /// Finds the fields that some deployed code has lacked and the new code declares. Objects still have their old values.
     fn compare_restored_fields(&mut self) {
         let (stored, shape) = (self.stored, self.reader.shape);
         let Some(current) = self.reader.history.get_current_generation() else { return };
@@ -278,19 +278,37 @@ impl Comparison<'_> {
         let writers =
             self.reader.history.generations.iter().filter(|other| other.id == stored.id || stored.is_ahead_of(other));
         let writers: Vec<_> = writers.filter_map(|writer| writer.shapes.last()).collect();
-        for field in shape.iter_extra_fields(deployed) {
-            let is_maintained = writers.iter().all(|writer| writer.get_field(&field.name).is_some());
+        for field in &shape.fields {
             let has_name = |other: &FieldShape| other.name == field.name;
-            let is_stored =
-                stored.shapes.iter().flat_map(|shape| &shape.fields).chain(&stored.undeclared_fields).any(has_name);
-            if is_stored && !is_maintained && !self.is_migrated(field) {
-                let problem = format!(
-                    "{} may be stale, because objects kept it while code without it was deployed",
-                    self.describe_field(field)
-                );
+            let lacks_field = |writer: &Shape| !writer.fields.iter().any(has_name);
+            let is_unmaintained = stored.shapes.last().is_some_and(lacks_field)
+                || (lacks_field(deployed) && writers.iter().copied().any(lacks_field));
+            let path = if stored.undeclared_fields.iter().any(has_name)
+                || (is_unmaintained && !stored.shapes.iter().all(lacks_field))
+            {
+                self.describe_field(field)
+            } else if let Some(property) =
+                self.find_derived_property(field, deployed).filter(|_| stored.is_ahead_of(current))
+            {
+                format!("{}.{property}", self.describe_field(field))
+            } else {
+                continue;
+            };
+            if !self.is_migrated(field) {
+                let problem =
+                    format!("{path} may be stale, because objects kept it while code without it was deployed");
                 self.require_migration(problem, "recompute it, or assign it to itself,");
+            } else if self.migrations.iter().any(|(migration, _)| migration.has_unevaluated_condition()) {
+                self.differences.converted_fields.insert(field.name.clone());
             }
         }
+    }
+
+    /// Returns a nested property of `field` that `deployed` lacks, and that a migration of the stored objects has used.
+    fn find_derived_property<'a>(&self, field: &'a FieldShape, deployed: &Shape) -> Option<&'a str> {
+        let migrations = self.stored.shapes.iter().flat_map(|shape| &shape.migrations);
+        let properties = list_extra_properties(&field.content, &deployed.get_field(&field.name)?.content);
+        properties.into_iter().find(|name| migrations.clone().any(|(_, migration)| migration.uses_name(name, 1)))
     }
 
     /// Returns the fields and the nested properties of `shape` that `other` lacks, and that no migration uses.
@@ -354,7 +372,7 @@ impl Comparison<'_> {
             } else if field.origin == FieldOrigin::Constructor {
                 let problem = "is new and has no initializer, so it is undefined in stored objects";
                 self.require_conversion(field, problem.into(), "assign it");
-            } else if !is_migrated
+            } else if !self.migrations.iter().any(|(migration, version)| migration.uses_name(&field.name, *version))
                 && let Some((owner, _)) =
                     shape.migrations.iter().find(|(_, migration)| migration.uses_name(&field.name, 1))
                 && let Some(version) = self.stored.get_version(owner)

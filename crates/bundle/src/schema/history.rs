@@ -30,7 +30,7 @@ pub struct Generation {
     pub versions: Vec<(String, u32)>,
     /// One for each distinct declaration that has written objects of the generation.
     pub shapes: Vec<Shape>,
-    /// Fields of earlier generations that no migration has deleted.
+    /// Fields of earlier generations that no migration has deleted, and its own that rolled-back code has lacked.
     pub undeclared_fields: Vec<FieldShape>,
     /// Set if format 1 raised the class's version to this one. That format had one version for a whole hierarchy and
     /// no generations, so an object's header can have any lower version.
@@ -86,14 +86,22 @@ impl ClassHistory {
         self.get_current_generation()?.shapes.last()
     }
 
-    /// Returns the deployed collections whose type excludes entries of an earlier one with the same or a dropped name.
+    /// Returns the deployed collections whose type excludes entries of an earlier one. That has the same name, or a
+    /// dropped one from which a migration may have moved it.
     pub fn list_retyped_collections(&self, classes: &[ClassId]) -> Vec<FieldShape> {
         let Some(deployed) = self.get_deployed_shape() else {
             return Vec::new();
         };
+        let iter_shapes = || self.iter_shapes(&self.class_name).map(|(_, shape)| shape);
+        let may_have_moved = |source: &str, destination: &str| {
+            let mut migrations = iter_shapes().flat_map(|shape| &shape.migrations);
+            deployed.get_field(source).is_none()
+                && migrations
+                    .any(|(_, migration)| migration.uses_name(source, 1) && migration.uses_name(destination, 1))
+        };
         let is_retyped = |field: &&FieldShape| {
-            self.iter_shapes(&self.class_name).flat_map(|(_, shape)| &shape.fields).any(|earlier| {
-                (earlier.name == field.name || deployed.get_field(&earlier.name).is_none())
+            iter_shapes().flat_map(|shape| &shape.fields).any(|earlier| {
+                (earlier.name == field.name || may_have_moved(&earlier.name, &field.name))
                     && std::mem::discriminant(&earlier.content) == std::mem::discriminant(&field.content)
                     && !can_read_field(earlier, field, classes)
             })
@@ -101,6 +109,19 @@ impl ClassHistory {
         let collections =
             deployed.fields.iter().filter(|field| matches!(field.content, Content::Map { .. } | Content::List(_)));
         collections.filter(is_retyped).cloned().collect()
+    }
+
+    /// If the deployed code is a rollback, records the fields of later generations that it does not maintain.
+    pub(super) fn record_stale_fields(&mut self) {
+        let Some(current) = self.get_current_generation().cloned() else { return };
+        let Some(deployed) = current.shapes.last() else { return };
+        for generation in self.generations.iter_mut().filter(|generation| generation.is_ahead_of(&current)) {
+            for field in generation.shapes.iter().flat_map(|shape| shape.iter_extra_fields(deployed)) {
+                if !generation.undeclared_fields.contains(field) {
+                    generation.undeclared_fields.push(field.clone());
+                }
+            }
+        }
     }
 
     /// Iterates over the shapes of all generations, each with the version that `class_name` has in it.

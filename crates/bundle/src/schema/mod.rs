@@ -14,7 +14,10 @@ mod paths;
 mod pending_migrations;
 mod plan;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -90,7 +93,8 @@ pub struct Migration {
     pub hash: [u8; 8],
     /// The property names and strings in it, each with the highest `fromVersion` that the conditions around it allow.
     pub used_names: BTreeMap<String, u32>,
-    /// The property names that it assigns or deletes, and possibly [`Self::UNEVALUATED_CONDITION`].
+    /// The property names that it assigns or deletes, and the markers [`Self::UNEVALUATED_CONDITION`] and
+    /// [`Self::format_skipped_name`].
     pub assigned_names: BTreeSet<String>,
 }
 
@@ -107,6 +111,22 @@ impl Migration {
     /// Returns whether `fromVersion` decides more than `used_names` shows, so that a name may be unreachable.
     pub fn has_unevaluated_condition(&self) -> bool {
         self.assigned_names.contains(Self::UNEVALUATED_CONDITION)
+    }
+
+    /// Returns the marker of a `name` in `used_names` that is unreachable with a `fromVersion` in `versions`.
+    pub fn format_skipped_name(name: &str, versions: RangeInclusive<u32>) -> String {
+        format!("#skipped {} {} {name}", versions.start(), versions.end())
+    }
+
+    /// Like [`Self::uses_name`], but with all evaluated conditions instead of only the upper bounds.
+    pub fn reaches_name(&self, name: &str, from_version: u32) -> bool {
+        let parse_versions = |marker: &String| {
+            let (first, rest) = marker.strip_prefix("#skipped ")?.split_once(' ')?;
+            let (last, _) = rest.split_once(' ').filter(|(_, other)| *other == name)?;
+            Some(first.parse::<u32>().ok()?..=last.parse().ok()?)
+        };
+        self.uses_name(name, from_version)
+            && !self.assigned_names.iter().filter_map(parse_versions).any(|versions| versions.contains(&from_version))
     }
 
     /// Returns whether it contains `super.migrate`.

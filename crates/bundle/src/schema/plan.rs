@@ -235,6 +235,7 @@ fn extend_histories(
         if history.current.is_none() {
             history.declared_version = class.version;
         }
+        history.record_stale_fields();
         let shape = class.build_shape(classes);
         versions.push(class.resolve_version(&shape, history)?);
         let id = GenerationId(if history.generations.is_empty() { 0 } else { number.0 });

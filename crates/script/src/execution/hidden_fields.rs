@@ -18,15 +18,15 @@ impl Runner<'_> {
     #[cold]
     pub(super) fn find_hidden_field(&self, instance: &Instance, key: Atom) -> JsResult<Option<Rc<FieldName>>> {
         let (frame, name) = (self.get_current_frame()?, self.context.new_key(key)?);
-        if name.get_kind() != Kind::String || frame.find_upgrade(instance).is_none_or(|state| !state.is_migrating.get())
-        {
-            return Ok(None);
-        }
+        let state = frame.find_upgrade(instance).filter(|state| state.is_migrating.get());
+        let Some(state) = state.filter(|_| name.get_kind() == Kind::String) else { return Ok(None) };
         let column = name.with_text(|text| Key::from(text))?;
-        if column.is_empty() || self.read_object_cell(instance, &column).is_none() {
+        let is_optional = state.optional_fields.contains(&*String::from_utf8_lossy(&column));
+        if column.is_empty() || (!is_optional && self.read_object_cell(instance, &column).is_none()) {
             return Ok(None);
         }
-        let name = FieldName { is_hidden: true, ..FieldName::new_undeclared(self.context.share_atom(key), column) };
+        let name = FieldName::new_undeclared(self.context.share_atom(key), column);
+        let name = FieldName { is_hidden: true, is_undefined_omitted: true, ..name };
         if !self.get_class(instance).generations.is_assigned_by_migration(&String::from_utf8_lossy(&name.column)) {
             return Err(self.refuse_hidden_field(instance, &name));
         }

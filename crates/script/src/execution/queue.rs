@@ -120,7 +120,8 @@ impl TaskQueue {
         use CollectionOperation::{Get, Has, Write};
         let Operation::Collection { operation: Get(key) | Has(key), .. } = &task.operation else { return None };
         let (awaited_since, &number) = (task.awaited_since?, self.last_writes.get(key)?);
-        match &self.tasks.get(self.get_index(number))?.operation {
+        // A call may have replaced a write that has run early.
+        match &self.get_task(number).filter(|write| !write.has_run.get())?.operation {
             Operation::Collection { operation: Write(_, cell), .. } if number >= awaited_since => Some(cell.clone()),
             _ => None,
         }

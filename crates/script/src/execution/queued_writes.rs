@@ -16,6 +16,13 @@ use super::{
     scheduler::{Frame, Operation},
 };
 
+/// What has happened to the queued writes that one operation depends on.
+#[derive(Default)]
+struct QueuedWrites {
+    has_written: bool,
+    has_skipped: bool,
+}
+
 impl CollectionOperation {
     /// Returns `None` for an operation on the whole collection.
     fn get_key(&self) -> Option<&Key> {
@@ -39,7 +46,7 @@ impl Task {
 }
 
 impl Runner<'_> {
-    /// Must precede `operation`. Returns whether it has run a write.
+    /// Must precede `operation`. Returns whether that depends on queued writes, all of which have now run.
     pub(super) fn run_preceding_writes(&self, map: &Attachment, operation: &CollectionOperation) -> Step<bool> {
         if !self.may_have_strands() {
             return Ok(false);
@@ -50,16 +57,21 @@ impl Runner<'_> {
         if matches!(operation, CollectionOperation::Write(..)) {
             frames.remove(0);
         }
-        frames
-            .iter()
-            .rev()
-            .try_fold(false, |has_written, frame| Ok(has_written | self.run_writes_of(frame, map, operation)?))
+        let mut writes = QueuedWrites::default();
+        frames.iter().rev().try_for_each(|frame| self.run_writes_of(frame, map, operation, &mut writes))?;
+        Ok(writes.has_written && !writes.has_skipped)
     }
 
-    fn run_writes_of(&self, frame: &Rc<Frame>, map: &Attachment, operation: &CollectionOperation) -> Step<bool> {
-        let (queue, mut has_written) = (frame.queue.borrow(), false);
+    fn run_writes_of(
+        &self,
+        frame: &Rc<Frame>,
+        map: &Attachment,
+        operation: &CollectionOperation,
+        writes: &mut QueuedWrites,
+    ) -> Step<()> {
+        let queue = frame.queue.borrow();
         if !queue.may_have_write(operation.get_key()) {
-            return Ok(false);
+            return Ok(());
         }
         self.context.budget().check_clock();
         for (index, task) in queue.tasks.iter().enumerate() {
@@ -68,13 +80,15 @@ impl Runner<'_> {
             else {
                 continue;
             };
-            if task.has_run.get()
-                || collection.index != map.index
-                || operation.get_key().is_some_and(|other| other != key)
-            {
+            if collection.index != map.index || operation.get_key().is_some_and(|other| other != key) {
+                continue;
+            }
+            if task.has_run.get() {
+                writes.has_written = true;
                 continue;
             }
             if !self.precedes(task.position, queue.running_position) {
+                writes.has_skipped = true;
                 continue;
             }
             let must_miss_write =
@@ -84,7 +98,7 @@ impl Runner<'_> {
             }
             self.write_entry(map, key, cell)?;
             task.has_run.set(true);
-            has_written = true;
+            writes.has_written = true;
             self.record_undo(|| {
                 let (frame, number) = (frame.clone(), queue.get_number(index));
                 move |_: &Runner| {
@@ -93,6 +107,6 @@ impl Runner<'_> {
                 }
             });
         }
-        Ok(has_written)
+        Ok(())
     }
 }

@@ -28,6 +28,8 @@ pub struct UpgradeState {
     pub is_migrating: Cell<bool>,
     /// See [`PendingMigration::SingleCall`].
     is_single_call: bool,
+    /// See [`crate::migrations::Generations::list_optional_fields`].
+    pub optional_fields: BTreeSet<String>,
     /// The fields that have been read or written since `is_migrating` was set.
     pub used_columns: RefCell<BTreeSet<Key>>,
     /// By column.
@@ -77,7 +79,8 @@ impl<'a> Runner<'a> {
         }
         self.write_cell(&instance.row, HEADER_COLUMN, Some(upgrade.header.encode()))?;
         let is_single_call = upgrade.pending_migration == Some(PendingMigration::SingleCall);
-        let state = Rc::new(UpgradeState { is_single_call, ..UpgradeState::default() });
+        let optional_fields = self.get_class(instance).generations.list_optional_fields(&stored);
+        let state = Rc::new(UpgradeState { is_single_call, optional_fields, ..UpgradeState::default() });
         let start = |_: &_| self.start_upgrade(instance, &stored, &upgrade, &state);
         self.run_frame(instance.clone(), Purpose::Upgrade(state.clone()), start)?;
         self.verify_hidden_fields(instance)?;

@@ -19,11 +19,12 @@ function listContents(object) {
   return object instanceof Map ? [...object].flat() : [...object];
 }
 
-/** Freezes the data that is reachable from `root`. It stops at each instance and at each object with a function. */
+/** Freezes the data that is reachable from `root`. It stops at instances, module namespaces and objects with a function. */
 export function hardenData(root) {
   const objects = new Set([root].filter(isObject));
   for (const object of objects) {
     if (!isStateful(object) && !PLAIN_PROTOTYPES.includes(getPrototypeOf(object))) continue;
+    if (object[Symbol.toStringTag] === "Module") continue;
     const contents = listContents(object);
     if (contents.some((value) => typeof value === "function")) continue;
     contents.filter(isObject).forEach((child) => objects.add(child));
@@ -31,6 +32,11 @@ export function hardenData(root) {
     if (isStateful(object)) statefulConstants.push([object, contents]);
     else Object.freeze(object);
   }
+}
+
+/** Freezes the data in the members of `container`, a class or a literal of the application. */
+export function hardenMembers(container) {
+  if (isObject(container)) [...listContents(container), ...host.freezePrivateMembers(container)].forEach(hardenData);
 }
 
 /** Returns the type name of a constant whose contents have changed, or `undefined`. */

@@ -6,7 +6,7 @@ import "vatline:builtins";
 import { referencePrototype } from "vatline:console";
 import { allowOverrides, harden, hardenIntrinsics } from "vatline:harden";
 import { host } from "vatline:host";
-import { hardenData } from "vatline:library-constants";
+import { hardenData, hardenMembers } from "vatline:library-constants";
 import "vatline:web";
 
 export { findVariant, forwardSettlement, joinPromises, runScheduler, ticket } from "vatline:blocking";
@@ -103,6 +103,7 @@ globalThis.structuredClone = host.structuredClone;
 // The compiler passes each module-level binding to it.
 globalThis.__harden = harden;
 globalThis.__hardenData = hardenData;
+globalThis.__hardenMembers = hardenMembers;
 Math.random = host.getRandom;
 // `new Date()` calls it, by `patches/date-environment.patch`.
 Date.now = host.getTime;

@@ -1,29 +1,38 @@
 //! A deploy that relies on a migration is refused, or its objects abort, unless the migration does that work.
 
-use vatline_model::ErrorCode;
+use vatline_model::{ErrorCode, Reference};
 
 use crate::{cluster::*, harness::*};
 
 #[test]
-fn a_step_whose_condition_excludes_the_object_aborts_until_it_is_corrected() {
+fn a_step_whose_condition_excludes_the_object_fails_until_it_is_corrected() {
     let step = "{ this.isSold = this.sold; delete this.sold; }";
     let format_source = |body: &str| {
         let members = format!("static version = 3; isSold = false; migrate(from: number) {{ {body} }}");
         format!("const SECOND = 2; {}", format_item(&members.replace('$', step)))
     };
-    for (stored_version, body) in [
-        (1, "if (from === 2) $"),
-        (1, "switch (from) { case 1: break; case 2: $ }"),
-        (1, "if (from < 2) return; $"),
-        (1, "if (from < 2) {} else $"),
-        (2, "if (from >= 2) return; $"),
-        (2, "if (from < 2 && 'sold' in this) $"),
-        (2, "if (from < SECOND) $"),
-        (2, "((version) => { if (version < 2) $ })(from);"),
+    for (stored_version, is_refused, body) in [
+        (1, true, "if (from === 2) $"),
+        (1, true, "switch (from) { case 1: break; case 2: $ }"),
+        (1, true, "if (from < 2) return; $"),
+        (1, true, "if (from < 2) {} else $"),
+        (2, true, "if (from >= 2) return; $"),
+        (2, true, "if (from < 2 && 'sold' in this) $"),
+        (2, false, "if (from < SECOND) $"),
+        (2, false, "((version) => { if (version < 2) $ })(from);"),
+        (2, false, "for (const _ of [0]) { if (from >= 2) continue; $ }"),
     ] {
         let (mut cluster, item) = store_item(&format!("static version = {stored_version}; sold = true;"));
-        cluster.deploy(&format_source(body));
-        expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::InvalidValue, "has not used Item.sold");
+        if is_refused {
+            cluster.expect_refusal(&format_source(body), "removes Item.sold and adds Item.isSold");
+        } else {
+            cluster.deploy(&format_source(body));
+            expect_failure(
+                cluster.harness.call_on(item, "read", &[]),
+                ErrorCode::InvalidValue,
+                "has not used Item.sold",
+            );
+        }
         cluster.deploy(&format_source("if (from !== 3) $"));
         cluster.expect_fields(item, r#"{"isSold": true}"#);
     }
@@ -31,11 +40,64 @@ fn a_step_whose_condition_excludes_the_object_aborts_until_it_is_corrected() {
 
 #[test]
 fn a_step_can_depend_on_the_stored_values() {
-    let (mut cluster, item) = store_item("price = 5; note = '';");
-    cluster.deploy(&format_item(
-        "static version = 2; price = 5; fee = 0; migrate(from: number) { if (from < 2) { if (this.price > 9) this.fee = 1; } }",
-    ));
-    cluster.expect_fields(item, r#"{"price": 5, "fee": 0, "note": ""}"#);
+    for body in [
+        "if (from < 2) { if (this.price > 9) $ }",
+        "if (from < 2 && this.price > 9) $",
+        "if (2 <= from || this.price <= 9) return; $",
+        "if (!(from === 1)) {} else if (this.price > 9) $",
+        "switch (from) { case 1: case 2: if (this.price > 9) $ break; default: return; }",
+    ] {
+        let (mut cluster, item) = store_item("price = 5; note = '';");
+        let body = body.replace('$', "this.fee = 1;");
+        cluster.deploy(&format_item(&format!(
+            "static version = 2; price = 5; fee = 0; migrate(from: number) {{ {body} }}"
+        )));
+        cluster.expect_fields(item, r#"{"price": 5, "fee": 0, "note": ""}"#);
+    }
+}
+
+/// Returns an object that has migrated to `newer`, and whose `pay` of the rolled-back members `older` has then run.
+fn roll_back_item(older: &str, newer: &str) -> (Cluster, Reference) {
+    let (mut cluster, item) = store_item(older);
+    cluster.deploy(newer);
+    cluster.harness.call_on(item, "read", &[]).unwrap();
+    cluster.deploy(&format_item(&format!("static version = 2; {older}")));
+    cluster.harness.call_on(item, "pay", &[]).unwrap();
+    (cluster, item)
+}
+
+#[test]
+fn a_field_is_stale_after_a_rollback_until_its_step_has_run() {
+    let format_source = |version, condition, members| {
+        format_item(&format!(
+            "static version = {version}; cents = 5; mills = 50; {members}
+             migrate(from: number) {{ {condition} this.mills = 10 * this.cents; }}"
+        ))
+    };
+    let (mut cluster, item) =
+        roll_back_item("cents = 5; pay() { this.cents++; }", &format_source(2, "if (from < 2)", ""));
+    cluster.expect_refusal(&format_source(3, "if (from >= 2) return;", ""), "Item.mills may be stale");
+    cluster.deploy(&format_source(3, "if (Number(from) < 2)", "fee = 0;"));
+    expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::InvalidValue, "has not used Item.mills");
+    cluster.deploy(&format_source(3, "if (from < 3)", "fee = 0;"));
+    cluster.expect_refusal(&format_source(3, "if (from < 2)", ""), "Item.mills may be stale");
+    cluster.expect_fields(item, r#"{"cents": 6, "mills": 60, "fee": 0}"#);
+    cluster.deploy(&format_source(3, "if (from < 2)", ""));
+}
+
+#[test]
+fn a_nested_property_that_a_migration_derived_is_stale_after_a_rollback() {
+    let format_source = |version, limit| {
+        format_item(&format!(
+            "static version = {version}; price: {{ cents: number; mills?: number }} = {{ cents: 5 }}; fee = 0;
+             migrate(from: number) {{ this.fee = 1; if (from < {limit}) this.price.mills = 10 * this.price.cents; }}"
+        ))
+    };
+    let older = "price: { cents: number } = { cents: 5 }; pay() { this.price.cents++; }";
+    let (mut cluster, item) = roll_back_item(older, &format_source(2, 2));
+    cluster.expect_refusal(&format_source(3, 2), "Item.price.mills may be stale");
+    cluster.deploy(&format_source(3, 3));
+    cluster.expect_fields(item, r#"{"price": {"cents": 6, "mills": 60}, "fee": 1}"#);
 }
 
 #[test]
@@ -104,4 +166,26 @@ fn converted_entries_are_read() {
          async migrate() { for (const [key, value] of await this.m.scan()) { this.m.delete(key); this.m.set(+key, +value); } }",
     ));
     expect_json(cluster.harness.call_on(item, "get", &[]), "[[1, 5]]");
+}
+
+#[test]
+fn entries_are_checked_only_if_a_removed_collection_may_have_moved() {
+    let format_source = |members: &str| {
+        let item = format_item(&format!(
+            "grants = new PersistentMap<number, Access>(); get() {{ return this.grants.get(1); }} {members}"
+        ));
+        format!("enum Access {{ Read = 1, Write = 2 }} {item}")
+    };
+    let mut cluster = Cluster::new(&format_source(
+        "notes = new PersistentMap<number, string>();
+         fill() { this.notes.set(1, ''); this.grants.set(1, Access.Read | Access.Write); }",
+    ));
+    let item = cluster.create_item();
+    cluster.harness.call_on(item, "fill", &[]).unwrap();
+    cluster.deploy(&format_source(""));
+    expect_json(cluster.harness.call_on(item, "get", &[]), "3");
+    cluster.deploy(&format_source(
+        "static version = 2; migrate() { const { notes } = this; delete this.notes; this.grants = notes; }",
+    ));
+    expect_failure(cluster.harness.call_on(item, "get", &[]), ErrorCode::InvalidValue, "declare a union");
 }

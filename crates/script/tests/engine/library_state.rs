@@ -15,6 +15,7 @@ fn deploy_with_library(source: &str) -> Harness {
     std::fs::create_dir_all(&package).unwrap();
     std::fs::write(package.join("package.json"), r#"{"type": "module", "main": "index.js"}"#).unwrap();
     std::fs::write(package.join("index.js"), LIBRARY).unwrap();
+    std::fs::write(package.join("locales.js"), "export const count = 1;").unwrap();
     let imports = "import { Counter, Persistent, create, tryCall } from 'vatline';
                    import { createStore, emit, on, parse } from 'library';";
     std::fs::write(directory.path().join("app.ts"), format!("{imports}{source}")).unwrap();
@@ -73,4 +74,28 @@ fn objects_share_no_mutable_constant_that_a_library_returned() {
         harness.expect_result("issue", "1");
         harness.expect_failure("run", code, message);
     }
+}
+
+#[test]
+fn data_beside_a_function_of_the_application_is_frozen() {
+    for value in ["Root.tags", "Root.#tags", "Defaults.tags", "SETTINGS.tags", "SETTINGS.tiers[0].tags"] {
+        let mut harness = deploy_with_library(&format!(
+            "const SETTINGS = {{ tags: parse([]), store: createStore(), tiers: [{{ tags: [], format() {{}} }}], parse }};
+             class Defaults {{ static tags = parse([]); }}
+             export default class Root extends Persistent {{
+               static tags = []; static #tags = [];
+               increment() {{ return SETTINGS.store.increment(); }}
+               run() {{ this.tags = {value}; this.tags.push(1); }}
+             }}"
+        ));
+        harness.expect_result("increment", "1");
+        harness.expect_failure("run", ErrorCode::ApplicationError, "not extensible");
+    }
+}
+
+#[test]
+fn a_constant_can_hold_a_module_namespace() {
+    let source = "import * as locales from 'library/locales.js'; const LOCALES = locales;
+                  export default class Root extends Persistent { run() { return parse(LOCALES.count); } }";
+    deploy_with_library(source).expect_result("run", "1");
 }

@@ -251,3 +251,30 @@ fn migrations_that_need_the_results_of_each_other_abort() {
         expect_failure(cluster.harness.call_on(object, "read", &[]), ErrorCode::InvalidValue, "before its migration");
     }
 }
+
+#[test]
+fn a_migration_sees_an_undefined_field_that_a_member_replaces() {
+    let (mut cluster, item) = store_item("isSold?: boolean;");
+    let format_source = |deletion| {
+        format_item(&format!(
+            "static version = 2; status = ''; isSold() {{}}
+             migrate() {{ this.status = this.isSold ? 'sold' : 'free'; {deletion} }}"
+        ))
+    };
+    cluster.deploy(&format_source(""));
+    expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::InvalidValue, "delete the field");
+    cluster.deploy(&format_source("delete this.isSold; this.isSold();"));
+    cluster.expect_fields(item, r#"{"status": "free"}"#);
+}
+
+#[test]
+fn a_deleted_field_stays_deleted_through_a_rollback() {
+    let (mut cluster, item) = store_item("credit?: number = 100; redeem() { delete this.credit; }");
+    cluster.harness.call_on(item, "redeem", &[]).unwrap();
+    cluster.deploy(&format_item(""));
+    cluster.expect_fields(item, "{}");
+    let created = cluster.create_item();
+    cluster.deploy(&format_item(&format_version(2, "credit?: number = 100; migrate() { this.credit ??= 0; }")));
+    cluster.expect_fields(item, r#"{"credit": 0}"#);
+    cluster.expect_fields(created, r#"{"credit": 100}"#);
+}

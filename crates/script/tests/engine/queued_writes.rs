@@ -30,6 +30,8 @@ fn an_operation_sees_the_writes_that_precede_it_in_serial_order() {
     for (elements, expected) in [
         ("this.credit(700), self.credit(300)", "[[[1, 1000]], null]"),
         ("this.credit(700), self.credit(300), self.credit(20)", "[[[1, 1020]], null]"),
+        ("this.credit(700), self.credit(300), this.credit(20)", "[[[1, 1020]], null]"),
+        ("this.credit(700), tryCall(self).creditAndFail(), this.credit(20)", "[[[1, 720]], null]"),
         ("this.credit(700), self.reset()", "[[[1, 5]], null]"),
         ("this.credit(700), tryCall(self).creditAndFail(), 0", "[[[1, 700]], 0]"),
         ("this.sellBySize(1), self.sellBySize(2)", "[[[1, 0]], null]"),
@@ -50,4 +52,56 @@ fn a_write_that_no_order_of_the_queue_can_serve_is_a_race() {
         println!("elements={elements}");
         create_harness(elements).expect_failure("run", ErrorCode::UnawaitedCall, "race on Root.map[1]");
     }
+}
+
+#[test]
+fn concurrent_updates_of_one_entry_have_the_result_of_some_order_or_abort() {
+    let mut harness = Harness::new(
+        "class Item extends Persistent {
+           map = new PersistentMap<number, number>();
+           async credit(n: number) { this.map.set(1, (await this.map.get(1) ?? 0) + n); }
+           async creditAfterJob(n: number) { await null; await this.credit(n); }
+           async creditAfterLookup(n: number) { await this.map.has(2); await this.credit(n); }
+           async creditByCall(n: number) { await this.map.has(2); await getRef(this).credit(n); }
+           async creditByScan(n: number) { this.map.set(1, ((await this.map.scan())[0]?.[1] ?? 0) + n); }
+           async insert(n: number) { if (!await this.map.has(1)) this.map.set(1, n); }
+           async insertBySize(n: number) { if (!await this.map.getSize()) this.map.set(1, n); }
+           async replace(n: number) { this.map.set(1, n); }
+           async replaceAfterJob(n: number) { await null; this.map.set(1, n); }
+           async fail(method: string, n: number) { await this[method](n); throw new Error(); }
+           async run(steps: any) {
+             const self = getRef(this);
+             await Promise.all(steps.map(([style, method, n]) =>
+               style === 'undone' ? tryCall(self).fail(method, n) : (style === 'direct' ? this : self)[method](n)));
+             return await this.map.get(1) ?? 0;
+           }
+         }
+         export default class Root extends Persistent {
+           async run(steps: any) { return await (await create(Item, [])).run(steps); }
+         }",
+    );
+    let methods = "credit creditAfterJob creditAfterLookup creditByCall creditByScan insert insertBySize replace \
+                   replaceAfterJob";
+    let list_styles = |method| ["direct", "call", "undone"].map(|style| (style, method));
+    let choices: Vec<_> = methods.split(' ').flat_map(list_styles).collect();
+    let (mut mismatches, mut commit_count, case_count) = (Vec::new(), 0, choices.len().pow(3));
+    for case in 0..case_count {
+        let steps = [0, 1, 2].map(|index| (choices[case / choices.len().pow(index) % choices.len()], 10u32.pow(index)));
+        let apply_step = |total, index: usize| match steps[index] {
+            (("undone", _), _) => total,
+            ((_, method), amount) if method.starts_with("credit") => total + amount,
+            ((_, method), _) if method.starts_with("insert") && total > 0 => total,
+            (_, amount) => amount,
+        };
+        let expected = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]]
+            .map(|order| parse_json(&order.into_iter().fold(0, apply_step).to_string()));
+        let json = steps.map(|((style, method), amount)| format!("[{style:?}, {method:?}, {amount}]")).join(", ");
+        match harness.call("run", &[parse_json(&format!("[{json}]"))]) {
+            Ok(total) if expected.contains(&total) => commit_count += 1,
+            Err(failure) if failure.code == ErrorCode::UnawaitedCall => {}
+            result => mismatches.push(format!("{json} gave {result:?}")),
+        }
+    }
+    assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
+    assert!(commit_count > case_count / 2, "commit_count={commit_count} of case_count={case_count}");
 }

@@ -50,7 +50,7 @@ pub struct History {
     latest_write: Option<Position>,
     /// The updates that wrote something other than a computed number, in serial order.
     replacements: Vec<Position>,
-    /// The write that ran last.
+    /// The write that was submitted last. One within a call counts as submitted with that call.
     newest_write: Position,
     /// The segment of the newest access.
     segment: u32,
@@ -103,7 +103,8 @@ impl History {
                 if is_update && matches!(access, Access::Write) && !self.is_written_in_segment {
                     self.replacements.insert(earlier_count, position);
                 }
-                (self.newest_write, self.is_written_in_segment) = (position, true);
+                self.newest_write = std::cmp::max_by_key(self.newest_write, position, |write| write.time);
+                self.is_written_in_segment = true;
             }
         }
         if !matches!(access, Access::Write | Access::NumberWrite) {

@@ -1,0 +1,193 @@
+//! Evaluates the conditions on `fromVersion` in a `migrate`, to find the code that one version cannot reach.
+
+use oxc::{
+    ast::ast::*,
+    ast_visit::{Visit, walk},
+    span::{GetSpan, Span},
+};
+
+/// The control flow of a `migrate` for the versions up to `last_version`.
+pub(crate) struct VersionFlow {
+    pub last_version: u32,
+    pub unreachable_spans: Vec<Span>,
+    /// Whether the parameter has an effect that was not evaluated, so that `unreachable_spans` is unreliable.
+    pub has_unevaluated_condition: bool,
+}
+
+/// Follows `body` with `parameter` set to `version`. The calls at `ignored_calls` do not run.
+pub(crate) fn evaluate_flow(body: &FunctionBody, parameter: &str, version: u32, ignored_calls: &[Span]) -> VersionFlow {
+    let flow = VersionFlow { last_version: u32::MAX, unreachable_spans: Vec::new(), has_unevaluated_condition: false };
+    let mut evaluator = Evaluator {
+        parameter,
+        version,
+        ignored_calls,
+        flow,
+        is_reachable: true,
+        has_break: false,
+        jumps: Jumps::Followed,
+    };
+    evaluator.visit_statements(&body.statements);
+    evaluator.flow
+}
+
+/// How a `return`, `break` or `continue` is treated.
+#[derive(Clone, Copy, PartialEq)]
+enum Jumps {
+    Followed,
+    /// Within a loop, a `try` or a function.
+    Ignored,
+    /// Within one of those, and under a condition on the version.
+    Unevaluated,
+}
+
+struct Evaluator<'b> {
+    parameter: &'b str,
+    version: u32,
+    ignored_calls: &'b [Span],
+    flow: VersionFlow,
+    is_reachable: bool,
+    /// Whether a `break` of the innermost `switch` is reachable.
+    has_break: bool,
+    jumps: Jumps,
+}
+
+fn get_number(expression: &Expression) -> Option<f64> {
+    if let Expression::NumericLiteral(literal) = expression.get_inner_expression() { Some(literal.value) } else { None }
+}
+
+impl Evaluator<'_> {
+    /// Returns the version minus `limit`, and ends the range of versions where the sign of that changes.
+    fn subtract_limit(&mut self, limit: f64) -> f64 {
+        let difference = f64::from(self.version) - limit;
+        if difference <= 0.0 {
+            self.flow.last_version = self.flow.last_version.min(self.version.max((limit.ceil() - 1.0) as u32));
+        }
+        difference
+    }
+
+    fn evaluate_comparison(&mut self, comparison: &BinaryExpression) -> Option<bool> {
+        let difference = match (&comparison.left, &comparison.right) {
+            (left, right) if left.is_specific_id(self.parameter) => self.subtract_limit(get_number(right)?),
+            (left, right) if right.is_specific_id(self.parameter) => -self.subtract_limit(get_number(left)?),
+            _ => return None,
+        };
+        match comparison.operator.as_str() {
+            "<" => Some(difference < 0.0),
+            "<=" => Some(difference <= 0.0),
+            ">" => Some(difference > 0.0),
+            ">=" => Some(difference >= 0.0),
+            "==" | "===" => Some(difference == 0.0),
+            "!=" | "!==" => Some(difference != 0.0),
+            _ => None,
+        }
+    }
+
+    /// Returns `None` if the version alone does not decide `condition`.
+    fn evaluate_condition(&mut self, condition: &Expression) -> Option<bool> {
+        let result = match condition.get_inner_expression() {
+            Expression::BinaryExpression(comparison) => self.evaluate_comparison(comparison),
+            Expression::UnaryExpression(unary) if unary.operator.is_not() => {
+                return self.evaluate_condition(&unary.argument).map(|result| !result);
+            }
+            Expression::LogicalExpression(logical) if !logical.operator.is_coalesce() => {
+                let (decisive, left) = (Some(logical.operator.is_or()), self.evaluate_condition(&logical.left));
+                if left == decisive {
+                    self.flow.unreachable_spans.push(logical.right.span());
+                    return left;
+                }
+                let right = self.evaluate_condition(&logical.right);
+                return right.filter(|_| left.is_some() || right == decisive);
+            }
+            _ => None,
+        };
+        if result.is_none() {
+            self.visit_expression(condition);
+        }
+        result
+    }
+
+    fn follow_if(&mut self, statement: &IfStatement) {
+        let (result, outer_jumps) = (self.evaluate_condition(&statement.test), self.jumps);
+        if result.is_some() && outer_jumps == Jumps::Ignored {
+            self.jumps = Jumps::Unevaluated;
+        }
+        self.is_reachable = result != Some(false);
+        self.visit_statement(&statement.consequent);
+        let completes = std::mem::replace(&mut self.is_reachable, result != Some(true));
+        statement.alternate.iter().for_each(|alternate| self.visit_statement(alternate));
+        self.is_reachable |= completes;
+        self.jumps = outer_jumps;
+    }
+
+    fn is_version_switch(&self, statement: &SwitchStatement) -> bool {
+        statement.discriminant.is_specific_id(self.parameter)
+            && statement.cases.iter().flat_map(|case| &case.test).all(|test| get_number(test).is_some())
+    }
+
+    fn follow_switch(&mut self, cases: &[SwitchCase]) {
+        let limits: Vec<_> = cases.iter().map(|case| case.test.as_ref().and_then(get_number)).collect();
+        let first_index =
+            (limits.iter().position(|limit| limit.is_some_and(|limit| self.subtract_limit(limit) == 0.0)))
+                .or_else(|| limits.iter().position(Option::is_none));
+        let had_break = std::mem::take(&mut self.has_break);
+        self.is_reachable = false;
+        for (index, case) in cases.iter().enumerate() {
+            self.is_reachable |= first_index == Some(index);
+            self.visit_statements(&case.consequent);
+        }
+        self.is_reachable |= std::mem::replace(&mut self.has_break, had_break) || first_index.is_none();
+    }
+
+    fn ignore_jumps(&mut self, visit: impl FnOnce(&mut Self)) {
+        let outer_jumps = self.jumps;
+        if outer_jumps == Jumps::Followed {
+            self.jumps = Jumps::Ignored;
+        }
+        visit(self);
+        self.jumps = outer_jumps;
+    }
+}
+
+impl<'a> Visit<'a> for Evaluator<'_> {
+    fn visit_statement(&mut self, statement: &Statement<'a>) {
+        match statement {
+            // It is hoisted.
+            Statement::FunctionDeclaration(_) => walk::walk_statement(self, statement),
+            _ if !self.is_reachable => self.flow.unreachable_spans.push(statement.span()),
+            Statement::BlockStatement(block) => self.visit_statements(&block.body),
+            Statement::IfStatement(statement) => self.follow_if(statement),
+            Statement::SwitchStatement(switch) if self.jumps == Jumps::Followed && self.is_version_switch(switch) => {
+                self.follow_switch(&switch.cases)
+            }
+            Statement::ReturnStatement(_) | Statement::BreakStatement(_) | Statement::ContinueStatement(_) => {
+                walk::walk_statement(self, statement);
+                self.flow.has_unevaluated_condition |= self.jumps == Jumps::Unevaluated;
+                if self.jumps == Jumps::Followed {
+                    self.has_break |= matches!(statement, Statement::BreakStatement(_));
+                    self.is_reachable = false;
+                }
+            }
+            _ => self.ignore_jumps(|evaluator| walk::walk_statement(evaluator, statement)),
+        }
+    }
+
+    fn visit_function_body(&mut self, body: &FunctionBody<'a>) {
+        let was_reachable = std::mem::replace(&mut self.is_reachable, true);
+        self.ignore_jumps(|evaluator| walk::walk_function_body(evaluator, body));
+        self.is_reachable = was_reachable;
+    }
+
+    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
+        if !self.ignored_calls.contains(&call.span) {
+            walk::walk_call_expression(self, call);
+        }
+    }
+
+    fn visit_binding_identifier(&mut self, identifier: &BindingIdentifier<'a>) {
+        self.flow.has_unevaluated_condition |= identifier.name.as_str() == self.parameter;
+    }
+
+    fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
+        self.flow.has_unevaluated_condition |= [self.parameter, "arguments"].contains(&identifier.name.as_str());
+    }
+}
