@@ -24,3 +24,6 @@ before the fix.
 
 A copy is forgotten once its entry is deleted or set to a new object, which may derive from it, or once any collection stores it. Checking it even
 then would abort `copy.count++; map.set(key, { ...copy })` in a loop, and the documented use of a copy after its entry has been replaced from it.
+
+The first version refused every such property. The `programs` tester found that this broke returning `z.toJSONSchema(...)`, which hides an object of
+methods. Functions and objects with methods are no data, so they are still left out; `hidden_methods_of_a_result_are_left_out` failed before that change.

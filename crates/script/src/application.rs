@@ -114,6 +114,7 @@ define_helpers! {
     delete_property = "deleteProperty",
     capture_state = "captureState",
     find_changed_constant = "findChangedConstant",
+    find_hidden_data = "findHiddenData",
     get_date_time = "getDateTime",
     format_bigint = "formatBigInt",
     parse_bigint = "parseBigInt",

@@ -343,7 +343,14 @@ impl Encoder<'_, '_> {
 
     /// The format has room only for the contents of `object`.
     fn refuse_other_properties(&self, object: &Value) -> Result<(), EncodeError> {
-        let Some(key) = object.find_named_property() else { return Ok(()) };
+        let Some(mut key) = object.find_named_property() else { return Ok(()) };
+        if object.get_kind() == Kind::Plain {
+            let name = self.runner.application.helpers.find_hidden_data.apply(slice::from_ref(object))?;
+            if name.is_undefined() {
+                return Ok(());
+            }
+            key = name.to_atom()?;
+        }
         let error = EncodeError::new_invalid(match object.get_kind() {
             Kind::Plain => {
                 "a property that is not enumerable cannot be stored or passed: make it enumerable, or spread the object"

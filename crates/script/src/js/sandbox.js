@@ -20,6 +20,17 @@ export const counterPrototype = api.Counter.prototype;
 export const mapPrototype = api.PersistentMap.prototype;
 export const listPrototype = api.PersistentList.prototype;
 
+/** Returns the key of a property that is not enumerable, unless it only attaches a library's methods to the data. */
+export function findHiddenData(object) {
+  const isFunction = ({ value }) => typeof value === "function";
+  const hasMethod = (value) =>
+    typeof value === "object" && value !== null && !host.isHostObject(value) && Object.values(Object.getOwnPropertyDescriptors(value)).some(isFunction);
+  return Reflect.ownKeys(object).find((key) => {
+    const descriptor = Object.getOwnPropertyDescriptor(object, key);
+    return !descriptor.enumerable && !isFunction(descriptor) && !hasMethod(descriptor.value);
+  });
+}
+
 export function listInheritedKeys(prototype) {
   return prototype === null ? [] : [...Reflect.ownKeys(prototype), ...listInheritedKeys(Object.getPrototypeOf(prototype))];
 }

@@ -31,6 +31,11 @@ fn libraries_give_the_results_of_node() {
 }
 
 #[test]
+fn hidden_methods_of_a_result_are_left_out() {
+    assert_eq!(deploy_libraries().call("describeSchema", &[]).unwrap().to_json()["type"], "number");
+}
+
+#[test]
 fn only_fields_survive_a_transaction() {
     let mut harness = deploy_libraries();
     let heap_bytes = harness.engine.get_heap_bytes();

@@ -20,6 +20,10 @@ export default class Root extends Persistent {
     return previous;
   }
 
+  describeSchema(): unknown {
+    return z.toJSONSchema(z.number());
+  }
+
   generateId() {
     return v4();
   }
