@@ -134,6 +134,8 @@ pub enum Command {
         incarnation: Incarnation,
         /// What a restore or an earlier release has established. It counts only if the map has no disk of the sender.
         stored_first_covered_vat: Option<TimelineId>,
+        /// The disk has every replica of the sender that no move adds or removes. It counts only with the above.
+        has_kept_replicas: bool,
     },
     /// This disk of the sender has all of its replicas.
     FinishRecovery(Incarnation),

@@ -113,14 +113,7 @@ impl Hosting {
         replicator: &mut Replicator,
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
-        let has_all_replicas = |context: &Context| {
-            let mut assigned =
-                context.map.live_assignments().filter(|entry| entry.1.hosts().contains(&context.node_id));
-            let is_voter = |timeline| replicator.get_replica_status(timeline).is_some_and(|status| status.is_voter);
-            self.is_map_verified
-                && assigned.all(|(timeline, _)| is_voter(timeline) || replicator.is_uncreated(timeline))
-        };
-        self.registration.tick(context, exchanges, replicator, has_all_replicas);
+        self.registration.tick(context, exchanges, replicator, self.is_map_verified);
         // A node is activated only after its registration, so that its disk covers the vats that it is then given.
         if registration::find_own_disks(context, replicator).is_some() {
             self.suspect_reporter.tick(context, exchanges, replicator);

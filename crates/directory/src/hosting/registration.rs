@@ -11,7 +11,7 @@ use vatline_replication::{Incarnation, Replicator};
 use crate::{
     context::{BUSY_TICK, Context},
     exchanges::{CALL_TIMEOUT, Exchanges},
-    map::NodeDisks,
+    map::{Assignment, NodeDisks},
     message::{Command, ExchangeId},
     planning::ROOT_TIMELINE,
 };
@@ -51,29 +51,32 @@ impl Registration {
         replicator.set_covered_vats(first_vat.map(|first_vat| first_vat..TimelineId(context.map.timeline_count())));
     }
 
-    /// `has_all_replicas` returns true if the disk has every replica that the map assigns to this node.
     pub fn tick(
         &mut self,
         context: &mut Context,
         exchanges: &mut Exchanges,
         replicator: &Replicator,
-        has_all_replicas: impl FnOnce(&Context) -> bool,
+        is_map_verified: bool,
     ) {
         exchanges.poll_call(context, &mut self.call);
         if self.call.is_some() {
             return;
         }
-        let incarnation = replicator.get_incarnation();
+        let (node, incarnation) = (context.node_id, replicator.get_incarnation());
         let command = match find_own_disks(context, replicator).map(|disks| disks.is_recovering) {
             // Before replication is ready, the incarnation is not durable, and a crash would turn this disk into a second one.
             None if !replicator.is_ready() => return context.wake_after(BUSY_TICK),
             None => Command::RegisterDisk {
                 incarnation,
                 stored_first_covered_vat: self.get_stored_first_covered_vat(replicator),
+                has_kept_replicas: has_replicas(context, replicator, |assignment| {
+                    assignment.replicas().contains(&node) && assignment.goal().contains(&node)
+                }),
             },
             Some(true)
                 if context.poll_timer(&mut self.next_recovery_check, RECOVERY_CHECK_INTERVAL)
-                    && has_all_replicas(context) =>
+                    && is_map_verified
+                    && has_replicas(context, replicator, |assignment| assignment.hosts().contains(&node)) =>
             {
                 Command::FinishRecovery(incarnation)
             }
@@ -86,6 +89,13 @@ impl Registration {
         let (incarnation, first_covered_vat) = self.stored_coverage;
         first_covered_vat.filter(|_| incarnation == replicator.get_incarnation())
     }
+}
+
+/// Returns true if this node votes in each timeline that `is_selected` and has started.
+fn has_replicas(context: &Context, replicator: &Replicator, is_selected: impl Fn(&Assignment) -> bool) -> bool {
+    let is_voter = |timeline| replicator.get_replica_status(timeline).is_some_and(|status| status.is_voter);
+    let mut selected = context.map.live_assignments().filter(|(_, assignment)| is_selected(assignment));
+    selected.all(|(timeline, _)| is_voter(timeline) || replicator.is_uncreated(timeline))
 }
 
 /// Returns the map's entry of this node, if the disk on which it runs is registered.

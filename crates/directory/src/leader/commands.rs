@@ -42,8 +42,15 @@ impl Leader {
     ) -> Result<Reply, Failure> {
         match command {
             Command::Synchronize => {}
-            Command::RegisterDisk { incarnation, stored_first_covered_vat } => {
-                register_disk(&mut self.map, timelines, sender, incarnation, stored_first_covered_vat);
+            Command::RegisterDisk { incarnation, stored_first_covered_vat, has_kept_replicas } => {
+                register_disk(
+                    &mut self.map,
+                    timelines,
+                    sender,
+                    incarnation,
+                    stored_first_covered_vat,
+                    has_kept_replicas,
+                );
             }
             Command::FinishRecovery(incarnation) => finish_recovery(&mut self.map, sender, incarnation),
             Command::GrantSpares { requested_replica_count, count } => {

@@ -29,6 +29,7 @@ pub fn register_disk(
     node: NodeId,
     incarnation: Incarnation,
     stored_first_covered_vat: Option<TimelineId>,
+    has_kept_replicas: bool,
 ) {
     let next_timeline = TimelineId(map.timeline_count());
     let mut disks = match map.get_disks(node) {
@@ -37,10 +38,13 @@ pub fn register_disk(
         None => {
             let first_covered_vat = stored_first_covered_vat
                 .or_else(|| is_first_disk(timelines, node, incarnation).then_some(ROOT_TIMELINE));
+            // An earlier release did not record whether the disk of an added node was its first.
+            let is_complete =
+                first_covered_vat == Some(ROOT_TIMELINE) || (stored_first_covered_vat.is_some() && has_kept_replicas);
             NodeDisks {
                 registrations: Vec::new(),
                 first_covered_vat: first_covered_vat.unwrap_or(next_timeline),
-                is_recovering: first_covered_vat != Some(ROOT_TIMELINE) && map.count_hosted_timelines(node) > 0,
+                is_recovering: !is_complete && map.count_hosted_timelines(node) > 0,
             }
         }
     };
@@ -71,4 +75,44 @@ fn encode_key(node: NodeId) -> Key {
 
 fn encode_row(first_disk: Option<Incarnation>) -> Row {
     Row::from_value(&postcard::to_stdvec(&first_disk).expect("an incarnation is serializable"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use vatline_model::{Now, admin::directory::Member};
+    use vatline_replication::{Config, Replicator};
+    use vatline_storage::{LogOptions, LogSequence, MemoryStore, SimulatedDisk, open_log};
+
+    use super::*;
+    use crate::planning::build_founding_map;
+
+    /// An earlier release gave the disks of added nodes, like those that replace another, only the later vats.
+    #[test]
+    fn move_to_disks_of_an_earlier_release_continues_unless_they_lack_replicas() {
+        let log = open_log(SimulatedDisk::new(1).share(), LogOptions::for_simulation(1), LogSequence::FIRST).unwrap();
+        let (now, store) = (Now { monotonic: Duration::ZERO, wall: Duration::ZERO }, Arc::new(MemoryStore::new()));
+        let mut replicator = Replicator::open(now, Config::new(NodeId(1), 1), store, &log.get_handle()).unwrap();
+        let incarnation = replicator.get_incarnation();
+        let nodes = [1, 2, 3, 4, 5, 6].map(NodeId);
+        let members = nodes.map(|id| Member {
+            id,
+            peer_address: String::new(),
+            client_address: String::new(),
+            failure_domain: String::new(),
+        });
+        for has_kept_replicas in [true, false] {
+            let mut map = build_founding_map(&members);
+            let destination: Vec<_> =
+                nodes.into_iter().filter(|node| !map.get_hosts(ROOT_TIMELINE).contains(node)).collect();
+            let mut assignment = map.get_assignment(ROOT_TIMELINE).unwrap().with_goal(&destination);
+            assignment.is_pinned = true;
+            map.set_assignment(ROOT_TIMELINE, assignment);
+            for &node in &destination {
+                register_disk(&mut map, &mut replicator, node, incarnation, Some(TimelineId(5)), has_kept_replicas);
+            }
+            assert_eq!(map.get_assignment(ROOT_TIMELINE).unwrap().goal() == destination, has_kept_replicas);
+        }
+    }
 }
