@@ -23,7 +23,7 @@ use std::{
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use vatline_client::{CLIENT_CONFIG_FILE, ClientConfig, OPERATOR_CREDENTIAL_FILE, Seed};
-use vatline_model::NodeId;
+use vatline_model::{NodeId, admin::directory::Member};
 use vatline_value::KeyRing;
 
 use crate::{
@@ -176,7 +176,7 @@ impl ClusterDirectory {
         Rotation::load(self)?.provision_node(&self.get_node_directory(*id), *id, http_address.host())?;
         replace_file(&self.get_config_path(*id), &config.to_string(), PUBLIC_MODE)?;
         for listed in &manifest.nodes {
-            write_known_members(&self.get_node_directory(listed.id).join(KNOWN_MEMBERS_FILE), &members)?;
+            self.write_known_members(listed.id, &members)?;
         }
         replace_json_file(&self.path.join(CLIENT_CONFIG_FILE), &client_config)?;
         self.write_manifest(&manifest)
@@ -217,8 +217,17 @@ impl ClusterDirectory {
         self.write_manifest(&manifest)
     }
 
+    pub fn write_known_members(&self, node: NodeId, members: &[Member]) -> anyhow::Result<()> {
+        let path = self.get_node_directory(node).join(KNOWN_MEMBERS_FILE);
+        write_known_members(&path, &self.read_founding()?.cluster_id, members)
+    }
+
+    fn read_founding(&self) -> anyhow::Result<Founding> {
+        Ok(toml::from_str(&read_text_file(&self.path.join(FOUNDING_FILE))?)?)
+    }
+
     fn read_template(&self) -> anyhow::Result<NodeTemplate> {
-        let Founding { cluster_id, members } = toml::from_str(&read_text_file(&self.path.join(FOUNDING_FILE))?)?;
+        let Founding { cluster_id, members } = self.read_founding()?;
         let member_lines = members.iter().map(|member| Ok(format!("  {},\n", toml::Value::try_from(member)?)));
         Ok(NodeTemplate {
             cluster_id,

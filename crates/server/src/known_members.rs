@@ -10,9 +10,10 @@ use std::{
 };
 
 use anyhow::Context;
+use serde::{Deserialize, Serialize};
 use vatline_model::{NodeId, admin::directory::Member};
 use vatline_node::Node;
-use vatline_storage::DataDirectory;
+use vatline_storage::{DataDirectory, DataDirectoryOptions};
 
 use crate::{
     config::Config,
@@ -22,8 +23,18 @@ use crate::{
 /// The default name of the file, beside `node.toml`.
 pub const KNOWN_MEMBERS_FILE: &str = "known-members.json";
 
+/// An element of the file's array.
+#[derive(Serialize, Deserialize)]
+struct StoredMember {
+    /// `None` if a release up to 0.2.0 wrote the file.
+    cluster_id: Option<String>,
+    #[serde(flatten)]
+    member: Member,
+}
+
 pub struct KnownMembers {
     path: PathBuf,
+    cluster_id: String,
     founders: Vec<Member>,
     /// Empty if there is no file.
     recorded: Vec<Member>,
@@ -44,18 +55,36 @@ impl KnownMembers {
         check_replaceable(&path).with_context(|| {
             format!("cannot write {}: set known_members_file to a writable path outside data_directory", path.display())
         })?;
-        let recorded = if path.exists() {
+        let stored: Vec<StoredMember> = if path.exists() {
             serde_json::from_str(&read_text_file(&path)?).with_context(|| format!("invalid {}", path.display()))?
         } else {
             Vec::new()
         };
+        let (cluster_id, first) = (config.cluster_id.clone(), stored.first());
+        let lacks_id = first.is_some_and(|first| first.cluster_id.is_none());
+        // The id is added before the data directory is created or upgraded, so a file that still lacks it is not of that data.
+        let is_foreign = first.is_some_and(|first| match &first.cluster_id {
+            Some(stored_id) => *stored_id != cluster_id,
+            None => DataDirectory::has_current_format(
+                &config.data_directory,
+                &DataDirectoryOptions::new(&cluster_id, config.node_id),
+            ),
+        });
+        let mut recorded: Vec<_> = stored.into_iter().map(|stored| stored.member).collect();
+        if is_foreign {
+            tracing::warn!(?path, "ignoring known members that are not of cluster_id={cluster_id}");
+            recorded.clear();
+        } else if lacks_id {
+            write_known_members(&path, &cluster_id, &recorded)?;
+        }
         Ok(Self {
             path,
+            cluster_id,
             founders: config.members.iter().map(Into::into).collect(),
             recorded,
             current: BTreeMap::new(),
             is_updated: false,
-            is_write_due: false,
+            is_write_due: is_foreign,
             data_directory: config.data_directory.clone(),
             has_sole_replica: None,
         })
@@ -110,7 +139,7 @@ impl KnownMembers {
     pub fn write_changes(&mut self, node: &Node) -> anyhow::Result<()> {
         if node.is_map_durable()
             && mem::take(&mut self.is_write_due)
-            && let Err(error) = write_known_members(&self.path, &self.recorded)
+            && let Err(error) = write_known_members(&self.path, &self.cluster_id, &self.recorded)
         {
             tracing::error!("{error:#}; the next change of the cluster or restart tries again");
         }
@@ -127,6 +156,7 @@ impl KnownMembers {
     }
 }
 
-pub fn write_known_members(path: &Path, members: &[Member]) -> anyhow::Result<()> {
-    replace_json_file(path, &members)
+pub fn write_known_members(path: &Path, cluster_id: &str, members: &[Member]) -> anyhow::Result<()> {
+    let add_id = |member: &Member| StoredMember { cluster_id: Some(cluster_id.into()), member: member.clone() };
+    replace_json_file(path, &members.iter().map(add_id).collect::<Vec<_>>())
 }

@@ -17,9 +17,8 @@ use vatline_model::{
     },
 };
 use vatline_server::{
-    ClusterDirectory, KNOWN_MEMBERS_FILE, NodePlan, check_listen_address,
+    ClusterDirectory, NodePlan, check_listen_address,
     config::{Address, ArchiveConfig},
-    write_known_members,
 };
 
 use crate::{
@@ -128,7 +127,7 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
     let node_directory = directory.get_node_directory(node);
     let others = members.into_iter().filter(|other| other.state != MemberState::Removed && other.member.id != node);
     let known_members: Vec<_> = others.map(|other| other.member).chain([member.clone()]).collect();
-    write_known_members(&node_directory.join(KNOWN_MEMBERS_FILE), &known_members)?;
+    directory.write_known_members(node, &known_members)?;
     if let Err(error) = ask_directory::<Progress>(&client, DirectoryRequest::AddNode(member)).await {
         directory.unlist_node(node)?;
         return Err(error.context(format!("cannot add node={node} with address={}", plan.member.address)));

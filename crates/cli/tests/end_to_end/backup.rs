@@ -353,3 +353,24 @@ fn a_vat_that_is_newer_than_the_backup_gets_final_answers() {
         }
     }
 }
+
+#[test]
+fn a_restored_node_ignores_the_known_members_of_the_old_cluster() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let (account, path) = (cluster.open_account(70), get_backup_path(&cluster, "backup"));
+    cluster.run(&["backup", &path]);
+    cluster.run(&["node", "add", "--no-start", "--port", &reserve_ports(2).to_string()]);
+    let old_members = fs::read_to_string(cluster.path.join("nodes/2/known-members.json")).unwrap();
+    let members_of_earlier_release = old_members.replace("cluster_id", "unknown_field");
+
+    let restored = restore_cluster(&path, 1, &[]);
+    let members_path = restored.path.join("nodes/1/known-members.json");
+    for members in [old_members, members_of_earlier_release] {
+        restored.run(&["cluster", "stop"]);
+        fs::write(&members_path, members).unwrap();
+        restored.run(&["cluster", "start"]);
+        assert_eq!(restored.run(&["query", &account, "getBalance"]), "70");
+        wait_until(|| fs::read_to_string(&members_path).unwrap().trim() == "[]");
+    }
+}

@@ -154,3 +154,15 @@ fn damaged_node_keeps_its_only_replicas_while_a_third_node_is_announced() {
     assert_payment_is_committed(&cluster, &account);
     wait_until(|| !get_path(&cluster, 2, "data/unreplicated").exists());
 }
+
+#[test]
+fn known_members_of_an_earlier_release_are_kept_and_get_the_cluster_id() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["node", "add", "--no-start", "--port", &reserve_ports(2).to_string()]);
+    let path = get_path(&cluster, 2, "known-members.json");
+    let expected = fs::read_to_string(&path).unwrap();
+    fs::write(&path, expected.replace("cluster_id", "unknown_field")).unwrap();
+    cluster.run(&["cluster", "start"]);
+    assert!(!cluster.read_node_log(2).contains("ignoring known members"));
+    assert_eq!(fs::read_to_string(&path).unwrap(), expected);
+}

@@ -68,6 +68,10 @@ pub(super) fn check_and_upgrade_identity(directory: &Path, options: &DataDirecto
     if format_version < FORMAT_VERSION { write_identity(directory, options, log_id) } else { Ok(()) }
 }
 
+pub(super) fn has_current_version(directory: &Path, options: &DataDirectoryOptions) -> bool {
+    read_identity(directory, options).is_ok_and(|identity| identity.format_version == FORMAT_VERSION)
+}
+
 fn read_identity(directory: &Path, options: &DataDirectoryOptions) -> Result<Identity, StorageError> {
     let path = directory.join(FILE_NAME);
     let contents = files::read_required(&path)?;

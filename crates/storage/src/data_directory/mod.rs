@@ -112,6 +112,11 @@ impl DataDirectory {
         files::sync_directory(path)
     }
 
+    /// Returns true if `path` has this node's data in the current format version, so that no earlier release has used it since.
+    pub fn has_current_format(path: &Path, options: &DataDirectoryOptions) -> bool {
+        identity::has_current_version(&path.join(ACTIVE_NAME), options)
+    }
+
     /// Returns true if the directory at `path` has data that was moved aside as damaged.
     pub fn has_damaged_data(path: &Path) -> Result<bool, StorageError> {
         let entries = files::list_directory(path).map_err(StorageError::wrap_io("list", path))?;
