@@ -128,7 +128,8 @@ fn failing_tests_are_reported_with_their_positions() {
         "the handler of the message `fail` failed with application_error: on purpose",
         "the test returned with 1 call(s) in progress",
         "the test awaits a promise that never settles",
-        "6 of 6 test(s) failed",
+        "expected the error read_only, got the result 2",
+        "7 of 7 test(s) failed",
     ] {
         assert!(output.contains(expected), "expected={expected:?}\n{output}");
     }

@@ -6,7 +6,7 @@ const tokens = new WeakMap();
 let state = createState();
 
 function createState(commands = []) {
-  return { commands, waiters: new Map(), nextCommandId: 0, result: undefined };
+  return { commands, waiters: new Map(), rejections: new Map(), nextCommandId: 0, result: undefined };
 }
 
 export class CallError extends Error {
@@ -190,6 +190,12 @@ function print(...values) {
 
 globalThis.console = { debug: print, log: print, info: print, warn: print, error: print };
 
+function describeFailure(error) {
+  const message = error instanceof Error ? error.message : formatValue(error);
+  const fullMessage = `${message}\n${error?.applicationStack ?? ""}`.trimEnd().toWellFormed();
+  return { status: "failed", message: fullMessage, stack: `${error?.stack ?? ""}` };
+}
+
 globalThis.__driver = {
   listTests: () => JSON.stringify(tests),
 
@@ -200,15 +206,19 @@ globalThis.__driver = {
     const runBody = async () => tests[index].body(createCluster(rootToken, timeMs));
     runBody().then(
       () => (current.result = { status: "passed" }),
-      (error) => {
-        const message = error instanceof Error ? error.message : formatValue(error);
-        const fullMessage = `${message}\n${error?.applicationStack ?? ""}`.trimEnd().toWellFormed();
-        current.result = { status: "failed", message: fullMessage, stack: `${error?.stack ?? ""}` };
-      },
+      (error) => (current.result = describeFailure(error)),
     );
   },
 
+  trackRejection(promise, reason, isHandled) {
+    if (isHandled) state.rejections.delete(promise);
+    else state.rejections.set(promise, reason);
+  },
+
   takeProgress() {
+    if (state.result?.status === "passed" && state.rejections.size > 0) {
+      state.result = describeFailure(state.rejections.values().next().value);
+    }
     const commands = state.commands.splice(0);
     return JSON.stringify(commands.length === 0 && state.result ? state.result : { status: "running", commands });
   },

@@ -73,6 +73,18 @@ impl Requests {
         Ok(())
     }
 
+    /// Crashes `node`, and repeats the requests that it has not answered.
+    pub fn crash_node(&mut self, node: NodeId) -> anyhow::Result<()> {
+        self.cluster.crash_node(node)?;
+        for request in self.pending.values_mut() {
+            if matches!(request.progress, RequestState::Sent(receiver) if receiver == node) {
+                request.may_be_proposed = true;
+                request.progress = RequestState::Waiting { resend_time: self.cluster.now.monotonic, leader: None };
+            }
+        }
+        Ok(())
+    }
+
     /// Sends the requests that are due, and runs one step of the cluster that ends by `limit`.
     pub fn step(&mut self, mut limit: Duration) -> anyhow::Result<()> {
         let (now, running_nodes) = (self.cluster.now.monotonic, self.cluster.list_running_nodes());
@@ -87,11 +99,7 @@ impl Requests {
         for (&request_id, request) in &mut self.pending {
             limit = limit.min(request.deadline);
             let leader = match request.progress {
-                RequestState::Sent(node) if running_nodes.contains(&node) => continue,
-                RequestState::Sent(_) => {
-                    request.may_be_proposed = true;
-                    None
-                }
+                RequestState::Sent(_) => continue,
                 RequestState::Waiting { resend_time, .. } if now < resend_time => {
                     limit = limit.min(resend_time);
                     continue;

@@ -68,6 +68,11 @@ impl TestFile {
         }
         let runtime = Runtime::new()?;
         runtime.set_loader(ExactResolver, loader);
+        runtime.set_host_promise_rejection_tracker(Some(Box::new(|context, promise, reason, is_handled| {
+            // It fails only while the driver loads, and the import then reports the rejection.
+            let _ = get_driver_function(&context, "trackRejection")
+                .and_then(|track| track.call::<_, ()>((promise, reason, is_handled)));
+        })));
         let directory = path.parent().unwrap_or(path).to_owned();
         let mut file = Self { directory, modules, context: Context::full(&runtime)?, declarations: Vec::new() };
         file.context.with(|context| {
@@ -138,8 +143,7 @@ impl TestFile {
         arguments: Arguments,
     ) -> anyhow::Result<Output> {
         let call = |context: &Ctx| -> rquickjs::Result<Option<String>> {
-            let driver: Object = context.globals().get("__driver")?;
-            let result = driver.get::<_, Function>(name)?.call(arguments)?;
+            let result = get_driver_function(context, name)?.call(arguments)?;
             context
                 .drain_jobs()
                 .map_err(|error| error.into_value(context).map_or_else(|error| error, |value| context.throw(value)))?;
@@ -165,6 +169,10 @@ impl TestFile {
     fn map_stack_trace(&self, stack: &str) -> String {
         vatline_bundle::map_stack_trace(&self.modules, stack)
     }
+}
+
+fn get_driver_function<'js>(context: &Ctx<'js>, name: &str) -> rquickjs::Result<Function<'js>> {
+    context.globals().get::<_, Object>("__driver")?.get(name)
 }
 
 /// The compiler has replaced each import specifier with the name of its module.

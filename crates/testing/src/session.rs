@@ -124,7 +124,7 @@ impl<'a, 'b> Session<'a, 'b> {
             Command::CrashNode { node_id } => {
                 let delay = Duration::from_millis(self.requests.cluster.rng.random_range(0..=MAX_CRASH_DELAY_MS));
                 self.requests.run_for(delay)?;
-                self.requests.cluster.crash_node(node_id)?;
+                self.requests.crash_node(node_id)?;
             }
             Command::RestartNode { node_id } => self.requests.cluster.start_node(node_id)?,
             Command::Deploy { entry_path } => _ = self.deploy_application(&self.test_directory.join(entry_path))?,
@@ -207,14 +207,20 @@ impl<'a, 'b> Session<'a, 'b> {
     }
 
     fn list_dead_letters(&mut self) -> anyhow::Result<Vec<DeadLetter>> {
-        let request = AdminRequest::Transaction(TransactionRequest::ListDeadLetters {
-            timeline: None,
-            limit: 1000,
-            after_id: None,
-        });
+        self.wait_until("a vat has no leader that could list its dead letters", |session| {
+            let status: ClusterStatus = session.ask_directory(DirectoryRequest::GetStatus)?;
+            Ok((status.leaderless_timeline_count == 0).then_some(()))
+        })?;
         let mut letters = Vec::new();
         for node in self.requests.cluster.list_running_nodes() {
-            letters.extend(self.ask_node::<Vec<DeadLetter>>(Some(node), &request)?);
+            let mut after_id = None;
+            loop {
+                let request = TransactionRequest::ListDeadLetters { timeline: None, limit: 1000, after_id };
+                let page: Vec<DeadLetter> = self.ask_node(Some(node), &AdminRequest::Transaction(request))?;
+                let Some(last_letter) = page.last() else { break };
+                after_id = Some(last_letter.id.clone());
+                letters.extend(page);
+            }
         }
         letters.sort_by_key(|letter| letter.wall_time_ms);
         Ok(letters)
