@@ -88,7 +88,7 @@ impl LocalCluster {
             return Ok(());
         }
         let process = self.operator.spawn_node(node)?;
-        self.network.process_ids.lock().extend(process.id().map(|process_id| (node, process_id)));
+        self.network.socket_owners.process_ids.lock().extend(process.id().map(|process_id| (node, process_id)));
         self.processes.insert(node, process);
         Ok(())
     }

@@ -4,6 +4,7 @@ mod disk;
 mod local_cluster;
 mod process_faults;
 mod proxy;
+mod socket_owners;
 
 use std::{collections::BTreeMap, time::Duration};
 

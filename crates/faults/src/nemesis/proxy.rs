@@ -3,11 +3,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs, io,
+    io,
     net::{Ipv4Addr, SocketAddr},
-    path::Path,
     sync::{Arc, Weak},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_util::FutureExt;
@@ -19,9 +18,11 @@ use tokio::{
         tcp::{ReadHalf, WriteHalf},
     },
     sync::{OnceCell, watch},
-    task::{JoinSet, spawn_blocking},
+    task::JoinSet,
     time::{sleep, timeout},
 };
+
+use super::socket_owners::SocketOwners;
 
 /// The connections of most commands end before this.
 const SOURCE_LOOKUP_DELAY: Duration = Duration::from_millis(500);
@@ -33,8 +34,7 @@ pub type Link = (u32, u32);
 
 #[derive(Default)]
 pub struct Network {
-    /// The process id of each running node.
-    pub process_ids: Mutex<BTreeMap<u32, u32>>,
+    pub socket_owners: SocketOwners,
     /// The node that sends from each UDP port.
     pub node_ports: Mutex<BTreeMap<u16, u32>>,
     cut_links: watch::Sender<BTreeSet<Link>>,
@@ -100,12 +100,9 @@ impl Network {
         inbound.set_nodelay(true)?;
         outbound.set_nodelay(true)?;
         // The lookup can be slow, so it delays bytes only while some link is cut.
-        let (source, addresses) = (OnceCell::new(), [inbound.peer_addr()?, inbound.local_addr()?]);
-        let find_source = || {
-            let network = self.clone();
-            async move { spawn_blocking(move || network.find_source_node(addresses)).await.ok().flatten() }
-        };
-        let get_source = || source.get_or_init(find_source);
+        let (source, ports) = (OnceCell::new(), [inbound.peer_addr()?.port(), inbound.local_addr()?.port()]);
+        let accept_time = Instant::now();
+        let get_source = || source.get_or_init(|| self.socket_owners.find_node(ports, accept_time));
         let prefetch_source = async {
             sleep(SOURCE_LOOKUP_DELAY).await;
             get_source().await;
@@ -141,21 +138,5 @@ impl Network {
                 length => writer.write_all(&buffer[..length]).await?,
             }
         }
-    }
-
-    /// Returns the node whose process owns the socket with these local and remote addresses. It needs Linux's `/proc`.
-    fn find_source_node(&self, addresses: [SocketAddr; 2]) -> Option<u32> {
-        let [local_suffix, remote_suffix] = addresses.map(|address| format!(":{:04X}", address.port()));
-        let socket_name = fs::read_to_string("/proc/net/tcp").ok()?.lines().find_map(|line| {
-            let fields: Vec<_> = line.split_whitespace().collect();
-            let [_, local, remote, _, _, _, _, _, _, inode, ..] = fields[..] else { return None };
-            (local.ends_with(&local_suffix) && remote.ends_with(&remote_suffix)).then(|| format!("socket:[{inode}]"))
-        })?;
-        let owns_socket = |process_id: u32| {
-            let mut descriptors = fs::read_dir(format!("/proc/{process_id}/fd")).into_iter().flatten().flatten();
-            descriptors.any(|entry| fs::read_link(entry.path()).is_ok_and(|name| name == Path::new(&socket_name)))
-        };
-        let process_ids = self.process_ids.lock().clone();
-        process_ids.into_iter().find(|&(_, process_id)| owns_socket(process_id)).map(|(node, _)| node)
     }
 }
