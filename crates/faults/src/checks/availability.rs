@@ -119,11 +119,14 @@ impl<'a> Outage<'a> {
         }
         // The loss of one timeline leaves nothing in doubt, not even for the operations that it has interrupted.
         for operation in self.earlier.iter().chain(&self.unaffected) {
-            // Until a node has noticed the loss, it may shed calls for that timeline's full queue.
+            // Until a node has noticed the loss, it may shed calls for that timeline's full queue. It may do so again
+            // after the outage, when a paused node forwards its HTTP requests.
+            let is_shedding_allowed =
+                |e: &Exchange| !(first_quarter..end).contains(&e.start) || self.may_target_stopped_node(e);
             let exchanges = operation
                 .exchanges
                 .iter()
-                .filter(|e| !e.answer.has_code(ErrorCode::Overloaded) || (first_quarter..end).contains(&e.start));
+                .filter(|e| !(e.answer.has_code(ErrorCode::Overloaded) && is_shedding_allowed(e)));
             let mut failures = exchanges.filter_map(|exchange| exchange.answer.get_failure());
             let is_for_lost_timeline =
                 |failure: &&Failure| !lost.is_empty() && list_named_timelines(&failure.message) == lost;
@@ -204,9 +207,13 @@ impl<'a> Outage<'a> {
 
     /// Returns true if a request may have gone to a stopped node, which says nothing of the others. Such a node answers
     /// only after the outage, if at all.
+    fn may_target_stopped_node(&self, exchange: &Exchange) -> bool {
+        exchange.is_http
+            && (exchange.answer == Answer::Unknown || (exchange.start..exchange.end).contains(&self.times[4]))
+    }
+
     fn has_missed_its_node(&self, operation: &Operation) -> bool {
-        let is_unanswered = |e: &Exchange| e.answer == Answer::Unknown || (e.start..e.end).contains(&self.times[4]);
-        operation.exchanges.iter().any(|exchange| exchange.is_http && is_unanswered(exchange))
+        operation.exchanges.iter().any(|exchange| self.may_target_stopped_node(exchange))
     }
 
     /// Returns true if `operation` was decided within a quarter of the outage, and not as `timeline_unavailable`.

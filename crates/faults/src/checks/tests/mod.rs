@@ -702,3 +702,26 @@ fn detects_node_that_missed_a_rotation() {
         });
     }
 }
+
+#[test]
+fn accepts_overload_of_a_recovered_timeline_only_from_a_paused_gateway() {
+    let during_outage = SECOND / 2;
+    let after_outage = 12 * SECOND;
+    for corrupted_exchange in [(true, during_outage), (false, after_outage)] {
+        assert_detected("availability", |builder, is_corrupted| {
+            builder.add_outage(|builder, second| match second {
+                5 => {
+                    let message = "the queue in timeline 11 is full".into();
+                    let refusal = Answer::Refused(Failure { code: ErrorCode::Overloaded, message });
+                    builder.abandon(transfer(&[(1, 1)], None), refusal);
+                    let (is_http, duration) = if is_corrupted { corrupted_exchange } else { (true, after_outage) };
+                    let exchange = &mut builder.0.operations.last_mut().unwrap().exchanges[0];
+                    (exchange.is_http, exchange.end) = (is_http, exchange.start + duration);
+                }
+                6 => _ = builder.commit(transfer(&[(1, 1)], None)),
+                11 => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
+                _ => {}
+            });
+        });
+    }
+}
