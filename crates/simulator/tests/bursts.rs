@@ -16,8 +16,8 @@ const SHARED_FIELD: Field = Field { object: ObjectAddress { timeline: TimelineId
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Returns a cluster whose clients repeat no refused call, and the timelines of its accounts.
-fn start_cluster() -> Result<(Simulation, Vec<TimelineId>), Violation> {
-    let mut simulation = Simulation::new(1, ClusterOptions::new(9));
+fn start_cluster(node_count: u32) -> Result<(Simulation, Vec<TimelineId>), Violation> {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(node_count));
     simulation.deploy(u32::MAX)?;
     simulation.run_for(SECOND)?;
     let timelines = simulation.generator.list_all_timelines();
@@ -56,14 +56,14 @@ fn count_commits(simulation: &Simulation, tasks: &[TaskId], max_latency: Duratio
 
 #[test]
 fn burst_causes_no_recovery_and_its_backlog_ends_within_2_s() -> Result<(), Violation> {
-    let (mut simulation, timelines) = start_cluster()?;
+    let (mut simulation, timelines) = start_cluster(24)?;
     simulation.cluster.are_requests_pipelined = true;
     for node in simulation.cluster.list_nodes() {
         simulation.cluster.get_machine(node).processor =
             Some(Processor::new(simulation.rng.random(), simulation.time()));
     }
     let mut tasks = Vec::new();
-    for (rate, seconds) in [(600, 1), (6000, 2), (600, 2), (600, 1)] {
+    for (rate, seconds) in [(600, 1), (9000, 2), (600, 2), (600, 1)] {
         tasks.push(submit_payments(&mut simulation, &timelines, rate, SECOND * seconds));
         simulation.run_for(SECOND * seconds)?;
     }
@@ -73,13 +73,13 @@ fn burst_causes_no_recovery_and_its_backlog_ends_within_2_s() -> Result<(), Viol
     let [before, after] = [0, 3].map(|index| count_commits(&simulation, &tasks[index], SECOND / 4));
     let burst_count = count_commits(&simulation, &tasks[1], 2 * SECOND);
     assert_eq!((before, after, recovery_count), (600, 600, 0));
-    assert!(burst_count >= 2400, "burst_count={burst_count}");
+    assert!(burst_count >= 4000, "burst_count={burst_count}");
     simulation.verify()
 }
 
 #[test]
 fn calls_that_wait_for_a_paused_node_keep_no_others_from_committing() -> Result<(), Violation> {
-    let (mut simulation, timelines) = start_cluster()?;
+    let (mut simulation, timelines) = start_cluster(9)?;
     let placement = simulation.clients.placement.clone();
     let get_replicas = |timeline: TimelineId| &placement[timeline.0 as usize];
     let mut leaders = timelines.iter().map(|&timeline| get_replicas(timeline)[0]);

@@ -335,6 +335,26 @@ fn second_hot_object_resumes_within_2_s_whichever_hot_timeline_is_lost() -> Test
 }
 
 #[test]
+fn call_with_an_outdated_hint_does_not_wait_for_the_window_of_a_lost_sequencer() -> TestResult {
+    let mut simulation = start_streaming_cluster(1)?;
+    let lost_nodes = get_replicas(&simulation, HOT);
+    let is_unaffected = |&id: &TimelineId| get_replicas(&simulation, id).iter().all(|node| !lost_nodes.contains(node));
+    let mut buyers = (0..BUYER_COUNT).map(get_buyer).filter(is_unaffected);
+    let [root, second, payee] = [(); 3].map(|()| buyers.next().unwrap());
+    submit_calls(&mut simulation, 200, CALL_INTERVAL, |index| (root, vec![append(HOT, 0), append(root, index)]));
+    simulation.run_for(200 * MILLISECOND)?;
+    let tasks = submit_calls(&mut simulation, 200, CALL_INTERVAL, |_| (root, vec![append(HOT, 0), append(second, 0)]));
+    expect_commits_within(&mut simulation, &tasks, SECOND)?;
+    simulation.run_for(20 * MILLISECOND)?;
+    cut_power(&mut simulation, &lost_nodes);
+    submit_calls(&mut simulation, 200, Duration::ZERO, |index| (root, vec![append(HOT, 0), append(root, index)]));
+    simulation.run_for(1250 * MILLISECOND)?;
+    let (_, task) = simulation.submit_call(root, vec![append(second, 0), append(payee, 250)]);
+    expect_commits_within(&mut simulation, &[task], 150 * MILLISECOND)?;
+    simulation.verify()
+}
+
+#[test]
 fn purchases_commit_whole_through_a_power_loss_of_all_nodes_at_any_millisecond() -> TestResult {
     for delay_ms in 0..20 {
         println!("delay_ms={delay_ms}");

@@ -20,6 +20,7 @@ struct QueuedTransaction {
     task: TaskId,
     width: u32,
     arrived_at: Duration,
+    is_refusable: bool,
 }
 
 #[derive(Debug)]
@@ -79,7 +80,7 @@ impl CongestionWindow {
         width: u32,
         is_refusable: bool,
     ) -> Result<(), Overload> {
-        let transaction = QueuedTransaction { task, width, arrived_at: now };
+        let transaction = QueuedTransaction { task, width, arrived_at: now, is_refusable };
         if !is_refusable {
             self.required_queue.push_back(transaction);
             return Ok(());
@@ -106,7 +107,7 @@ impl CongestionWindow {
         }
         self.used_size -= width;
         let arrived_at = self.queue.front().map_or(now, |oldest| oldest.arrived_at);
-        self.queue.push_front(QueuedTransaction { task, width, arrived_at });
+        self.queue.push_front(QueuedTransaction { task, width, arrived_at, is_refusable: false });
         true
     }
 
@@ -137,6 +138,14 @@ impl CongestionWindow {
     pub fn limit_size(&mut self, max_size: f64) -> f64 {
         self.size = self.size.min(max_size).max(self.min_size);
         self.size
+    }
+
+    /// Removes a call that has waited for longer than any estimate would have admitted. After a stall, serving such calls
+    /// would keep all later ones waiting too.
+    pub fn pop_overdue_transaction(&mut self, now: Duration) -> Option<(TaskId, Overload)> {
+        let delay = now - self.queue.front().filter(|oldest| oldest.is_refusable)?.arrived_at;
+        let overload = self.rule.check_delay(delay, self.queue.len() - 1, Duration::ZERO).err()?;
+        Some((self.queue.pop_front()?.task, overload))
     }
 
     /// Returns the next queued transaction with its width, if there is room. The caller starts it.
@@ -177,6 +186,15 @@ mod tests {
             window.record_end(width, 0.0);
             assert_eq!(window.pop_transaction(now), Some((TaskId(2), width)));
         }
+    }
+
+    #[test]
+    fn stall_leaves_only_four_overdue_calls() {
+        let mut window = CongestionWindow::new(&Settings::default(), 1.0, 1.0);
+        (0..100).for_each(|task| window.queue_transaction(Duration::ZERO, TaskId(task), 1, true).unwrap());
+        let count_overdue =
+            |second| std::iter::from_fn(|| window.pop_overdue_transaction(Duration::from_secs(second))).count();
+        assert_eq!([1, 2].map(count_overdue), [0, 96]);
     }
 
     #[test]

@@ -110,6 +110,8 @@ impl Executor {
         // A call that its stream would refuse must not cost a round of fetches first.
         if let Some(sequencer) =
             sequencer.filter(|_| execution == Execution::Incomplete && transaction.window.is_none())
+            // The hint may name a lost sequencer that the call does not use.
+            && context.services.router.get_health(sequencer) == Health::Healthy
             && self.hot_hints.is_method_streamed(context.host.now, &transaction.invocation.method)
             && transaction.can_join_stream()
         {

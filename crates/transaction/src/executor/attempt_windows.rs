@@ -11,7 +11,13 @@ use smallvec::SmallVec;
 use vatline_model::{Lane, TimelineId};
 
 use super::{Executor, Origin, Phase, Transaction};
-use crate::{admission::CongestionWindow, context::Context, router::Health, timers::Timers, wire::TaskId};
+use crate::{
+    admission::{CongestionWindow, Overload},
+    context::Context,
+    router::Health,
+    timers::Timers,
+    wire::TaskId,
+};
 
 /// The sum of the initial windows of all nodes.
 const INITIAL_TOTAL_SIZE: f64 = 2400.0;
@@ -189,9 +195,7 @@ impl Executor {
         };
         let window = windows.get_window(context, key);
         if let Err(overload) = window.queue_transaction(now, transaction.id, share.get_width(), is_call) {
-            let cause = key.map_or("commits across timelines".into(), |id| format!("commits in timeline {id}"));
-            let failure = context.describe_delay(&cause, overload);
-            self.refuse(context, transaction, failure);
+            self.refuse_for_window(context, transaction, key, overload);
             return None;
         }
         let held = transaction.attempt_share.replace(share);
@@ -216,6 +220,18 @@ impl Executor {
         self.release_share(context, transaction.get_root(), &share, growth);
     }
 
+    fn refuse_for_window(
+        &mut self,
+        context: &mut Context,
+        transaction: Box<Transaction>,
+        key: WindowKey,
+        overload: Overload,
+    ) {
+        let cause = key.map_or("commits across timelines".into(), |id| format!("commits in timeline {id}"));
+        let failure = context.describe_delay(&cause, overload);
+        self.refuse(context, transaction, failure);
+    }
+
     fn release_share(&mut self, context: &mut Context, root: TimelineId, share: &AttemptShare, growth: f64) {
         self.attempt_windows.end_transaction(context, root, share, growth);
         self.start_queued_transactions(context, share);
@@ -225,6 +241,12 @@ impl Executor {
     fn start_queued_transactions(&mut self, context: &mut Context, released: &AttemptShare) {
         let now = context.host.now.monotonic;
         for key in released.iter_keys() {
+            while let Some((task, overload)) =
+                self.attempt_windows.get_window(context, key).pop_overdue_transaction(now)
+            {
+                let transaction = self.waiting.remove(&task).expect("a queued transaction waits until it is resumed");
+                self.refuse_for_window(context, transaction, key, overload);
+            }
             while let Some((task, _)) = self.attempt_windows.get_window(context, key).pop_transaction(now) {
                 let next = self.waiting.get_mut(&task).expect("a queued transaction waits until it is resumed");
                 self.attempt_windows.start_transaction(context, next);

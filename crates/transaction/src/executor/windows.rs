@@ -5,7 +5,10 @@ use std::time::Duration;
 use vatline_model::TimelineId;
 
 use super::{Executor, Phase, Transaction};
-use crate::{admission::CongestionWindow, context::Context};
+use crate::{
+    admission::{CongestionWindow, Overload},
+    context::Context,
+};
 
 /// The sum of the initial windows of all nodes. Small machines commit about this much within the target latency.
 const INITIAL_TOTAL_SIZE: f64 = 2400.0;
@@ -28,7 +31,6 @@ impl Executor {
         share @ WindowShare { sequencer, width }: WindowShare,
     ) -> Option<Box<Transaction>> {
         let now = context.host.now.monotonic;
-        self.leave_attempt_windows(context, &mut transaction, true);
         if transaction.window.is_some_and(|held| held.sequencer != sequencer) {
             self.leave_window(context, &mut transaction, false);
         }
@@ -41,6 +43,7 @@ impl Executor {
         // One that has reservations would delay others while it waits.
         let can_wait = transaction.reserved.is_empty();
         let held = transaction.window.take();
+        let is_within_window = window.has_room();
         let admission = match held {
             Some(held) => Ok(!(can_wait && window.defer_retry(now, transaction.id, held.width))),
             None if can_wait && transaction.refusal_score == 0 && !window.has_room() => {
@@ -51,16 +54,17 @@ impl Executor {
                 Ok(true)
             }
         };
+        // One that overfills this window stays in those that have admitted it, or they would admit more.
+        if is_within_window || admission != Ok(true) {
+            self.leave_attempt_windows(context, &mut transaction, is_within_window);
+        }
         match admission {
             Ok(true) => {
                 transaction.window = held.or(Some(share));
                 return Some(transaction);
             }
             Ok(false) => self.suspend(context, transaction, Phase::AwaitingWindow),
-            Err(overload) => {
-                let failure = context.describe_delay(&format!("a hot object in timeline {sequencer}"), overload);
-                self.refuse(context, transaction, failure);
-            }
+            Err(overload) => self.refuse_for_stream(context, transaction, sequencer, overload),
         }
         None
     }
@@ -75,12 +79,29 @@ impl Executor {
         let Some(WindowShare { sequencer, width }) = transaction.window.take() else { return };
         let window = self.windows.get_mut(&sequencer).expect("a window with transactions is kept");
         window.record_end(width, if is_timely_commit { window.get_timely_growth() } else { 0.0 });
+        let overdue: Vec<_> =
+            std::iter::from_fn(|| window.pop_overdue_transaction(context.host.now.monotonic)).collect();
         while let Some((task, width)) = window.pop_transaction(context.host.now.monotonic) {
             window.start_transaction(context.host.now.monotonic, width);
             let next = self.waiting.get_mut(&task).expect("a queued transaction waits until it is resumed");
             (next.phase, next.window) = (Phase::Ready, Some(WindowShare { sequencer, width }));
             self.resumed.push_back(task);
         }
+        for (task, overload) in overdue {
+            let transaction = self.waiting.remove(&task).expect("a queued transaction waits until it is resumed");
+            self.refuse_for_stream(context, transaction, sequencer, overload);
+        }
+    }
+
+    fn refuse_for_stream(
+        &mut self,
+        context: &mut Context,
+        transaction: Box<Transaction>,
+        sequencer: TimelineId,
+        overload: Overload,
+    ) {
+        let failure = context.describe_delay(&format!("a hot object in timeline {sequencer}"), overload);
+        self.refuse(context, transaction, failure);
     }
 
     pub(super) fn shrink_window(&mut self, transaction: &Transaction) {
