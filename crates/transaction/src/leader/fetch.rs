@@ -65,7 +65,7 @@ impl Leader {
                 if let FetchMode::Snapshot(request) = &mut Arc::make_mut(&mut fetch).mode {
                     self.admit_snapshot_read(services, host, request);
                 }
-                self.resume_fetch(services, host, origin, fetch);
+                self.serve_fetch(services, host, origin, fetch);
             }
             FetchMode::Validate(ref request) => self.serve_validation(services, host, origin, &fetch, request),
         }
@@ -137,9 +137,12 @@ impl Leader {
     pub(super) fn wake_waiters(&mut self, services: &mut Services, host: &mut Host, waiters: Vec<Waiter>) {
         let mut waiters = std::collections::VecDeque::from(waiters);
         while let Some(Waiter { origin, request }) = waiters.pop_front() {
-            if let Request::Fetch(fetch) = request {
-                waiters.extend(self.exclude_hot_rows(host, &fetch));
-                self.serve_fetch(services, host, origin, fetch);
+            // A snapshot read passes over all writers of its rows, so it is repeated once, after the other inputs of the step.
+            if let Request::Fetch(fetch) = &request
+                && !matches!(fetch.mode, FetchMode::Snapshot(_))
+            {
+                waiters.extend(self.exclude_hot_rows(host, fetch));
+                self.serve_fetch(services, host, origin, fetch.clone());
             } else {
                 services.router.loopback.push_back(Body::Request(Routed {
                     timeline: self.timeline,
