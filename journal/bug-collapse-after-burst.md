@@ -13,3 +13,46 @@ a commit. Every lock request also scanned all holders of its row, so the counter
 - The congestion window of streams now also bounds other cross-timeline transactions (`executor/attempt_windows.rs`). A node has one for all of them, and
   one for each timeline. With only the first, one slow timeline would get unrelated calls refused. With only the others, uniform overload would have no bound.
 - The holders of a row are grouped by lock mode, with the sums of their additions, and range locks by range (`leader/locks/row_locks.rs`).
+- A window refuses the calls that a stall has kept waiting for over 1.2 s. A call that overfills the window of a stream stays in those that admitted it.
+- A waiting snapshot read is repeated once in a step, and not after each decision. See below.
+
+## Choosing the constants
+
+A window grows by half of its headroom, `target / latency - 1`, and at most by 4 widths for a commit. Quick commits thus outweigh the calls that wait for a paused node.
+
+The first target was 100 ms. It passed the scripts, and failed `calls_of_a_hot_target_with_serial_numbers_as_keys_stay_in_the_stream`: a small machine
+needs long batches, and takes 100 ms even for one timeline. Commits a second in the simulator with CPU costs, on 24 nodes with 3,000/s offered on a counter, for two seeds:
+
+| Target | No window | 100 ms | 175 ms | 240 ms | 300 ms (chosen) |
+|---|---|---|---|---|---|
+| Commits/s | 2,644; 1,899 | 1,093; 923 | 1,484; 1,158 | 1,810; 1,532 | 2,172; 1,963 |
+
+At first a window never shrank below its initial size. Furlong then recovered in 2 to 4 s. With a quarter of that size, it took 0 or 1 s in four runs.
+
+## Seed 224
+
+With the windows, this shape still committed almost nothing for 2 s of some bursts, and once for 7 s, at a load average of 90. The counter's leader had
+steps of up to 0.5 s. A profile of those seconds showed queries: each repetition of a waiting read passes over all prepared additions and the history.
+After the last change above, none of five runs stalled like that. We have no profile of the run of 7 s, so it may have had another cause, and
+no test covers that change. One such pass still takes time in proportion to the writers, which the windows bound.
+
+## Results
+
+Nine nodes on five cores, at a load average of 30 to 100 on 32 cores, so every figure is noisy.
+
+- Each script passed three times running. Commits during the burst were 77 to 195% of the measured capacity, against 10 to 15% before.
+- `bench contention` ran seeds 224, 301 and 921 to 930, on a build that also logged its waiting transactions. All were verified, and all returned to their earlier
+  rate. The slowest call took 2.5 s, against 48 s. The p99 was back within 2 s in nine, after about 4 s in two, and not within the run in seed 925.
+
+**Cost.** Where a longer backlog did not collapse, it committed more. In `bursts.rs`, 5,456 calls of the burst commit within 2 s, against 11,456 without the
+windows. Each cross-timeline call also has a few hash lookups for each timeline, and one that waits is executed again.
+
+**Tests.** `burst_causes_no_recovery_and_its_backlog_ends_within_2_s` has 299 recoveries with the windows disabled, and none with them. It shows the cause
+and not the lasting collapse, because the simulator charges nothing for a lock. A first version on 9 nodes passed either way.
+`few_groups_give_the_conflicts_and_sums_of_any_number_of_holders` compares the lock groups with a scan, and `stall_leaves_only_four_overdue_calls` covers the refusal.
+
+## A call that waited for a lost sequencer
+
+`promises_hold_without_any_one_role_of_a_stream` failed on a saturated machine, with `overloaded` for a lost timeline that the call did not use. By reading, an
+outdated hint let a call enter that sequencer's window before its fetches. It now does so only if the sequencer is healthy.
+`call_with_an_outdated_hint_does_not_wait_for_the_window_of_a_lost_sequencer` fails without that.

@@ -24,6 +24,9 @@ entries runs at any memory pressure. It still waits for the disk and for followe
 A first version let one job run at any pressure, whatever the queue held. `a_bulk_load_of_small_rows_is_slowed` then timed out once, at a load
 average above 100. We did not trace it, but such a job frees nothing and adds to the pressure, so the rule now needs the 1 MiB.
 
+The script on inboxes then passed with a resident peak of 640 to 710 MiB. All timers fired in one step, and replication counts their entries only after it.
+With 4 MiB of timers in a step, the peak was 399 MiB. Only the script shows that.
+
 **Cost.** A dropped shipment waits 0.3 to 2.7 s. Under pressure, large rows are fetched twice.
 
 **Tests.** These four fail without the fix, by making no further progress: `large_messages_of_many_vats_for_one_are_all_handled` and
