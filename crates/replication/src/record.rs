@@ -23,7 +23,7 @@ pub(crate) const NODE_VALUE_TIMELINE: TimelineId = TimelineId(u32::MAX);
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
-    /// A boot with another incarnation discards all replicas.
+    /// A boot with another incarnation makes each replica with rows [`StoredReplica::Refuted`], and discards the rest.
     Boot {
         format_version: u8,
         history: Cow<'a, BootHistory>,
@@ -78,6 +78,8 @@ pub(crate) struct HardState {
 pub(crate) enum StoredReplica {
     Hosted(Box<ReplicaImage>),
     Removed(Tombstone),
+    /// A replica of an earlier incarnation, which only a salvage reads.
+    Refuted(Box<ReplicaImage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -44,6 +44,7 @@ pub enum BackupRequest {
     Seal {
         id: BackupId,
         /// For a salvage. The node reports these as [`CutState::Uncreated`] even if no peer has confirmed its cluster map.
+        /// It reports a replica from before its disk proved old as [`CutState::Open`], and only if it is listed here.
         lost_timelines: Vec<TimelineId>,
     },
     /// Only keeps the pin from expiring.

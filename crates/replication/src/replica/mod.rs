@@ -167,8 +167,12 @@ impl Replica {
 
     /// Describes the replica on top of the rows of its sealed entries.
     pub fn to_stored(&self) -> StoredReplica {
+        StoredReplica::Hosted(self.to_image())
+    }
+
+    pub fn to_image(&self) -> Box<ReplicaImage> {
         let (member, has_rows, run) = (self.member, self.has_rows, self.log().open_run().clone());
-        StoredReplica::Hosted(Box::new(ReplicaImage { member, hard_state: self.get_hard_state(), has_rows, run }))
+        Box::new(ReplicaImage { member, hard_state: self.get_hard_state(), has_rows, run })
     }
 
     /// Logs the whole replica, which must have no sealed entries.

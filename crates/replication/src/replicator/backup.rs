@@ -21,7 +21,7 @@ use vatline_model::{
 };
 use vatline_storage::StateReader;
 
-use super::Replicator;
+use super::{Replicator, refuted::RefutedReplica};
 use crate::{
     ExportJob,
     entry::Payload,
@@ -51,6 +51,8 @@ pub(crate) struct Pin {
     hold: Option<Hold>,
     cut: Option<Timestamp>,
     timelines: BTreeMap<TimelineId, PinnedTimeline>,
+    /// Those whose rows are in `view`, unless `timelines` has a later replica.
+    refuted_replicas: BTreeMap<TimelineId, Arc<RefutedReplica>>,
     /// The replicas that had no entry above the cut at the last `Seal`.
     open_count: usize,
     run_bytes: usize,
@@ -106,6 +108,7 @@ impl Pin {
         let runs: Vec<_> = log.sealed_runs().filter(|run| run.base.index >= base_index).cloned().collect();
         self.run_bytes += runs.iter().map(|run| run.get_memory_bytes()).sum::<usize>();
         let end = log.open_run().base.clone();
+        self.refuted_replicas.remove(&timeline);
         self.timelines
             .insert(timeline, PinnedTimeline { is_in_view, runs, end, held_position: (0, 0), overlay: Arc::default() });
     }
@@ -149,6 +152,10 @@ impl Replicator {
             BackupRequest::Release { id } => self.release_hold(id).map(|()| encode_document(&()))?,
             BackupRequest::Seal { id, lost_timelines } => {
                 let mut replicas = self.seal_pin(id, clock, check_cut)?;
+                replicas.extend(lost_timelines.iter().filter_map(|&timeline| {
+                    let state = self.pins[&id].refuted_replicas.get(&timeline)?.get_cut_state();
+                    Some(PinnedReplica { timeline, state, status: None })
+                }));
                 let uncreated =
                     self.creations.timelines().chain(lost_timelines).filter(|timeline| self.is_uncreated(*timeline));
                 replicas.extend(uncreated.map(|timeline| PinnedReplica {
@@ -180,7 +187,8 @@ impl Replicator {
 
     /// An acknowledged entry is in the logs of a majority, which may not know that it is committed.
     fn find_highest_clock(&self, clock: Timestamp) -> Timestamp {
-        let mut clock = clock.max(self.context.logged_fence);
+        let refuted_clocks = self.refuted_replicas.values().map(|replica| replica.get_highest_clock());
+        let mut clock = refuted_clocks.fold(clock.max(self.context.logged_fence), Timestamp::max);
         for log in self.replicas.values().map(|replica| replica.log()) {
             clock = clock.max(log.applied.clock);
             for payload in log.unapplied_payloads() {
@@ -207,6 +215,7 @@ impl Replicator {
             hold: None,
             cut: None,
             timelines: BTreeMap::new(),
+            refuted_replicas: self.refuted_replicas.clone(),
             open_count: usize::MAX,
             run_bytes: 0,
             expiry_time,
@@ -346,6 +355,10 @@ impl Replicator {
     ) -> Result<ExportJob, Failure> {
         self.renew_pin(id)?;
         let (node, pin) = (self.context.config.node, self.pins.get_mut(&id).expect("the pin was just renewed"));
+        if let (Some(cut), Some(replica)) = (pin.cut, pin.refuted_replicas.get(&timeline).filter(|_| is_salvage)) {
+            let (view, runs) = (Some(pin.view.clone()), replica.list_runs());
+            return Ok(ExportJob { timeline, cut, view, runs, overlay: Arc::default(), start });
+        }
         let (Some(cut), Some(pinned)) = (pin.cut, pin.timelines.get_mut(&timeline)) else {
             return refuse_request(format!("node={node} has no cut of timeline={timeline}"));
         };

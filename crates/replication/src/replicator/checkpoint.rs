@@ -220,6 +220,8 @@ impl Replicator {
         } else if let Some(tombstone) = self.tombstones.get(&timeline) {
             job.checkpoint.wipe_rows(timeline);
             job.replicas.push((timeline, StoredReplica::Removed(tombstone.clone())));
+        } else if let Some(replica) = self.refuted_replicas.get(&timeline) {
+            job.replicas.push((timeline, replica.to_stored()));
         } else {
             job.checkpoint.set_replica_metadata(timeline, None);
         }

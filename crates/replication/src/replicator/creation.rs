@@ -345,6 +345,7 @@ impl Replicator {
         self.retain_history(timeline);
         self.detach_replica(timeline);
         self.tombstones.remove(&timeline);
+        self.refuted_replicas.remove(&timeline);
         self.creations.cancel(timeline);
         let mut replica = Replica::new(&mut self.context, timeline, image);
         let sequence = replica.log_image(&mut self.context);

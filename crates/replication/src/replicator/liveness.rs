@@ -7,7 +7,7 @@ use std::{borrow::Cow, mem, time::Duration};
 use rustc_hash::FxHashSet;
 use vatline_model::{NodeId, Now, TimelineId};
 
-use super::{Replicator, disk_check::DiskCheck};
+use super::{Replicator, disk_check::DiskCheck, refuted::RefutedReplica};
 use crate::{
     ReplicaId,
     cluster_clock::ClusterClock,
@@ -124,12 +124,14 @@ impl Replicator {
         self.update_peer_health(sender, is_new_boot);
     }
 
-    /// Discards every replica, because the disk is old. Leaders add the node again under new replica ids. The rows
-    /// stay in the state store until a snapshot replaces them.
+    /// Stops hosting every replica, because the disk is old. Leaders add the node again under new replica ids. Until
+    /// then, the data stays as a [`RefutedReplica`].
     pub(super) fn replace_incarnation(&mut self) {
         let timelines: Vec<_> = self.replicas.keys().chain(self.tombstones.keys()).copied().collect();
         for timeline in timelines {
-            self.detach_replica(timeline);
+            if let Some(replica) = self.detach_replica(timeline).filter(|replica| replica.has_rows) {
+                self.refuted_replicas.insert(timeline, RefutedReplica::from_replica(&replica).into());
+            }
             self.context.queues.dirty_replicas.push(timeline);
         }
         self.tombstones.clear();

@@ -8,6 +8,7 @@ mod disk_check;
 mod history;
 mod liveness;
 mod recovery;
+mod refuted;
 mod rows;
 mod self_assessment;
 mod snapshot;
@@ -47,6 +48,8 @@ pub struct Replicator {
     replicas: FxHashMap<TimelineId, Box<Replica>>,
     /// The last removed replica of each timeline that is not hosted.
     tombstones: FxHashMap<TimelineId, Tombstone>,
+    /// None of these timelines has a replica or a tombstone.
+    refuted_replicas: BTreeMap<TimelineId, Arc<refuted::RefutedReplica>>,
     inbox: Vec<(NodeId, Bundle)>,
     boot_history: BootHistory,
     /// The record of the current boot, which heartbeats wait for.

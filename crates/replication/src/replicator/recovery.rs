@@ -11,7 +11,9 @@ use serde::de::DeserializeOwned;
 use vatline_model::{Key, NodeId, Now, Row, Scan, TimelineId};
 use vatline_storage::{LogHandle, LogSequence, StateStore, StorageError};
 
-use super::{Replicator, checkpoint::Checkpoints, history::DetachedRuns, snapshot::get_full_range};
+use super::{
+    Replicator, checkpoint::Checkpoints, history::DetachedRuns, refuted::RefutedReplica, snapshot::get_full_range,
+};
 use crate::{
     Config,
     context::Context,
@@ -59,7 +61,7 @@ struct Recovered {
     peers: BTreeMap<NodeId, StoredPeer>,
     /// Each replica, and whether the log has changed it.
     replicas: FxHashMap<TimelineId, (StoredReplica, bool)>,
-    /// The replicas of earlier incarnations, whose metadata must be deleted.
+    /// The tombstones and rowless replicas of earlier incarnations, whose metadata must be deleted.
     discarded: BTreeSet<TimelineId>,
     detached_runs: DetachedRuns,
     node_values: BTreeMap<Key, Row>,
@@ -97,7 +99,7 @@ impl Recovered {
                 let incarnation = history.get_current_boot().incarnation;
                 let previous = self.history.replace(history.into_owned());
                 if previous.is_some_and(|previous| previous.get_current_boot().incarnation != incarnation) {
-                    self.discarded.extend(self.replicas.drain().map(|(timeline, _)| timeline));
+                    self.refute_replicas();
                 }
             }
             Record::Entry { timeline, index, term, commit_index, data } => {
@@ -119,6 +121,18 @@ impl Recovered {
             Record::NodeValue { key, row } => drop(self.node_values.insert(key, row)),
         }
         Ok(())
+    }
+
+    /// Repeats the effect of [`Replicator::replace_incarnation`].
+    fn refute_replicas(&mut self) {
+        for (timeline, (stored, _)) in std::mem::take(&mut self.replicas) {
+            match stored {
+                StoredReplica::Hosted(image) | StoredReplica::Refuted(image) if image.has_rows => {
+                    self.replicas.insert(timeline, (StoredReplica::Refuted(image), true));
+                }
+                _ => drop(self.discarded.insert(timeline)),
+            }
+        }
     }
 
     fn modify_image(&mut self, sequence: LogSequence, timeline: TimelineId) -> Result<&mut ReplicaImage, StartError> {
@@ -166,6 +180,7 @@ impl Replicator {
             context,
             replicas: FxHashMap::default(),
             tombstones: FxHashMap::default(),
+            refuted_replicas: BTreeMap::new(),
             inbox: Vec::new(),
             boot_sequence: LogSequence::default(),
             node_value_sequence: LogSequence::default(),
@@ -186,6 +201,9 @@ impl Replicator {
             context.queues.dirty_replicas.extend(is_changed.then_some(timeline));
             match stored {
                 StoredReplica::Removed(tombstone) => drop(replicator.tombstones.insert(timeline, tombstone)),
+                StoredReplica::Refuted(image) => {
+                    replicator.refuted_replicas.insert(timeline, RefutedReplica::from_image(image).into());
+                }
                 StoredReplica::Hosted(image) => {
                     let mut replica = Replica::new(context, timeline, *image);
                     replica.begin_survey();

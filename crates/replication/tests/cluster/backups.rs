@@ -38,17 +38,19 @@ fn begin_backup(timeline_count: u32) -> Cluster {
     let mut cluster = start_cluster(3, timeline_count, |config| config.checkpoint_interval = ms(600_000));
     cluster.step_probability = 0.0;
     cluster.run_for(ms(1_000));
-    for node in [NODE_1, NODE_2] {
-        for request in [
-            BackupRequest::Begin { id: ID, protocol_version: BACKUP_PROTOCOL_VERSION },
-            BackupRequest::Hold { id: ID, nodes: vec![NODE_1, NODE_2], timeout_ms: 500 },
-            BackupRequest::SetCut { id: ID, cut: CUT },
-            BackupRequest::Release { id: ID },
-        ] {
-            send_request(&mut cluster, node, request);
-        }
-    }
+    [NODE_1, NODE_2].into_iter().for_each(|node| pin_node(&mut cluster, node));
     cluster
+}
+
+fn pin_node(cluster: &mut Cluster, node: NodeId) {
+    for request in [
+        BackupRequest::Begin { id: ID, protocol_version: BACKUP_PROTOCOL_VERSION },
+        BackupRequest::Hold { id: ID, nodes: vec![NODE_1, NODE_2], timeout_ms: 500 },
+        BackupRequest::SetCut { id: ID, cut: CUT },
+        BackupRequest::Release { id: ID },
+    ] {
+        send_request(cluster, node, request);
+    }
 }
 
 #[test]
@@ -101,4 +103,41 @@ fn lost_timeline_is_reported_as_uncreated_without_a_pending_creation() {
     let mut replicas: Vec<PinnedReplica> = serde_json::from_str(&document).unwrap();
     replicas.retain(|replica| replica.state == CutState::Uncreated);
     assert_eq!(replicas, [PinnedReplica { timeline: TimelineId(2), state: CutState::Uncreated, status: None }]);
+}
+
+/// Returns the turn count and the rows that a salvage reads of timeline 1 from `node`.
+fn salvage_rows(cluster: &mut Cluster, node: NodeId) -> (u64, Bytes) {
+    pin_node(cluster, node);
+    let request = BackupRequest::ReadRows { id: ID, timeline: TimelineId(1), start: Bytes::new(), is_salvage: true };
+    let BackupReply::Export(job) = send_request(cluster, node, request) else { panic!("rows are read by a job") };
+    let page = job.execute();
+    (page.position.turn_count, page.rows)
+}
+
+#[test]
+fn refuted_replica_is_kept_across_restarts_and_checkpoints() {
+    let mut cluster = start_cluster(3, 2, |config| config.checkpoint_interval = ms(3_000));
+    cluster.run_for(ms(4_000));
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(200));
+    let (expected, old_disk) = (salvage_rows(&mut cluster, NODE_2), cluster.get_machine(NODE_2).disk.duplicate());
+    assert!(expected.0 > 0);
+    cluster.crash_node(NODE_2);
+    cluster.start_node(NODE_2);
+    cluster.run_for(ms(1_000));
+
+    // Without node 3, no leader can replace the replica of node 2.
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.get_machine(NODE_2).disk = old_disk;
+    for (duration, detection_count) in [(ms(1_000), 1), (ms(5_000), 0), (ms(1_000), 0)] {
+        cluster.start_node(NODE_2);
+        cluster.run_for(duration);
+        assert_eq!(cluster.get_replicator(NODE_2).get_report().old_disk_detections_total, detection_count);
+        assert_eq!(cluster.get_replicator(NODE_2).replicas().count(), 0);
+        assert_eq!(salvage_rows(&mut cluster, NODE_2), expected);
+        cluster.crash_node(NODE_2);
+    }
+    cluster.heal_faults();
+    cluster.step_probability = 0.05;
+    cluster.verify_replicas();
 }

@@ -1,0 +1,53 @@
+//! The replicas of a disk that has proved old.
+//!
+//! They may lack commits and votes, so they never vote, lead or answer again. But the node cannot know that another copy
+//! exists. It keeps each for a salvage, until a new replica of the timeline replaces it.
+
+use std::sync::Arc;
+
+use vatline_model::{Timestamp, admin::backup::CutState};
+
+use crate::{
+    entry_log::{AppliedState, EntryRun},
+    record::{ReplicaImage, StoredReplica},
+    replica::Replica,
+};
+
+pub(super) struct RefutedReplica {
+    image: Box<ReplicaImage>,
+    /// The runs before that of `image` whose checkpoint was unfinished at the refutation.
+    sealed_runs: Vec<Arc<EntryRun>>,
+    /// The state after all entries of `image`.
+    end: AppliedState,
+}
+
+impl RefutedReplica {
+    pub fn from_image(image: Box<ReplicaImage>) -> Self {
+        let mut end = image.run.base.clone();
+        image.run.payloads().for_each(|payload| _ = end.apply_payload(payload));
+        Self { image, sealed_runs: Vec::new(), end }
+    }
+
+    pub fn from_replica(replica: &Replica) -> Self {
+        let log = replica.log();
+        let sealed_runs = log.sealed_runs().filter(|run| run.base.index >= log.checkpointed_index).cloned().collect();
+        Self { sealed_runs, ..Self::from_image(replica.to_image()) }
+    }
+
+    pub fn to_stored(&self) -> StoredReplica {
+        StoredReplica::Refuted(self.image.clone())
+    }
+
+    pub fn get_highest_clock(&self) -> Timestamp {
+        self.end.clock
+    }
+
+    pub fn get_cut_state(&self) -> CutState {
+        CutState::Open { term: self.end.term, entry_index: self.end.index }
+    }
+
+    /// Returns consecutive runs with every entry that the state store may lack.
+    pub fn list_runs(&self) -> Vec<Arc<EntryRun>> {
+        self.sealed_runs.iter().cloned().chain([Arc::new(self.image.run.clone())]).collect()
+    }
+}
