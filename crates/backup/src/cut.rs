@@ -17,16 +17,17 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
-use vatline_client::Error;
+use vatline_client::{Destination, Error};
 use vatline_model::{
-    DeployNumber, Key, KeySpace, NodeId, Row, TimelineId, Timestamp,
+    DeployNumber, Key, KeySpace, Row, TimelineId, Timestamp,
     admin::{
         backup::{BackupRequest, CutStatus},
-        directory::{Catalog, ClusterStatus, DirectoryRequest},
+        directory::{Catalog, CatalogTimeline, ClusterStatus, DirectoryRequest},
     },
 };
 
 use crate::{
+    latest_map::find_latest_map,
     pins::Pins,
     sources::{Cut, CutTimeline, SealReply, Source},
 };
@@ -103,7 +104,10 @@ impl Pins {
 
     async fn establish_cut(&mut self, mode: BackupMode, cut_number: u16) -> Result<Candidate> {
         let (is_salvage, mut lost_timelines) = (mode != BackupMode::Complete, BTreeSet::new());
+        let mut map_version = 0;
         if is_salvage {
+            let (node, map) = find_latest_map(&self.client).await?;
+            (self.directory_destination, map_version) = (Destination::Node(node), map.version);
             let status: ClusterStatus = self.ask_directory(DirectoryRequest::GetStatus).await?;
             lost_timelines.extend(status.unavailable_timelines);
         }
@@ -111,12 +115,21 @@ impl Pins {
         let mut cut = Cut { timestamp: Timestamp::default(), timelines: Vec::new(), code: None };
         self.extend_catalog(&mut cut, is_cached).await?;
         let refusal = self.pin_nodes().await?;
+        if is_cached && let Some(node) = self.find_node_with_newer_map(map_version).await {
+            return Ok(Err(anyhow!("node={node} has a cluster map that is newer than map_version={map_version}")));
+        }
         cut.timestamp = match self.agree_on_timestamp(cut_number * HOLD_TIMEOUT_MS).await {
             Ok(timestamp) => timestamp,
             Err(error) => return Ok(Err(error)),
         };
         let deadline = Instant::now() + SEAL_TIMEOUT;
         loop {
+            if is_salvage {
+                // The map does not say which configuration of a move is in force, so it may be the one that is lost.
+                lost_timelines.extend(cut.find_timelines(|_, CutTimeline { entry, .. }| {
+                    !entry.destination.is_empty() && !self.has_majorities(entry)
+                }));
+            }
             let missing =
                 cut.find_timelines(|id, timeline| timeline.source <= Source::Uncreated && lost_timelines.contains(&id));
             let has_new_rows = cut.update_sources(&self.request_seals(missing).await, &lost_timelines);
@@ -169,18 +182,22 @@ impl Pins {
         }
     }
 
+    /// Returns true if a majority of the replicas of `entry` is pinned, and during a move also one of its destination.
+    fn has_majorities(&self, entry: &CatalogTimeline) -> bool {
+        [&entry.replicas, &entry.destination].into_iter().all(|nodes| {
+            nodes.is_empty() || 2 * nodes.iter().filter(|node| self.nodes.contains(node)).count() > nodes.len()
+        })
+    }
+
     fn check_majorities(
         &self,
         cut: &Cut,
         lost_timelines: &BTreeSet<TimelineId>,
         refusal: Option<&Error>,
     ) -> Result<()> {
-        let has_majority = |nodes: &[NodeId]| {
-            nodes.is_empty() || 2 * nodes.iter().filter(|node| self.nodes.contains(node)).count() > nodes.len()
-        };
         let timelines = cut.find_timelines(|id, CutTimeline { entry, source, .. }| {
             let is_exempt = *source == Source::Uncreated || lost_timelines.contains(&id);
-            !(is_exempt || (has_majority(&entry.replicas) && has_majority(&entry.destination)))
+            !(is_exempt || self.has_majorities(entry))
         });
         let cause = refusal.map(|refusal| format!(" ({refusal})")).unwrap_or_default();
         ensure!(timelines.is_empty(), "no majority answers for {}{cause}", describe_timelines(&timelines));

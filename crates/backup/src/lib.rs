@@ -7,6 +7,7 @@
 pub mod archive;
 mod cut;
 mod format;
+mod latest_map;
 mod location;
 mod pins;
 mod restore;

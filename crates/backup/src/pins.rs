@@ -12,7 +12,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, RowPage},
-        directory::{DirectoryRequest, MemberState, Membership},
+        directory::{DirectoryRequest, MapDescription, MemberState, Membership},
     },
 };
 
@@ -20,13 +20,15 @@ use crate::sources::{CutTimeline, Source};
 
 const MAX_CONCURRENT_REQUESTS: usize = 256;
 /// A node that does not answer within this time takes no part in the backup.
-const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The nodes that have pinned their replicas for one cut.
 pub(crate) struct Pins {
     pub client: Client,
     pub id: BackupId,
     pub nodes: Vec<NodeId>,
+    /// The recipient of [`Self::ask_directory`].
+    pub directory_destination: Destination,
     /// These are asked last for rows, so that a dead node costs one timeout and not one for each of its timelines.
     failed_nodes: RefCell<BTreeSet<NodeId>>,
 }
@@ -34,7 +36,13 @@ pub(crate) struct Pins {
 impl Pins {
     pub fn new(client: Client) -> Self {
         let id = BackupId(crate::generate_random_number() as u32);
-        Self { client, id, nodes: Vec::new(), failed_nodes: RefCell::default() }
+        Self {
+            client,
+            id,
+            nodes: Vec::new(),
+            directory_destination: Destination::AnyNode,
+            failed_nodes: RefCell::default(),
+        }
     }
 
     pub async fn renew(&self) {
@@ -71,7 +79,7 @@ impl Pins {
     }
 
     pub async fn ask_directory<Reply: DeserializeOwned>(&self, request: DirectoryRequest) -> Result<Reply> {
-        Ok(self.client.send_admin_request(Destination::AnyNode, &AdminRequest::Directory(request)).await?)
+        Ok(self.client.send_admin_request(self.directory_destination, &AdminRequest::Directory(request)).await?)
     }
 
     /// Returns the error of a node that takes no part.
@@ -94,6 +102,13 @@ impl Pins {
             }
         }
         Ok(refusal)
+    }
+
+    /// Returns a pinned node whose cluster map is newer than `map_version`.
+    pub async fn find_node_with_newer_map(&self, map_version: u64) -> Option<NodeId> {
+        let request = AdminRequest::Directory(DirectoryRequest::DescribeMap);
+        let replies: Vec<_> = self.stream_replies::<MapDescription>(&request).collect().await;
+        replies.into_iter().find_map(|(node, reply)| (reply.ok()?.version > map_version).then_some(node))
     }
 
     /// Chooses the timestamp of the cut, and advances every node's clock past it while none acknowledges anything.

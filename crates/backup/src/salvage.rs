@@ -13,12 +13,11 @@ use vatline_model::{
     NodeId, TimelineId, Timestamp,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, MemberState, Membership},
         record::{PageRequest, RecordPage, RecordRequest, RecordedTurn, TurnCounts, TurnFilter},
     },
 };
 
-use crate::Manifest;
+use crate::{Manifest, latest_map::find_latest_map};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(300);
@@ -105,14 +104,11 @@ struct SurvivorReader {
 
 impl SurvivorReader {
     async fn connect(client: &Client) -> Self {
-        let (client, request) =
-            (client.with_timeout(NODE_TIMEOUT), AdminRequest::Directory(DirectoryRequest::ListMembers));
-        let members: Vec<Membership> =
-            client.send_admin_request(Destination::AnyNode, &request).await.unwrap_or_default();
+        let client = client.with_timeout(NODE_TIMEOUT);
+        let members = find_latest_map(&client).await.map(|(_, map)| map.members).unwrap_or_default();
         let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: None, includes_pending: false });
-        let members = members.iter().filter(|listed| listed.state != MemberState::Removed);
         let replies =
-            client.send_admin_requests::<TurnCounts>(members.map(|listed| (listed.member.id, request.clone()))).await;
+            client.send_admin_requests::<TurnCounts>(members.iter().map(|member| (member.id, request.clone()))).await;
         let list_timelines = |reply: TurnCounts| reply.counts.into_iter().map(|(timeline, _)| timeline).collect();
         let nodes = replies.into_iter().filter_map(|(node, reply)| Some((node, list_timelines(reply.ok()?)))).collect();
         Self { client, nodes, deadline: Instant::now() + SEARCH_TIMEOUT }

@@ -17,7 +17,7 @@ use vatline_model::{
     client::{CallKind, RequestBody, ResponseBody},
 };
 
-use crate::{CallOptions, Client, Error, client::check_request_size, delivery::send_to_node};
+use crate::{CallOptions, Client, Error, Seed, client::check_request_size, delivery::send_to_node};
 
 const DEPLOY_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_REQUESTS: usize = 64;
@@ -46,6 +46,11 @@ impl Client {
             _ => self.send_admin_json(destination, json).await?,
         };
         serde_json::from_str(&reply).map_err(Error::from_invalid_response)
+    }
+
+    /// Makes `nodes` reachable with [`Destination::Node`], even if the nodes that supply the topology lack them.
+    pub fn add_nodes(&self, nodes: impl IntoIterator<Item = Seed>) {
+        self.shared.router.apply_nodes(nodes.into_iter().map(|node| (node.id, node.address)).collect());
     }
 
     /// Sends each request to its node, several at a time, and returns the replies in order of node id.

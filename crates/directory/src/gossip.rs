@@ -26,6 +26,8 @@ pub struct Gossip {
     /// Nodes that are known from outside the map, and that it lacks.
     seeds: Vec<NodeId>,
     peers: Vec<NodeId>,
+    /// The dead member that was last sent the version.
+    last_dead_recipient: Option<NodeId>,
     next_gossip: Duration,
     next_fetch: Duration,
     is_fetch_requested: bool,
@@ -38,6 +40,7 @@ impl Gossip {
         Self {
             seeds,
             peers: Vec::new(),
+            last_dead_recipient: None,
             next_gossip: now + GOSSIP_INTERVAL,
             next_fetch: now,
             is_fetch_requested: false,
@@ -112,10 +115,22 @@ impl Gossip {
             }
             context.wake_at(self.next_fetch);
         }
-        if context.poll_timer(&mut self.next_gossip, GOSSIP_INTERVAL)
-            && let Some(peer) = self.choose_peer(context, &is_suspected)
-        {
-            context.send(peer, if is_map_verified { Body::Gossip(version) } else { Body::Fetch(version) });
+        if context.poll_timer(&mut self.next_gossip, GOSSIP_INTERVAL) {
+            if let Some(peer) = self.choose_peer(context, &is_suspected) {
+                context.send(peer, if is_map_verified { Body::Gossip(version) } else { Body::Fetch(version) });
+            }
+            self.notify_dead_member(context);
+        }
+    }
+
+    /// Sends the version to the dead members in rotation. One that returns may know no node that is still running.
+    fn notify_dead_member(&mut self, context: &mut Context) {
+        let mut nodes = context.map.get_nodes_in(&[MemberState::Dead]);
+        nodes.retain(|&node| node != context.node_id);
+        let next_node = nodes.iter().find(|&&node| Some(node) > self.last_dead_recipient);
+        self.last_dead_recipient = next_node.or(nodes.first()).copied();
+        if let Some(node) = self.last_dead_recipient {
+            context.send(node, Body::Gossip(context.map.version()));
         }
     }
 

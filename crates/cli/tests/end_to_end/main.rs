@@ -18,5 +18,6 @@ mod memory;
 mod old_client;
 mod record;
 mod rotation;
+mod salvage;
 mod undecided;
 mod upgrades;

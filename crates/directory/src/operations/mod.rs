@@ -12,7 +12,7 @@ use locate::Locator;
 use serde::Serialize;
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
-    admin::directory::{DeployDescription, DirectoryRequest},
+    admin::directory::{DeployDescription, DirectoryRequest, MapDescription, MemberState},
     client::{Response, ResponseBody},
 };
 
@@ -108,6 +108,12 @@ impl Operations {
             DirectoryRequest::ListMembers => {
                 let members = encode_json(&context.map.members().collect::<Vec<_>>());
                 return respond(context, connection, request_id, Ok(members));
+            }
+            DirectoryRequest::DescribeMap => {
+                let members = context.map.members().filter(|membership| membership.state != MemberState::Removed);
+                let members = members.map(|membership| membership.member.clone()).collect();
+                let description = MapDescription { version: context.map.version().0, members };
+                return respond(context, connection, request_id, Ok(encode_json(&description)));
             }
             DirectoryRequest::FindVatWithoutMajority { nodes, timelines } => {
                 let has_majority = |replicas: &[NodeId]| {

@@ -39,6 +39,8 @@ pub enum DirectoryRequest {
     DrainNode { node: NodeId },
     /// Answered with a list of [`Membership`] from the receiving node's cache, including removed nodes.
     ListMembers,
+    /// Answered with a [`MapDescription`] from the receiving node's cache.
+    DescribeMap,
     /// Answered from the receiving node's cache with the [`TimelineId`] of a vat that has no majority among `nodes`, or with
     /// `null`. If `timelines` is `None`, it checks all vats.
     FindVatWithoutMajority { nodes: BTreeSet<NodeId>, timelines: Option<BTreeSet<TimelineId>> },
@@ -185,6 +187,14 @@ pub struct NodeStatus {
     pub deploy: Option<DeployNumber>,
     pub transactions: Option<TransactionReport>,
     pub record: Option<super::record::RecordReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MapDescription {
+    /// Increases with each change of the cluster map. It is 0 if the node has none.
+    pub version: u64,
+    /// Excludes removed nodes.
+    pub members: Vec<Member>,
 }
 
 /// What a backup needs from the directory.
