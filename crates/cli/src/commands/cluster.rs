@@ -172,8 +172,12 @@ fn parse_host_entry(address: &str, options: &[&str]) -> anyhow::Result<HostEntry
     Ok(entry)
 }
 
-/// Numbers the nodes from 1 in the order of `host_list`. A host is its own failure domain by default, unless there are
-/// too few hosts for three replicas.
+/// A host is its own failure domain, unless `host_count` is too low for three replicas.
+pub fn get_default_domain(host: &str, host_count: usize) -> &str {
+    if host_count >= 3 { host } else { "" }
+}
+
+/// Numbers the nodes from 1 in the order of `host_list`.
 pub fn plan_nodes(host_list: &str, nodes_per_host: u16, base_port: u16) -> anyhow::Result<Vec<NodePlan>> {
     let mut entries = Vec::new();
     for (line_number, line) in (1..).zip(host_list.lines()) {
@@ -187,7 +191,7 @@ pub fn plan_nodes(host_list: &str, nodes_per_host: u16, base_port: u16) -> anyho
     for HostEntry { host, port, node_count, failure_domain } in &entries {
         let next_port = next_ports.entry(host).or_insert(u32::from(base_port));
         *next_port = port.map_or(*next_port, u32::from);
-        let failure_domain = failure_domain.as_deref().unwrap_or(if host_count >= 3 { host } else { "" });
+        let failure_domain = failure_domain.as_deref().unwrap_or(get_default_domain(host, host_count));
         for _ in 0..node_count.unwrap_or(nodes_per_host) {
             nodes.push(NodePlan::new(NodeId(nodes.len() as u32 + 1), host, *next_port, failure_domain)?);
             *next_port += 2;

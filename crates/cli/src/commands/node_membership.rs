@@ -2,7 +2,10 @@
 
 mod record_transfer;
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
@@ -21,6 +24,7 @@ use vatline_server::{
     config::{Address, ArchiveConfig},
 };
 
+use super::cluster::get_default_domain;
 use crate::{
     local_cluster::LocalCluster,
     options::{ClusterOptions, ask_directory, ask_nodes, list_node_ids},
@@ -55,7 +59,7 @@ pub struct AddArguments {
     /// [default: one more than the highest id ever used]
     #[arg(long)]
     id: Option<u32>,
-    /// Nodes with the same label can fail together [default: that of the host's other nodes, or a domain of its own].
+    /// Nodes with the same label can fail together [default: that of the host's other nodes, or from the third host on, its name].
     #[arg(long, value_name = "LABEL")]
     failure_domain: Option<String>,
     /// Only write the node's files and announce it, even on loopback.
@@ -162,13 +166,17 @@ async fn fetch_archive_config(client: &Client, members: &[Membership]) -> anyhow
 fn plan_node(arguments: &AddArguments, members: &[Membership]) -> anyhow::Result<NodePlan> {
     let parse_member = |membership: &Membership| {
         let (host, port) = membership.member.peer_address.rsplit_once(':')?;
-        Some((host.trim_matches(['[', ']']) == arguments.host, port.parse::<u32>().ok()?))
+        Some((host.trim_matches(['[', ']']).to_owned(), port.parse::<u32>().ok()?))
     };
     let addresses = || members.iter().filter_map(|membership| Some((parse_member(membership)?, membership)));
-    let last_on_host = addresses().filter(|((is_on_host, _), _)| *is_on_host).max_by_key(|((_, port), _)| *port);
-    let default_port = last_on_host.map(|((_, port), _)| port + 2).or(addresses().map(|((_, port), _)| port).min());
+    let last_on_host = addresses().filter(|((host, _), _)| *host == arguments.host).max_by_key(|((_, port), _)| *port);
+    let default_port =
+        last_on_host.as_ref().map(|((_, port), _)| port + 2).or(addresses().map(|((_, port), _)| port).min());
     let port = arguments.port.map(u32::from).or(default_port).context("--port is required")?;
-    let default_domain = last_on_host.map_or("", |(_, membership)| &membership.member.failure_domain);
+    let current = addresses().filter(|(_, membership)| membership.state != MemberState::Removed);
+    let hosts: BTreeSet<_> = current.map(|((host, _), _)| host).chain([arguments.host.clone()]).collect();
+    let default_domain = last_on_host
+        .map_or(get_default_domain(&arguments.host, hosts.len()), |(_, membership)| &membership.member.failure_domain);
     let highest_id = members.iter().map(|membership| membership.member.id.0).max().unwrap_or(0);
     let id = NodeId(arguments.id.unwrap_or(highest_id + 1));
     NodePlan::new(id, &arguments.host, port, arguments.failure_domain.as_deref().unwrap_or(default_domain))
@@ -260,5 +268,29 @@ async fn empty_archive_spool(client: &Client, node: NodeId, other_node: NodeId) 
              it running until its vatline_archive_spooled_bytes is 0"
         );
         tokio::time::sleep(UPLOAD_POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    /// Adds a node on each of `hosts` in order, and returns their failure domains.
+    fn plan_domains(hosts: &[&str]) -> Vec<String> {
+        let mut members = Vec::new();
+        for (port, host) in (7400..).step_by(2).zip(hosts) {
+            let command = AddArguments::augment_args(clap::Command::new("add"));
+            let matches = command.get_matches_from(["add", "--host", host, "--port", &format!("{port}")]);
+            let plan = plan_node(&AddArguments::from_arg_matches(&matches).unwrap(), &members).unwrap();
+            members.push(Membership { member: Member::from(&plan.member), state: MemberState::Active });
+        }
+        members.into_iter().map(|membership| membership.member.failure_domain).collect()
+    }
+
+    #[test]
+    fn added_nodes_share_the_domain_of_their_host_from_the_third_host_on() {
+        assert_eq!(plan_domains(&["a", "a", "b", "b", "c", "d", "d", "c"]), ["", "", "", "", "c", "d", "d", "c"]);
     }
 }
