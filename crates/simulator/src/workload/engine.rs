@@ -50,7 +50,13 @@ impl Engine for ProgramEngine {
             return Execution::Returned(Bytes::from_static(ENCODED_UNDEFINED));
         }
         let program: Program = decode_payload(&invocation.arguments).expect("the arguments hold a program");
-        let mut interpreter = Interpreter { engine: self, turn, id: program.id, observations: Vec::new() };
+        let mut interpreter = Interpreter {
+            engine: self,
+            turn,
+            id: program.id,
+            wall_time_ms: invocation.wall_time_ms,
+            observations: Vec::new(),
+        };
         match interpreter.run_program(&program, invocation) {
             Ok(()) if program.is_result_omitted => Execution::Returned(Bytes::from_static(ENCODED_UNDEFINED)),
             Ok(()) => Execution::Returned(encode_payload(&interpreter.observations)),
@@ -89,6 +95,7 @@ struct Interpreter<'a> {
     engine: &'a ProgramEngine,
     turn: &'a mut dyn Turn,
     id: ProgramId,
+    wall_time_ms: u64,
     observations: Vec<Observation>,
 }
 
@@ -146,6 +153,21 @@ impl Interpreter<'_> {
                 if self.observe_register(first)?.length != self.observe_register(second)?.length {
                     steps.iter().try_for_each(|step| self.run_step(step))?;
                 }
+            }
+            Step::ReadSerial { source, ref candidates } => {
+                let serial = self.observe_register(source)?.length.saturating_sub(1) as usize;
+                self.observe_register(candidates[serial % candidates.len()])?;
+            }
+            Step::ScanUntilNow(timeline) => {
+                let end = self.wall_time_ms - crate::cluster::WALL_CLOCK_ORIGIN.as_millis() as u64;
+                self.run_step(&Step::Scan {
+                    timeline,
+                    start: 0,
+                    end,
+                    limit: 20,
+                    is_reverse: true,
+                    is_removing: false,
+                })?;
             }
             Step::Probe { field, queued } => {
                 let read =

@@ -152,6 +152,13 @@ pub enum Step {
         field: Field,
         queued: Field,
     },
+    /// Reads `source`, and then the candidate to which the last [`Step::TakeSerial`] has appended.
+    ReadSerial {
+        source: Field,
+        candidates: Vec<Field>,
+    },
+    /// Scans the elements below the milliseconds from [`crate::cluster::WALL_CLOCK_ORIGIN`] to the time of the invocation.
+    ScanUntilNow(TimelineId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

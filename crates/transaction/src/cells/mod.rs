@@ -17,4 +17,4 @@ pub(crate) use footprint::*;
 pub(crate) use growth::{SIZE_COLUMN, can_grow};
 pub(crate) use parts::PartCursor;
 pub(crate) use scan::{MAX_SCAN_BYTES, overlay_scan};
-pub(crate) use workspace::{RowSource, Workspace, WorkspaceTurn};
+pub(crate) use workspace::{RowSource, Workspace, WorkspaceTurn, get_channel_lock_key};

@@ -334,6 +334,11 @@ impl WorkspaceTurn<'_> {
     }
 }
 
+/// Returns the key of the row whose columns lock channels. It is that of no object, in the key space whose locks a stream shares.
+pub(crate) fn get_channel_lock_key() -> Key {
+    Key::new(KeySpace::Object)
+}
+
 impl Turn for WorkspaceTurn<'_> {
     fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<CellValue>, NotFetched> {
         Ok(self.load_state(row, Some(column))?.read_value(column))
@@ -436,9 +441,8 @@ impl Turn for WorkspaceTurn<'_> {
         let due_ms = (delay_ms > 0).then(|| self.wall_time_ms.saturating_add(delay_ms));
         if due_ms.is_none() {
             // The lock lasts from the vote to the turn, so the order of a channel is both the serial order and that of the turns.
-            // Its row is that of no object, in the key space whose locks a stream shares.
             let column = Key::from(&[0xff, 0xff][..]).with_suffix(&message.target.timeline.0.to_be_bytes());
-            self.workspace.write_cell(&RowAddress { timeline, key: Key::new(KeySpace::Object) }, &column, Write::Lock);
+            self.workspace.write_cell(&RowAddress { timeline, key: get_channel_lock_key() }, &column, Write::Lock);
         }
         self.workspace.get_footprint(timeline).sends.push(Sending { message, due_ms, is_from_call: false });
     }

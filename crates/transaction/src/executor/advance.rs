@@ -59,6 +59,9 @@ impl Executor {
         if let Err(failure) = transaction.check_deadline(context.host) {
             return self.refuse(context, transaction, failure);
         }
+        if let Some((verdict, footprints)) = transaction.pending_commit.take().map(|commit| *commit) {
+            return self.submit_footprints(context, transaction, verdict, footprints, Vec::new());
+        }
         if transaction.is_restarting {
             return self.refresh_snapshot(context, transaction);
         }
@@ -66,7 +69,7 @@ impl Executor {
         if transaction.lane == Lane::Background {
             return self.start_job(context, transaction);
         }
-        let Transaction { invocation, cache, pinned_rows, guessing, query, .. } = &mut *transaction;
+        let Transaction { invocation, cache, pinned_rows, guessing, query, timer_offset_ms, .. } = &mut *transaction;
         let freshness = if pinned_rows.is_empty() && query.is_none() { Freshness::Current } else { Freshness::Unknown };
         let mut sequencer = None;
         let (mut execution, mut workspace) = if query.is_none() {
@@ -82,7 +85,7 @@ impl Executor {
                 now: context.host.now,
                 guesses: (*guessing == Guessing::Allowed).then_some((&self.guesses, &invocation.method)),
             };
-            execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source)
+            execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source, *timer_offset_ms)
         } else {
             self.execute_query(context, &mut transaction)
         };
@@ -263,7 +266,7 @@ impl Executor {
                         None => {
                             // A reservation that shares the locks of a stream would be granted at once, and the retry would spin.
                             transaction.last_submission = None;
-                            self.retry(context, transaction, &footprints, vec![(root, refusal)])
+                            self.retry_commit(context, transaction, verdict, &footprints, vec![(root, refusal)])
                         }
                     }
                 }
@@ -300,7 +303,7 @@ impl Executor {
                 transaction.last_submission = None;
                 match self.start_attempt(context, &transaction, &footprints) {
                     Ok(()) => self.suspend(context, transaction, Phase::Committing { verdict, footprints }),
-                    Err(refusals) => self.retry(context, transaction, &footprints, refusals),
+                    Err(refusals) => self.retry_commit(context, transaction, verdict, &footprints, refusals),
                 }
             }
         }

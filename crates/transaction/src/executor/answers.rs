@@ -20,7 +20,11 @@ impl Executor {
     /// it is final only if the latest execution has read nothing but a snapshot. Otherwise the next execution does that.
     pub(super) fn fail(&mut self, context: &mut Context, mut transaction: Box<Transaction>, failure: Failure) {
         transaction.invalidate_cache();
-        self.release_reservations(context, &mut transaction);
+        let needs_reservations = failure.code != ErrorCode::TimelineUnavailable
+            && transaction.query.as_ref().is_some_and(|query| query.is_holding_reservations());
+        if !needs_reservations {
+            self.release_reservations(context, &mut transaction);
+        }
         let is_locked = transaction.get_claim().is_some_and(|claim| {
             context.leaders.get(&transaction.get_root()).is_some_and(|leader| leader.is_prepared(&claim.get_key()))
         });

@@ -23,6 +23,7 @@ pub struct JobId(pub(crate) TaskId);
 pub struct BackgroundJob {
     id: JobId,
     pub(super) invocation: Invocation,
+    pub(super) timer_offset_ms: u64,
     claim: Option<Claim>,
     idempotency_key: String,
     max_step_cost: usize,
@@ -123,7 +124,8 @@ impl BackgroundJob {
     /// block may instead return `None` at once; the job then ends, and is started again when the rows are there.
     pub fn run(self, engine: &mut dyn Engine, fetch: &mut dyn FnMut(Needs) -> Option<Fetched>) -> JobResult {
         let mut source = BlockingSource { root: self.invocation.target.timeline, cache: self.cache, fetch };
-        let (execution, workspace) = execute_turn(engine, &self.invocation, self.claim.as_ref(), &mut source);
+        let (execution, workspace) =
+            execute_turn(engine, &self.invocation, self.claim.as_ref(), &mut source, self.timer_offset_ms);
         let mut result = JobResult { id: self.id, execution, workspace, large_result: None, cache: source.cache };
         let Some(verdict) = get_verdict(&result.execution) else { return result };
         // This thread frees or converts whatever grows with the execution.
@@ -157,6 +159,7 @@ impl Executor {
         let job = BackgroundJob {
             id: JobId(transaction.id),
             invocation: transaction.invocation.clone(),
+            timer_offset_ms: transaction.timer_offset_ms,
             claim,
             idempotency_key: transaction.idempotency_key.clone(),
             max_step_cost: context.services.settings.max_step_cost,

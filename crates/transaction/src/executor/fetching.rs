@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Host, Output,
-    cells::{Footprint, Footprints, MAX_FETCH_COST, Needs},
+    cells::{Footprint, Footprints, MAX_FETCH_COST, Needs, get_channel_lock_key},
     context::Context,
     router::Health,
     wire::{Fetch, FetchMode, FetchResult, TaskId},
@@ -86,12 +86,19 @@ impl Executor {
             return self.refuse(context, transaction, failure);
         }
         transaction.round += 1;
+        transaction.reservation_count =
+            if transaction.reserved.is_empty() { 1 } else { transaction.reservation_count + 1 };
+        let pending_commit = transaction.pending_commit.take();
         transaction.invalidate_cache();
+        transaction.pending_commit = pending_commit;
         transaction.exact_rows.sort();
         transaction.exact_rows.dedup();
         // A long execution needs a long reservation. Its age bounds how long the last one took.
         let age = context.host.now.monotonic.saturating_sub(transaction.started_at);
-        let is_long = transaction.lane == Lane::Background && transaction.get_active_query().is_none();
+        let is_background = transaction.lane == Lane::Background;
+        let is_long = transaction.get_active_query().map_or(is_background, |query| query.is_holding_reservations());
+        // Unrelated objects share a channel, and must not wait for a long execution. See `retry_commit`.
+        let omits_channels = is_background && transaction.pending_commit.is_none();
         let extension = if is_long { age.min(MAX_RESERVATION_EXTENSION) } else { Duration::ZERO };
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         for (&timeline, footprint) in footprints {
@@ -100,7 +107,7 @@ impl Executor {
             };
             // The whole lock set of a large footprint is built in one step, so its first retry locks only the refused rows.
             let is_partial = transaction.reserved.is_empty() && footprint.rows.len() > MAX_FETCH_COST;
-            let lock_set = Arc::new(if is_partial {
+            let mut lock_set = if is_partial {
                 let refused = transaction.exact_rows.iter().filter(|address| address.timeline == timeline);
                 let lock_row = |RowAddress { key, .. }: &RowAddress| {
                     Some((key.clone(), footprint.get_row(key)?.to_lock_set(true)))
@@ -108,7 +115,11 @@ impl Executor {
                 Footprint { rows: refused.filter_map(lock_row).collect(), ..Footprint::default() }
             } else {
                 footprint.to_lock_set(is_exact)
-            });
+            };
+            if omits_channels {
+                lock_set.rows.retain(|(key, _)| *key != get_channel_lock_key());
+            }
+            let lock_set = Arc::new(lock_set);
             let mode = FetchMode::Reserve {
                 priority: transaction.priority,
                 lock_set: lock_set.clone(),

@@ -160,6 +160,12 @@ struct Transaction {
     attempt_share: Option<attempt_windows::AttemptShare>,
     /// The timelines where it may hold a reservation.
     reserved: Vec<TimelineId>,
+    /// The number of its consecutive rounds of reservations, with no release between them.
+    reservation_count: u32,
+    /// The age of the time of `invocation` at the start of an execution that has kept it for its reservations.
+    timer_offset_ms: u64,
+    /// A complete execution that is submitted again once its channels are reserved.
+    pending_commit: Option<Box<(Verdict, Footprints)>>,
     /// Rows whose counters it reserves exclusively, because an addition was refused.
     exact_rows: Vec<RowAddress>,
     started_at: Duration,
@@ -199,7 +205,14 @@ impl Transaction {
     }
 
     fn begin_execution(&mut self, host: &crate::Host) {
-        crate::claim::update_wall_time(&mut self.invocation, host, self.incomplete_count > 0 || self.is_uncovered);
+        self.timer_offset_ms = 0;
+        if self.reservation_count > 1 && !self.reserved.is_empty() && !self.is_uncovered {
+            // With a new time, the keys that it derives from the time would be outside its reservations again.
+            let now_ms = host.timelines.get_wall_time(host.now).as_millis() as u64;
+            self.timer_offset_ms = now_ms.saturating_sub(self.invocation.wall_time_ms);
+        } else {
+            crate::claim::update_wall_time(&mut self.invocation, host, self.incomplete_count > 0 || self.is_uncovered);
+        }
         match self.get_active_query() {
             Some(query) => query.has_guessed = false,
             None => self.query = None,
@@ -211,6 +224,7 @@ impl Transaction {
         if let Some(query) = &mut self.query {
             query.clear_reads();
         }
+        self.pending_commit = None;
         self.pinned_rows.clear();
         self.is_uncovered = false;
         self.guessing = Guessing::Ended;

@@ -48,7 +48,9 @@ pub(super) struct Query {
     pub step: QueryStep,
     /// The number of snapshots whose order could not be proven.
     pub restart_count: u32,
-    /// The timelines of the last of those, which the next round contacts.
+    /// How many of the restarts have taken reservations.
+    pub reserving_restart_count: u32,
+    /// The timelines of the last unproven snapshot, which the next round contacts.
     pub uncontacted_timelines: BTreeSet<TimelineId>,
     /// It must not leave hot rows to a later round again.
     pub has_deferred_hot_rows: bool,
@@ -137,7 +139,9 @@ impl Executor {
         transaction: &mut Transaction,
     ) -> (Execution, Workspace) {
         let claim = transaction.get_claim();
-        let Transaction { query: Some(query), invocation, cache, is_prefetching, guessing, .. } = transaction else {
+        let Transaction { query: Some(query), invocation, cache, is_prefetching, guessing, timer_offset_ms, .. } =
+            transaction
+        else {
             unreachable!("the caller has checked that the transaction has a query");
         };
         if let Some((_, result, reads)) =
@@ -154,7 +158,8 @@ impl Executor {
             read_bytes: 0,
             guesses: Fetched::default(),
         };
-        let (execution, mut workspace) = execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source);
+        let (execution, mut workspace) =
+            execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source, *timer_offset_ms);
 
         let (mut guesses, used_timelines) = (source.guesses, workspace.list_timelines());
         let prefetched = guesses.remove_timelines(|timeline| !used_timelines.contains(&timeline));

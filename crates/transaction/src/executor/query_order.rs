@@ -3,6 +3,9 @@
 //! Without a proof, the transaction validates its reads, and if that fails, starts again on a new snapshot. Cells that change
 //! constantly on several nodes would fail every validation. So it then reserves its ranges first, and releases them as soon as it
 //! has all, together with its new contacts. The reservations only let the proof succeed, and are no part of it.
+//!
+//! Those cells can lead it to other rows in each snapshot, which it has not reserved. So in the end it holds its reservations
+//! until it has validated, as a call does.
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,8 +28,14 @@ use crate::{
 
 /// The restarts of an inline execution that take no reservation.
 const MAX_OPTIMISTIC_RESTART_COUNT: u32 = 2;
+/// The restarts that release their reservations before they execute.
+const MAX_RELEASING_RESTART_COUNT: u32 = 2;
 
 impl Query {
+    pub fn is_holding_reservations(&self) -> bool {
+        self.reserving_restart_count > MAX_RELEASING_RESTART_COUNT
+    }
+
     pub fn is_ordered(&self) -> bool {
         self.order.is_proven(self.snapshot.get_timestamp())
     }
@@ -81,14 +90,23 @@ impl Executor {
         context: &mut Context,
         mut transaction: Box<Transaction>,
     ) -> Option<Box<Transaction>> {
+        let has_reserved_once = !transaction.reserved.is_empty() && transaction.reservation_count == 1;
         let Some(query) = transaction.get_active_query() else { return Some(transaction) };
         match std::mem::take(&mut query.step) {
             QueryStep::Validating(verdict) if query.is_ordered() => {
                 self.submit(context, transaction, Workspace::default(), verdict, Freshness::Current)
             }
             QueryStep::Validating(_) => self.restart_query(context, transaction),
+            // One timeline can answer before it applies a commit for which another has waited. A second round gets later clock readings.
+            step @ QueryStep::Restarting(_) if has_reserved_once => {
+                query.step = step;
+                let footprints = query.order.create_range_reads();
+                self.reserve(context, transaction, &footprints);
+            }
             QueryStep::Restarting(needs) => {
-                self.release_reservations(context, &mut transaction);
+                if !query.is_holding_reservations() {
+                    self.release_reservations(context, &mut transaction);
+                }
                 self.fetch(context, transaction, needs);
             }
             QueryStep::Reading | QueryStep::Submitted => return Some(transaction),
@@ -111,6 +129,7 @@ impl Executor {
         if transaction.lane == Lane::Inline && query.restart_count <= MAX_OPTIMISTIC_RESTART_COUNT {
             return self.resume(context, transaction);
         }
+        query.reserving_restart_count += 1;
         let footprints = query.order.create_range_reads();
         self.reserve(context, transaction, &footprints);
     }

@@ -4,7 +4,14 @@ use vatline_commit::Conclusion;
 use vatline_model::{Lane, RowAddress, TimelineId, drop_in_background};
 
 use super::{Executor, Phase, Transaction, answers::Durability, requests::describe_unavailable};
-use crate::{admission::PROGRESS_INTERVAL, cells::Footprints, context::Context, router::Health, wire::Refusal};
+use crate::{
+    admission::PROGRESS_INTERVAL,
+    cells::{Footprints, get_channel_lock_key},
+    context::Context,
+    outcomes::Verdict,
+    router::Health,
+    wire::Refusal,
+};
 
 impl Executor {
     pub(super) fn conclude_transaction(
@@ -28,7 +35,7 @@ impl Executor {
                 transaction.cache.vats.retain(|(_, timeline)| !footprints.contains_key(timeline));
                 self.answer_with_verdict(context, transaction, verdict, Durability::Durable);
             }
-            Conclusion::Aborted => self.retry(context, transaction, &footprints, refusals),
+            Conclusion::Aborted => self.retry_commit(context, transaction, verdict, &footprints, refusals),
             Conclusion::Unknown => self.restart_in_doubt(context, transaction),
         }
         if lane == Lane::Background {
@@ -42,6 +49,24 @@ impl Executor {
         transaction.invalidate_cache();
         self.release_reservations(context, &mut transaction);
         self.resume(context, transaction);
+    }
+
+    /// Like [`Self::retry`], but a long execution that was refused only for the locks of channels is not repeated.
+    ///
+    /// It has read nothing of them, and the next attempt validates its reads. So it holds its channels only while it commits.
+    pub(super) fn retry_commit(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        verdict: Verdict,
+        footprints: &Footprints,
+        refusals: Vec<(TimelineId, Refusal)>,
+    ) {
+        let is_channel_conflict = |(_, refusal): &(TimelineId, Refusal)| matches!(refusal, Refusal::Conflict(rows) if rows.len() == 1 && rows[0].0 == get_channel_lock_key());
+        if transaction.lane == Lane::Background && !refusals.is_empty() && refusals.iter().all(is_channel_conflict) {
+            transaction.pending_commit = Some(Box::new((verdict, footprints.clone())));
+        }
+        self.retry(context, transaction, footprints, refusals);
     }
 
     /// Starts over after a conflict, with a reservation on what the last execution used.

@@ -37,6 +37,7 @@ impl Executor {
         arguments: Vec<Bytes>,
     ) {
         query.invalidate_cache();
+        self.release_reservations(context, &mut query);
         let mut session = SessionId([0; 16]);
         self.seeds.read_exact(&mut session.0).expect("the output of BLAKE3 is endless");
         let upgrades = Upgrades { pending: arguments.into_iter(), session, started_count: 0, running_count: 0 };

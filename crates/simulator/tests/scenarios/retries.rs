@@ -1,0 +1,99 @@
+//! A transaction that is repeated under constant load ends, and delays only the transactions that use its cells.
+
+use std::time::Duration;
+
+use vatline_model::{TimelineId, client::ResponseBody};
+use vatline_simulator::{
+    Simulation,
+    clients::TaskId,
+    workload::{Set, Step},
+};
+
+use crate::{streams::*, support::*};
+
+fn schedule_call(simulation: &mut Simulation, delay: Duration, root: TimelineId, steps: Vec<Step>) -> TaskId {
+    let mut program = simulation.generator.create_program(steps);
+    program.is_prefetching = false;
+    let time = simulation.time() + delay;
+    simulation.clients.submit_call(&simulation.cluster, time, root, &program)
+}
+
+/// Returns steps that take `round_count` rounds of about 5 ms in the background lane. A reservation fetches no scan.
+fn create_slow_steps(timeline: TimelineId, round_count: u64) -> Vec<Step> {
+    let scan = |start| Step::Scan { timeline, start, end: start + 1, limit: 1, is_reverse: false, is_removing: false };
+    [Step::ExceedBudget].into_iter().chain((0..round_count).map(scan)).collect()
+}
+
+fn create_send(simulation: &mut Simulation, sender_index: u8, delay_ms: u64) -> Step {
+    let handler = simulation.generator.create_program(vec![append(C, 0)]);
+    Step::Send { sender: get_field(A, sender_index).object, destination: C, delay_ms, handler }
+}
+
+#[test]
+fn long_call_neither_blocks_the_other_senders_of_its_channel_nor_starves() -> TestResult {
+    for timeline in [A, B] {
+        let mut simulation = start_cluster()?;
+        let mut senders = Vec::new();
+        for index in 0..1500 {
+            let steps = vec![append(B, 1), create_send(&mut simulation, 1, 0)];
+            senders.push(schedule_call(&mut simulation, 3 * MILLISECOND * index, A, steps));
+        }
+        let steps = [vec![append(timeline, 0), create_send(&mut simulation, 0, 0)], create_slow_steps(A, 100)].concat();
+        let long_call = schedule_call(&mut simulation, Duration::ZERO, A, steps);
+        schedule_call(&mut simulation, 200 * MILLISECOND, timeline, vec![append(timeline, 0)]);
+        senders.into_iter().try_for_each(|task| expect_commit_within(&mut simulation, task, 100 * MILLISECOND))?;
+        expect_commit_within(&mut simulation, long_call, MILLISECOND)?;
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn call_that_scans_until_its_time_commits_while_entries_arrive_and_keeps_the_delay_of_its_timer() -> TestResult {
+    let mut simulation = start_cluster()?;
+    for delay in (0..1500).map(|index| 4 * MILLISECOND * index) {
+        // Each entry commits 60 ms after the time in its key.
+        let element = (simulation.time() + delay).as_millis() as u64 - 60;
+        schedule_call(&mut simulation, delay, B, vec![Step::Insert { set: Set::Rows(B), element }]);
+    }
+    let steps = [vec![Step::ScanUntilNow(B), create_send(&mut simulation, 0, 2000)], create_slow_steps(C, 40)].concat();
+    let task = schedule_call(&mut simulation, 100 * MILLISECOND, A, steps);
+    let has_started_third_job =
+        |simulation: &Simulation| sum_reports(simulation, None, |report| report.background_executions_total) == 3;
+    assert!(simulation.run_until(TIMEOUT, has_started_third_job)?);
+    let due_at = simulation.time() + 2000 * MILLISECOND;
+    expect_commit_within(&mut simulation, task, 1500 * MILLISECOND)?;
+    simulation.run_for(due_at - 50 * MILLISECOND - simulation.time())?;
+    assert_eq!(get_length(&mut simulation, C, 0)?, 0);
+    simulation.verify()
+}
+
+#[test]
+fn query_that_follows_constantly_changing_references_has_a_bounded_execution_count() -> TestResult {
+    for seed in 1..=10 {
+        let mut simulation = start_streaming_cluster(seed)?;
+        let feeds = [0, 2, 4].map(|index| {
+            let candidates: Vec<_> = (0..200).map(|object| get_field(get_buyer(index + 1), object)).collect();
+            (get_field(get_buyer(index), 0), candidates)
+        });
+        for (index, (source, candidates)) in (0..600).zip(feeds.iter().cloned().cycle()) {
+            let (delay, serial) = (MILLISECOND * index / 2, index as usize / 3);
+            let steps: Vec<_> =
+                candidates[serial.saturating_sub(8)..=serial].iter().copied().map(Step::Append).collect();
+            for offset in (0..3).map(|index| MILLISECOND * index / 2) {
+                schedule_call(&mut simulation, delay + offset, candidates[0].object.timeline, steps.clone());
+            }
+            schedule_call(&mut simulation, delay, source.object.timeline, vec![Step::Append(source)]);
+        }
+        simulation.run_for(20 * MILLISECOND)?;
+        let reads = feeds.map(|(source, candidates)| Step::ReadSerial { source, candidates });
+        let prefetched_reads: Vec<_> = (0..BUYER_COUNT).map(|index| read(get_buyer(index), 240)).collect();
+        let query = simulation.submit_query(HOT, [prefetched_reads, create_slow_steps(HOT, 4), reads.into()].concat());
+        assert!(matches!(simulation.wait_for_task(query, TIMEOUT)?, ResponseBody::QueryResult(_)));
+        let job_count = sum_reports(&simulation, None, |report| report.background_executions_total);
+        // The first, two after brief reservations, and two while they are held: one for each level of references.
+        assert!((2..=5).contains(&job_count), "seed={seed} job_count={job_count}");
+        simulation.verify()?;
+    }
+    Ok(())
+}
