@@ -75,10 +75,14 @@ impl Answerer {
                     is_serving: context.led_timelines.contains(&timeline),
                 },
                 Question::StoredClasses(classes) => find_stored_classes(replicator, list_led_vats(context), &classes),
-                Question::RetireClasses(classes) => {
-                    self.retirement.retire_classes(context, replicator, &classes);
+                Question::ReinstateClasses { nonce, classes } => {
+                    self.retirement.reinstate_classes(context, replicator, nonce, &classes);
+                    find_stored_classes(replicator, Vec::new(), &[])
+                }
+                Question::RetireClasses { nonce, classes } => {
+                    self.retirement.retire_classes(context, nonce, &classes);
                     let mut vats = list_led_vats(context);
-                    vats.retain(|&vat| !classes.is_empty() && self.retirement.poll_search(replicator, vat));
+                    vats.retain(|&vat| self.retirement.poll_search(replicator, vat));
                     find_stored_classes(replicator, vats, &classes)
                 }
                 Question::Installation(deploy) => Answer::Installation(match &self.install_failure {

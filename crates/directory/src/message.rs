@@ -160,8 +160,16 @@ pub enum Question {
     StoredClasses(Vec<String>),
     Installation(DeployNumber),
     Load,
-    /// Like `StoredClasses`, and the receiver stops creating objects of these classes. An empty list reverts that.
-    RetireClasses(Vec<String>),
+    /// Like `StoredClasses`, and the receiver stops creating objects of these classes.
+    RetireClasses {
+        nonce: u64,
+        classes: Vec<String>,
+    },
+    /// Reverts `RetireClasses` for the deploy with `nonce`.
+    ReinstateClasses {
+        nonce: u64,
+        classes: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,7 +5,10 @@
 //! create them. A leader answers for a timeline only when the attempts that it had prepared before are decided, and the
 //! retirement is committed as a row of that timeline. Every later leader reads the row, also after a restart.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use vatline_bundle::list_current_count_columns;
 use vatline_model::{
@@ -30,20 +33,37 @@ struct Search {
 pub struct Retirement {
     /// Each class name, with the last deploy that has the class.
     classes: BTreeMap<Vec<u8>, DeployNumber>,
+    /// Each class name, with the nonces of the deploys that have asked this node to retire it.
+    requesters: BTreeMap<String, BTreeSet<u64>>,
     expiry_time: Duration,
     /// The led timelines that have the row.
     timelines: BTreeMap<TimelineId, Option<Search>>,
 }
 
 impl Retirement {
-    /// Retires `classes`. An empty list reinstates those that the current deploy has.
-    pub fn retire_classes(&mut self, context: &Context, timelines: &mut impl Timelines, classes: &[String]) {
-        let deploy = context.map.deploy_number();
-        if classes.is_empty() {
-            self.classes.retain(|_, last_deploy| *last_deploy < deploy);
-            return self.rewrite_rows(timelines);
+    pub fn retire_classes(&mut self, context: &Context, nonce: u64, classes: &[String]) {
+        for class in classes {
+            self.add_class(context, class.as_bytes(), context.map.deploy_number());
+            self.requesters.entry(class.clone()).or_default().insert(nonce);
         }
-        classes.iter().for_each(|class| self.add_class(context, class.as_bytes(), deploy));
+    }
+
+    /// Reinstates those of `classes` that the current deploy has, unless a deploy other than `nonce` retires them too.
+    pub fn reinstate_classes(
+        &mut self,
+        context: &Context,
+        timelines: &mut impl Timelines,
+        nonce: u64,
+        classes: &[String],
+    ) {
+        for class in classes {
+            let requesters = self.requesters.entry(class.clone()).or_default();
+            requesters.remove(&nonce);
+            if requesters.is_empty() && self.classes.get(class.as_bytes()) >= Some(&context.map.deploy_number()) {
+                self.classes.remove(class.as_bytes());
+            }
+        }
+        self.rewrite_rows(timelines);
     }
 
     pub fn contains(&self, context: &Context, class_name: &[u8]) -> bool {
@@ -92,6 +112,7 @@ impl Retirement {
     pub fn remove_expired_classes(&mut self, context: &Context, timelines: &mut impl Timelines) {
         if !self.classes.is_empty() && context.now >= self.expiry_time {
             self.classes.clear();
+            self.requesters.clear();
             self.rewrite_rows(timelines);
         }
     }

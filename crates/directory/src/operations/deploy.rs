@@ -127,7 +127,9 @@ impl Deployment {
             Ok(result) => result?,
             // After a timeout the deploy can still take effect.
             Err(failure) if failure.code != ErrorCode::Timeout && std::mem::take(&mut self.is_retiring) => {
-                let survey = start_class_survey(context, exchanges, Question::RetireClasses(Vec::new()));
+                let question =
+                    Question::ReinstateClasses { nonce: self.nonce?, classes: list_count_columns(&self.plan) };
+                let survey = start_class_survey(context, exchanges, question);
                 self.step = Step::Reinstate { survey, failure };
                 return None;
             }
@@ -178,10 +180,12 @@ impl Deployment {
             },
             Step::CheckClasses { survey: survey @ None, next_round, .. } => {
                 if context.poll_timer(next_round, CLASS_CHECK_INTERVAL) {
-                    let create_question =
-                        if self.is_retiring { Question::RetireClasses } else { Question::StoredClasses };
-                    *survey =
-                        Some(start_class_survey(context, exchanges, create_question(list_count_columns(&self.plan))));
+                    let classes = list_count_columns(&self.plan);
+                    let question = match self.nonce.filter(|_| self.is_retiring) {
+                        Some(nonce) => Question::RetireClasses { nonce, classes },
+                        None => Question::StoredClasses(classes),
+                    };
+                    *survey = Some(start_class_survey(context, exchanges, question));
                 }
                 context.wake_at(*next_round);
             }

@@ -27,9 +27,13 @@ fn assert_installed(cluster: &mut Cluster, number: u32, bundle: &'static str) {
     }
 }
 
-fn set_class_count(cluster: &mut Cluster, vat: TimelineId, class: &str, count: i64) {
+fn write_class_count(cluster: &mut Cluster, vat: TimelineId, class: &str, count: i64) {
     let row = Row::default().with_changes([(class.as_bytes(), Some(&encode_counter(count)[..]))]);
     assert!(cluster.write_row(vat, Key::new(KeySpace::ClassCount), row));
+}
+
+fn set_class_count(cluster: &mut Cluster, vat: TimelineId, class: &str, count: i64) {
+    write_class_count(cluster, vat, class, count);
     cluster.run_for(SECOND);
 }
 
@@ -188,6 +192,26 @@ fn a_dropped_class_is_retired_before_the_deploy_and_its_prepared_objects_are_fou
     assert_eq!(count_retirements(&mut cluster, "Account"), 5);
     deploy(&mut cluster, "three", &["Root", "Account"]).unwrap();
     assert_eq!(count_retirements(&mut cluster, "Account"), 0);
+}
+
+#[test]
+fn a_refused_deploy_ends_only_its_own_retirement() {
+    let mut cluster = Cluster::start(5, 9);
+    deploy(&mut cluster, "one", &["Root", "Account", "Invoice"]).unwrap();
+    let (vat, prepared_key) = (TimelineId(2), Key::new(KeySpace::Prepared).with_suffix(b"attempt"));
+    assert!(cluster.write_row(vat, prepared_key, Row::from_value(b"creates no object")));
+    let refused_request = cluster.send_request(NodeId(1), build_request(1, "two", &["Root"]));
+    cluster.run_for(SECOND / 10);
+    cluster.send_request(NodeId(2), build_request(2, "three", &["Root", "Invoice"]));
+    cluster.run_for(SECOND);
+    write_class_count(&mut cluster, TimelineId(3), "Invoice", 1);
+    // The other deploy repeats its retirement only for as long as it searches, so no gap is allowed.
+    for _ in 0..100 {
+        cluster.run_for(SECOND / 100);
+        assert_eq!(count_retirements(&mut cluster, "Account"), 5);
+    }
+    assert_eq!(count_retirements(&mut cluster, "Invoice"), 0);
+    cluster.wait_for_reply::<DeployReply>(refused_request).unwrap_err();
 }
 
 /// Starts a deploy that drops `Account`, and that waits for a prepared attempt in timeline 2.
