@@ -13,4 +13,4 @@ The last three tests fail with the binary of 0.2.0, as do the three scripts.
 
 **Cost:** a failed assertion in a test no longer shows the contents of rows and keys.
 
-**Not changed:** the panics for an impossible phase of a transaction print the phase, which can hold an encoded result.
+The panics for an impossible phase of a transaction printed the phase, which can hold an encoded result. They now print only its kind; no test can reach them.

@@ -243,6 +243,7 @@ fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
     let (reverted_count, silent_count) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
     for is_root_killed in [false, true] {
         sweep_frames(submit_transfer, |simulation, &Interruption { program, sender, .. }| {
+            let root_leader = simulation.find_leader(A)?;
             simulation.cluster.crash_node(sender, Crash::PowerLoss);
             let task = simulation.clients.submit_outcome_request(simulation.time(), program);
             let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
@@ -265,6 +266,7 @@ fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
             if get_length(&mut restored, B, 0)? == 1 && outcome == (ResponseBody::Outcome { is_committed: false }) {
                 assert_ne!(statuses[&A], Some(CutStatus::Decided));
                 let is_reverted = statuses[&A] == Some(CutStatus::Reverted);
+                assert!(is_reverted || is_root_killed || sender == root_leader, "statuses={statuses:?}");
                 if is_reverted { &reverted_count } else { &silent_count }.update(|count| count + 1);
             }
             Ok(())

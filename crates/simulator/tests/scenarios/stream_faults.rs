@@ -231,7 +231,7 @@ fn hot_object_of_a_small_cluster_outlives_any_majority_of_the_directory() -> Tes
 /// Each of these losses is the other side of a partition in which the next test has the directory decide. No choice of
 /// mirrors lets both sides do that; see `journal/bug-mirrors-on-sequencer-nodes.md`.
 #[test]
-#[should_panic(expected = "imeline")]
+#[should_panic(expected = "the hot timeline commits: Violation { promise: Progress")]
 fn known_issue_hot_object_on_six_nodes_outlives_any_majority_of_the_directory() {
     check_losses_of_the_directory(6).expect("the hot timeline commits");
 }
@@ -553,19 +553,29 @@ fn submit_relayed_calls(simulation: &mut Simulation, count: u32, is_contended: b
 
 #[test]
 fn failed_relay_is_replaced() -> TestResult {
+    check_relay_replacement(500 * MILLISECOND, 1400 * MILLISECOND)
+}
+
+#[test]
+#[should_panic(expected = "exceeds limit=1.5s")]
+fn known_issue_failed_relay_delays_no_call_beyond_1500_ms() {
+    check_relay_replacement(SECOND, 1500 * MILLISECOND).unwrap();
+}
+
+fn check_relay_replacement(max_request_timeout: Duration, max_latency: Duration) -> TestResult {
     for (fault, is_contended) in
         NodeFault::ALL.map(|fault| (fault, true)).into_iter().chain([(NodeFault::Pause, false)])
     {
         println!("fault={fault:?} is_contended={is_contended}");
         let (mut simulation, _) = start_relay_cluster()?;
         // The relay can also lead a root. A client tries it again until it is deposed, so its last timeout adds to the failover.
-        simulation.clients.max_request_timeout = 500 * MILLISECOND;
+        simulation.clients.max_request_timeout = max_request_timeout;
         let tasks = submit_relayed_calls(&mut simulation, 2000, is_contended);
         simulation.run_for(300 * MILLISECOND)?;
         let relays = list_nodes_with(&simulation, |report| report.aggregated_requests_total);
         let relay = *relays.first().expect("a message was relayed");
         fault.inject(&mut simulation, relay);
-        expect_commits_within(&mut simulation, &tasks, 1400 * MILLISECOND)?;
+        expect_commits_within(&mut simulation, &tasks, max_latency)?;
         expect_commits_within(&mut simulation, &tasks[1800..], 100 * MILLISECOND)?;
         simulation.verify()?;
     }

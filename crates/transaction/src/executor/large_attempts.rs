@@ -65,7 +65,7 @@ impl Executor {
         let (task, cost) = self.large_attempts.queue.pop_front()?;
         let transaction = self.waiting.remove(&task).expect("a committing transaction waits for its attempt");
         let Phase::Committing { footprints, .. } = &transaction.phase else {
-            unreachable!("the owner of an attempt has phase={:?}", transaction.phase)
+            unreachable!("the owner of an attempt has phase={:?}", std::mem::discriminant(&transaction.phase))
         };
         let Some(attempt) = self.create_attempt(context, &transaction, footprints, cost) else {
             self.conclude_transaction(context, transaction, Conclusion::Aborted, Vec::new());

@@ -24,7 +24,7 @@ impl Executor {
         let (verdict, footprints) = match std::mem::replace(&mut transaction.phase, Phase::Ready) {
             Phase::Committing { verdict, footprints } => (verdict, footprints),
 
-            phase => unreachable!("the owner of an attempt has phase={phase:?}"),
+            phase => unreachable!("the owner of an attempt has phase={:?}", std::mem::discriminant(&phase)),
         };
         let lane = transaction.lane;
         match conclusion {

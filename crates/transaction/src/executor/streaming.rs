@@ -485,7 +485,7 @@ impl Executor {
                 transaction.last_submission = Some(streamed.submission.clone());
                 (transaction, streamed)
             }
-            phase => unreachable!("the owner of a streamed attempt has phase={phase:?}"),
+            phase => unreachable!("the owner of a streamed attempt has phase={:?}", std::mem::discriminant(&phase)),
         }
     }
 }

@@ -1,0 +1,12 @@
+# Tests that changed with the fixes since 08092b6
+
+Testers, which are models and had written none of the changes, compared each changed test with its original. These were weaker.
+
+| Test | Change | Now |
+|---|---|---|
+| `failed_relay_is_replaced` | The client's timeout fell by up to 500 ms, and the limit by only 100 ms | The original is back beside it as an expected failure: 1.68 s against 1.5 s. The new form takes 1.17 s, and an equally strict limit would be 1 s. The result depends on the random stream, so any change can flip either test |
+| `hot_object_of_a_small_cluster_outlives_any_majority_of_the_directory` | Its case of 6 nodes became an expected failure that matched almost any message | It expects only a lack of progress. The [loss of availability](bug-mirrors-on-sequencer-nodes.md) is real |
+| The scenario of a reverted cut | It accepted no answer in place of `Reverted` | That is accepted only if the root's leader was killed |
+| `costs.rs` | A query may take 10 trips instead of 6, and a hot one 13 instead of 9 | Kept: it is the cost of ordering queries without clocks |
+| The `availability` check | It excuses `overloaded` for an HTTP request that spans the end of an outage | Kept, and not yet replaced by an equally strict rule |
+| `rolled_back_code_cannot_leave_a_derived_field_stale` | It lost the refusal of writes with that mechanism, which admitted three stale values | Those are [fixed](bug-stale-field-after-rollback.md), with tests |
