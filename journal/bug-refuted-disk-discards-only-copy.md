@@ -16,8 +16,7 @@ ignores the replica count, because the copies of three nodes can all refute each
 **Cost.** A new kind of replica metadata. The entries after the last checkpoint of a refuted replica stay in memory until it is replaced,
 which never happens if the timeline has moved away.
 
-**Remains (by reading).** A returned node deletes a replica that a finished move or repair has superseded, without checking that
-the replicas which superseded it still exist.
+**Same mistake.** See `bug-returned-node-deletes-last-copy.md`.
 
 **Tests.** `refuted_replica_is_kept_across_restarts_and_checkpoints` in `crates/replication/tests/cluster/backups.rs` and
 `a_refuted_disk_keeps_its_only_copy_for_a_salvage` in `crates/cli/tests/end_to_end/salvage.rs` failed before the change.

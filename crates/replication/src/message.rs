@@ -53,6 +53,10 @@ pub(crate) enum NodeMessage {
         session_id: u64,
         reply: SnapshotReply,
     },
+    /// The sender still has the data of its removed replicas of these timelines.
+    CopyProbe(Vec<TimelineId>),
+    /// The probed timelines of which the sender hosts a replica with rows.
+    CopyReply(Vec<TimelineId>),
 }
 
 /// Any number of `(Route, ReplicaMessage)`, in postcard. A busy node sends hundreds to each peer per flush. They are

@@ -56,6 +56,11 @@ pub(crate) enum Record<'a> {
     },
     /// Sets [`StoredNode::is_disk_copied`].
     DiskCopied(bool),
+    /// Makes a hosted replica [`StoredReplica::Superseded`].
+    Superseded {
+        timeline: TimelineId,
+        tombstone: Tombstone,
+    },
 }
 
 impl Record<'_> {
@@ -80,6 +85,8 @@ pub(crate) enum StoredReplica {
     Removed(Tombstone),
     /// A replica of an earlier incarnation, which only a salvage reads.
     Refuted(Box<ReplicaImage>),
+    /// A removed replica of which no successor has confirmed a copy. Only a salvage reads it.
+    Superseded(Tombstone, Box<ReplicaImage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -89,7 +89,7 @@ impl Hosting {
             replicator.create_replica_on_disks(timeline, nodes, context.map.find_founding_disks(timeline, nodes));
         } else if !assignment.hosts().contains(&context.node_id) && assignment.generation().0 > 0 {
             // If the map is stale and a later move has added this node again, the generation protects the replica.
-            replicator.remove_replica(timeline, assignment.generation().0);
+            replicator.remove_replica(timeline, assignment.generation().0, assignment.hosts());
         }
     }
 

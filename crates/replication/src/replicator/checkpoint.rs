@@ -217,11 +217,11 @@ impl Replicator {
                 job.runs.extend(replica.raft.mut_store().seal_applied_entries().map(|run| (timeline, run)));
             }
             job.replicas.push((timeline, replica.to_stored()));
+        } else if let Some(replica) = self.refuted_replicas.get(&timeline) {
+            job.replicas.push((timeline, replica.to_stored(self.tombstones.get(&timeline))));
         } else if let Some(tombstone) = self.tombstones.get(&timeline) {
             job.checkpoint.wipe_rows(timeline);
             job.replicas.push((timeline, StoredReplica::Removed(tombstone.clone())));
-        } else if let Some(replica) = self.refuted_replicas.get(&timeline) {
-            job.replicas.push((timeline, replica.to_stored()));
         } else {
             job.checkpoint.set_replica_metadata(timeline, None);
         }

@@ -346,6 +346,7 @@ impl Replicator {
         self.detach_replica(timeline);
         self.tombstones.remove(&timeline);
         self.refuted_replicas.remove(&timeline);
+        self.successors.remove(&timeline);
         self.creations.cancel(timeline);
         let mut replica = Replica::new(&mut self.context, timeline, image);
         let sequence = replica.log_image(&mut self.context);

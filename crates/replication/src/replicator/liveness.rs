@@ -135,6 +135,7 @@ impl Replicator {
             self.context.queues.dirty_replicas.push(timeline);
         }
         self.tombstones.clear();
+        self.successors.clear();
         self.creations.restart_probes();
         self.end_disk_check();
         self.context.counters.old_disk_detections_total += 1;
@@ -273,6 +274,7 @@ impl Replicator {
         self.visit_replicas(&mut timelines, Access::Status, Replica::handle_tick);
         if self.context.is_ready {
             self.send_inquiries();
+            self.send_copy_probes();
             self.review_inherited_replicas();
         }
         self.creations.handle_tick();
@@ -295,7 +297,8 @@ impl Replicator {
     fn unwatch_unrelated_peers(&mut self) {
         let hosted = self.replicas.values().flat_map(|replica| replica.membership().nodes());
         let consulted = self.liveness.disk_check.consulted_nodes.iter().copied();
-        let related: FxHashSet<_> = hosted.chain(self.creations.nodes()).chain(consulted).collect();
+        let successors = self.successors.values().flatten().copied();
+        let related: FxHashSet<_> = hosted.chain(self.creations.nodes()).chain(consulted).chain(successors).collect();
         self.context.peers.unwatch_nodes(self.context.now, |node| !related.contains(&node));
     }
 }

@@ -9,6 +9,7 @@ mod history;
 mod liveness;
 mod recovery;
 mod refuted;
+mod removal;
 mod rows;
 mod self_assessment;
 mod snapshot;
@@ -31,11 +32,11 @@ use vatline_model::{
 use vatline_storage::{LogBatch, LogSequence};
 
 use crate::{
-    Membership, Message, ReplicaId, ReplicaStatus,
+    Message, ReplicaId, ReplicaStatus,
     context::Context,
     identity::BootHistory,
     message::{Bundle, Delivery, NodeMessage, ReplicaMessage, Route},
-    record::{Record, StoredReplica, Tombstone},
+    record::{Record, Tombstone},
     replica::{Access, Replica},
 };
 
@@ -48,7 +49,9 @@ pub struct Replicator {
     replicas: FxHashMap<TimelineId, Box<Replica>>,
     /// The last removed replica of each timeline that is not hosted.
     tombstones: FxHashMap<TimelineId, Tombstone>,
-    /// None of these timelines has a replica or a tombstone.
+    /// The removed replicas that are in `refuted_replicas`, each with the nodes that should have the timeline now.
+    successors: BTreeMap<TimelineId, Vec<NodeId>>,
+    /// None of these timelines has a hosted replica.
     refuted_replicas: BTreeMap<TimelineId, Arc<refuted::RefutedReplica>>,
     inbox: Vec<(NodeId, Bundle)>,
     boot_history: BootHistory,
@@ -111,6 +114,8 @@ impl Replicator {
             NodeMessage::InitialMembership { timeline, membership } => {
                 self.create_initial_replica(timeline, membership)
             }
+            NodeMessage::CopyProbe(timelines) => self.handle_copy_probe(sender, timelines),
+            NodeMessage::CopyReply(timelines) => self.handle_copy_reply(timelines),
             NodeMessage::SnapshotChunk(route, chunk) => self.handle_snapshot_chunk(sender, route, *chunk),
             NodeMessage::SnapshotReply { session_id, reply } => self.handle_snapshot_reply(session_id, reply),
         }
@@ -191,7 +196,8 @@ impl Replicator {
         let replica = self.replicas.get_mut(&route.timeline);
         match (replica.filter(|replica| replica.member.id.serial == route.recipient_serial), message) {
             (Some(replica), ReplicaMessage::Removed(membership)) if membership.has_removed(replica.member.id) => {
-                self.delete_replica(route.timeline, membership);
+                let successors: Vec<_> = membership.nodes().collect();
+                self.delete_replica(route.timeline, membership, &successors);
             }
             (Some(replica), ReplicaMessage::Acknowledged { term, entry }) if replica.has_lost_entry(term, entry) => {
                 tracing::error!(peer = %sender, timeline = %route.timeline, ?entry, "the disk has lost an acknowledged entry");
@@ -364,12 +370,13 @@ impl Replicator {
 
     /// Deletes the local replica, given that a membership of `generation` is settled without this node. It has no
     /// effect on a leader, or on a replica that was added in that generation or a later one. Replicas usually learn of
-    /// their removal from their peers.
-    pub fn remove_replica(&mut self, timeline: TimelineId, generation: u64) {
+    /// their removal from their peers. `hosts` are the nodes that have the timeline now.
+    pub fn remove_replica(&mut self, timeline: TimelineId, generation: u64, hosts: &[NodeId]) {
         self.creations.cancel(timeline);
+        self.successors.entry(timeline).and_modify(|successors| *successors = hosts.to_vec());
         let replica = self.replicas.get(&timeline).filter(|replica| replica.member.generation < generation);
         if let Some(replica) = replica.filter(|replica| replica.leader.is_none()) {
-            self.delete_replica(timeline, replica.membership().clone());
+            self.delete_replica(timeline, replica.membership().clone(), hosts);
         }
     }
 
@@ -380,15 +387,6 @@ impl Replicator {
         self.snapshots.incoming.cancel_session(timeline);
         self.context.peers.is_watch_set_stale = true;
         Some(replica)
-    }
-
-    fn delete_replica(&mut self, timeline: TimelineId, membership: Arc<Membership>) {
-        self.retain_history(timeline);
-        let Some(replica) = self.detach_replica(timeline) else { return };
-        let tombstone = Tombstone { serial: replica.member.id.serial, membership };
-        self.tombstones.insert(timeline, tombstone.clone());
-        self.context.outbox.append_record(&Record::Replica { timeline, stored: StoredReplica::Removed(tombstone) });
-        self.context.queues.dirty_replicas.push(timeline);
     }
 
     /// Starts a transfer and returns true, if this node leads and `node` is a healthy voter that is caught up. It refuses

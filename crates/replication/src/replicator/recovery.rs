@@ -116,6 +116,11 @@ impl Recovered {
                     self.detached_runs.add_image(timeline, *image);
                 }
             }
+            Record::Superseded { timeline, tombstone } => {
+                let image = self.modify_image(sequence, timeline)?.clone();
+                self.detached_runs.add_image(timeline, image.clone());
+                self.replicas.insert(timeline, (StoredReplica::Superseded(tombstone, image.into()), true));
+            }
             Record::Peer { node, stored } => drop(self.peers.insert(node, stored.into_owned())),
             Record::DiskCopied(is_disk_copied) => self.is_disk_copied = is_disk_copied,
             Record::NodeValue { key, row } => drop(self.node_values.insert(key, row)),
@@ -127,7 +132,9 @@ impl Recovered {
     fn refute_replicas(&mut self) {
         for (timeline, (stored, _)) in std::mem::take(&mut self.replicas) {
             match stored {
-                StoredReplica::Hosted(image) | StoredReplica::Refuted(image) if image.has_rows => {
+                StoredReplica::Hosted(image) | StoredReplica::Refuted(image) | StoredReplica::Superseded(_, image)
+                    if image.has_rows =>
+                {
                     self.replicas.insert(timeline, (StoredReplica::Refuted(image), true));
                 }
                 _ => drop(self.discarded.insert(timeline)),
@@ -180,6 +187,7 @@ impl Replicator {
             context,
             replicas: FxHashMap::default(),
             tombstones: FxHashMap::default(),
+            successors: BTreeMap::new(),
             refuted_replicas: BTreeMap::new(),
             inbox: Vec::new(),
             boot_sequence: LogSequence::default(),
@@ -203,6 +211,11 @@ impl Replicator {
                 StoredReplica::Removed(tombstone) => drop(replicator.tombstones.insert(timeline, tombstone)),
                 StoredReplica::Refuted(image) => {
                     replicator.refuted_replicas.insert(timeline, RefutedReplica::from_image(image).into());
+                }
+                StoredReplica::Superseded(tombstone, image) => {
+                    replicator.refuted_replicas.insert(timeline, RefutedReplica::from_image(image).into());
+                    replicator.successors.insert(timeline, tombstone.membership.nodes().collect());
+                    replicator.tombstones.insert(timeline, tombstone);
                 }
                 StoredReplica::Hosted(image) => {
                     let mut replica = Replica::new(context, timeline, *image);

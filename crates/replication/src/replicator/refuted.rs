@@ -1,4 +1,4 @@
-//! The replicas of a disk that has proved old.
+//! The replicas of a disk that has proved old, and removed ones that may be the last copy (see `removal`).
 //!
 //! They may lack commits and votes, so they never vote, lead or answer again. But the node cannot know that another copy
 //! exists. It keeps each for a salvage, until a new replica of the timeline replaces it.
@@ -9,7 +9,7 @@ use vatline_model::{Timestamp, admin::backup::CutState};
 
 use crate::{
     entry_log::{AppliedState, EntryRun},
-    record::{ReplicaImage, StoredReplica},
+    record::{ReplicaImage, StoredReplica, Tombstone},
     replica::Replica,
 };
 
@@ -34,8 +34,11 @@ impl RefutedReplica {
         Self { sealed_runs, ..Self::from_image(replica.to_image()) }
     }
 
-    pub fn to_stored(&self) -> StoredReplica {
-        StoredReplica::Refuted(self.image.clone())
+    pub fn to_stored(&self, tombstone: Option<&Tombstone>) -> StoredReplica {
+        match tombstone {
+            Some(tombstone) => StoredReplica::Superseded(tombstone.clone(), self.image.clone()),
+            None => StoredReplica::Refuted(self.image.clone()),
+        }
     }
 
     pub fn get_highest_clock(&self) -> Timestamp {

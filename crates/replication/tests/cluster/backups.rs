@@ -141,3 +141,31 @@ fn refuted_replica_is_kept_across_restarts_and_checkpoints() {
     cluster.step_probability = 0.05;
     cluster.verify_replicas();
 }
+
+#[test]
+fn removed_replica_is_kept_until_a_successor_confirms_its_copy() {
+    let mut cluster = start_cluster(6, 2, |config| config.checkpoint_interval = ms(3_000));
+    cluster.run_for(ms(4_000));
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(200));
+    let (expected, successors) = (salvage_rows(&mut cluster, NODE_2), get_nodes(&[4, 5, 6]));
+    cluster.crash_node(NODE_2);
+    cluster.get_replicator(NODE_1).reconfigure(TimelineId(1), 1, &successors);
+    cluster.run_for(ms(8_000));
+    successors.iter().for_each(|node| cluster.crash_node(*node));
+
+    // The tombstones of nodes 1 and 3 tell node 2 of its removal.
+    for duration in [ms(1_500), ms(5_000), ms(1_000)] {
+        cluster.start_node(NODE_2);
+        cluster.run_for(duration);
+        assert!(cluster.get_replicator(NODE_2).get_replica_status(TimelineId(1)).is_none());
+        assert_eq!(salvage_rows(&mut cluster, NODE_2), expected);
+        cluster.crash_node(NODE_2);
+    }
+    [NODE_2, successors[0]].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(ms(3_000));
+    pin_node(&mut cluster, NODE_2);
+    let request = BackupRequest::ReadRows { id: ID, timeline: TimelineId(1), start: Bytes::new(), is_salvage: true };
+    let now = cluster.get_now();
+    assert!(cluster.get_replicator(NODE_2).handle_backup_request(now, CUT, request, |_, _| None).is_err());
+}

@@ -45,7 +45,7 @@ fn older_generation_is_ignored() {
     start_move(&mut cluster, 1, &[1, 2, 3]);
     cluster.wait_until_settled(ms(1_000));
     assert_eq!(get_voters(&cluster), get_nodes(&[1, 2, 4]));
-    cluster.get_replicator(NodeId(4)).remove_replica(TIMELINE, 2);
+    cluster.get_replicator(NodeId(4)).remove_replica(TIMELINE, 2, &get_nodes(&[1, 2, 3]));
     assert!(cluster.is_settled(TIMELINE));
 }
 
