@@ -21,7 +21,7 @@ use vatline_client::{Destination, Error};
 use vatline_model::{
     DeployNumber, Key, KeySpace, Row, TimelineId, Timestamp,
     admin::{
-        backup::{BackupRequest, CutStatus},
+        backup::{BackupRequest, CutState, CutStatus},
         directory::{Catalog, CatalogTimeline, ClusterStatus, DirectoryRequest},
     },
 };
@@ -206,7 +206,14 @@ impl Pins {
 
     async fn request_seals(&self, lost_timelines: Vec<TimelineId>) -> Vec<SealReply> {
         let replies = self.broadcast(BackupRequest::Seal { id: self.id, lost_timelines }).await;
-        replies.into_iter().map(|(node, reply)| (node, reply.ok())).collect()
+        let mut replies: Vec<SealReply> = replies.into_iter().map(|(node, reply)| (node, reply.ok())).collect();
+        // Rows are not relayed, so another replica must be sealed.
+        let relayed =
+            replies.iter_mut().filter(|(node, _)| self.is_relayed(*node)).flat_map(|(_, reply)| reply).flatten();
+        for replica in relayed.filter(|replica| replica.state == CutState::Sealed) {
+            replica.state = CutState::Open { term: 0, entry_index: 0 };
+        }
+        replies
     }
 }
 

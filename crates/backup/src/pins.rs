@@ -1,6 +1,10 @@
 //! The requests to the nodes that take part in one cut.
 
-use std::{cell::RefCell, collections::BTreeSet, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -31,6 +35,8 @@ pub(crate) struct Pins {
     pub directory_destination: Destination,
     /// These are asked last for rows, so that a dead node costs one timeout and not one for each of its timelines.
     failed_nodes: RefCell<BTreeSet<NodeId>>,
+    /// Each node that the command cannot reach, with the node that relays its backup requests.
+    relays: BTreeMap<NodeId, NodeId>,
 }
 
 impl Pins {
@@ -42,6 +48,7 @@ impl Pins {
             nodes: Vec::new(),
             directory_destination: Destination::AnyNode,
             failed_nodes: RefCell::default(),
+            relays: BTreeMap::new(),
         }
     }
 
@@ -73,13 +80,26 @@ impl Pins {
         request: &AdminRequest,
     ) -> impl stream::Stream<Item = (NodeId, Result<Reply, Error>)> {
         let ask_node = move |&node| async move {
-            (node, self.client.with_timeout(NODE_TIMEOUT).send_admin_request(Destination::Node(node), request).await)
+            let (recipient, request) = match (self.relays.get(&node), request) {
+                (Some(&relay), AdminRequest::Backup(request)) => {
+                    (relay, &AdminRequest::RelayBackup { node, request: request.clone() })
+                }
+                _ => (node, request),
+            };
+            (
+                node,
+                self.client.with_timeout(NODE_TIMEOUT).send_admin_request(Destination::Node(recipient), request).await,
+            )
         };
         stream::iter(&self.nodes).map(ask_node).buffer_unordered(MAX_CONCURRENT_REQUESTS)
     }
 
     pub async fn ask_directory<Reply: DeserializeOwned>(&self, request: DirectoryRequest) -> Result<Reply> {
         Ok(self.client.send_admin_request(self.directory_destination, &AdminRequest::Directory(request)).await?)
+    }
+
+    pub fn is_relayed(&self, node: NodeId) -> bool {
+        self.relays.contains_key(&node)
     }
 
     /// Returns the error of a node that takes no part.
@@ -89,7 +109,14 @@ impl Pins {
         self.nodes = members.map(|membership| membership.member.id).collect();
         let (request, mut refusal) =
             (BackupRequest::Begin { id: self.id, protocol_version: BACKUP_PROTOCOL_VERSION }, None);
-        for (node, reply) in self.broadcast::<u64>(request).await {
+        let mut replies = BTreeMap::from_iter(self.broadcast::<u64>(request.clone()).await);
+        if let Some((&relay, _)) = replies.iter().find(|(_, reply)| reply.is_ok()) {
+            self.relays = replies.iter().filter(|(_, reply)| reply.is_err()).map(|(&node, _)| (node, relay)).collect();
+        }
+        if !self.relays.is_empty() {
+            replies.extend(self.broadcast::<u64>(request).await.into_iter().filter(|(_, reply)| reply.is_ok()));
+        }
+        for (node, reply) in replies {
             match reply {
                 Ok(version) => ensure!(
                     version == BACKUP_PROTOCOL_VERSION,
@@ -131,7 +158,7 @@ impl Pins {
         let start = Bytes::copy_from_slice(start);
         let request = AdminRequest::Backup(BackupRequest::ReadRows { id: self.id, timeline: id, start, is_salvage });
         let mut nodes = timeline.list_source_nodes();
-        nodes.sort_by_key(|node| self.failed_nodes.borrow().contains(node));
+        nodes.sort_by_key(|node| (self.is_relayed(*node), self.failed_nodes.borrow().contains(node)));
         let mut causes = Vec::new();
         for node in nodes {
             match self.client.send_admin_request(Destination::Node(node), &request).await {

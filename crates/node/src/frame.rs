@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use vatline_model::NodeId;
 
-use crate::{FrameError, FrameReport};
+use crate::{FrameError, FrameReport, backup_relay::RelayMessage};
 
 const FORMAT_VERSION: u8 = 1;
 /// A frame that has reached this size takes no further message. It is also the largest buffer that is kept for reuse.
@@ -23,6 +23,7 @@ pub(crate) enum Message {
     Replication(vatline_replication::Message),
     Transaction(vatline_transaction::PeerMessage),
     Directory(vatline_directory::Message),
+    BackupRelay(Box<RelayMessage>),
 }
 
 /// Iterates over the messages of a frame. It ends after an error.
@@ -224,7 +225,8 @@ mod tests {
         assert!(matches!(decode(0), Ok(Message::Replication(_))));
         assert!(matches!(decode(1), Ok(Message::Transaction(_))));
         assert!(matches!(decode(2), Ok(Message::Directory(_))));
-        assert!(matches!(decode(3), Err(FrameError::Malformed { offset: 1, .. })));
+        assert!(matches!(decode(3), Ok(Message::BackupRelay(_))));
+        assert!(matches!(decode(4), Err(FrameError::Malformed { offset: 1, .. })));
     }
 
     #[test]

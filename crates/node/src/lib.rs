@@ -12,6 +12,7 @@
 //! - No input from a client or a peer causes a panic here.
 
 mod api;
+mod backup_relay;
 mod frame;
 mod held_outputs;
 mod keys;

@@ -17,6 +17,7 @@ use vatline_value::KeyRing;
 
 use crate::{
     Config, Effect, FrameError, NodeReport, StartError, Storage,
+    backup_relay::{RelayMessage, RelayTicket},
     frame::{Message, Outbox, decode_frame},
     held_outputs::HeldOutputs,
     keys::KeyTable,
@@ -38,6 +39,8 @@ struct PendingDeploy {
 
 pub struct Node {
     id: NodeId,
+    /// See [`RelayTicket::process_id`].
+    process_id: u64,
     keys: KeyTable,
     replicator: Replicator,
     directory: Directory,
@@ -83,6 +86,7 @@ impl Node {
         };
         let mut node = Self {
             id: node_id,
+            process_id: u64::from_le_bytes(derive_seed(&seed, "process")),
             keys,
             directory: Directory::new(now, directory_config, &mut replicator)?,
             replicator,
@@ -117,6 +121,7 @@ impl Node {
                 Message::Directory(message) => {
                     self.directory.handle_message(now, &mut self.replicator, sender, message)
                 }
+                Message::BackupRelay(message) => self.handle_relay_message(now, sender, *message),
             }
             self.deliver_timeline_events(now);
         }
@@ -173,15 +178,25 @@ impl Node {
                 let reply = self.replicator.handle_request(&request);
                 reply.map_or_else(ResponseBody::Refused, |document| ResponseBody::Admin(document.to_string()))
             }
-            Ok(AuthorizedRequest::Backup(request)) => {
-                let cut = if let BackupRequest::SetCut { cut, .. } = request { cut } else { Timestamp::default() };
-                let clock = self.transactions.advance_clock(now, cut);
-                let check_cut = |timeline, cut| self.transactions.check_cut(now, timeline, cut);
-                match self.replicator.handle_backup_request(now, clock, request, check_cut) {
-                    Ok(BackupReply::Export(job)) => return self.export_jobs.push((connection, request_id, job)),
-                    Ok(BackupReply::Document(document)) => ResponseBody::Admin(document),
-                    Err(failure) => ResponseBody::Refused(failure),
-                }
+            Ok(AuthorizedRequest::Backup(request)) => match self.handle_backup_request(now, request) {
+                Ok(BackupReply::Export(job)) => return self.export_jobs.push((connection, request_id, job)),
+                Ok(BackupReply::Document(document)) => ResponseBody::Admin(document),
+                Err(failure) => ResponseBody::Refused(failure),
+            },
+            Ok(AuthorizedRequest::RelayBackup { node, .. })
+                if node == self.id || self.replicator.get_failure_detector().is_suspected(node) =>
+            {
+                ResponseBody::Refused(Failure::new(
+                    ErrorCode::InvalidRequest,
+                    format!("node={} cannot relay to node={node}", self.id),
+                ))
+            }
+            Ok(AuthorizedRequest::RelayBackup { node, request }) => {
+                let ticket = RelayTicket { process_id: self.process_id, connection, request_id };
+                let document = serde_json::to_string(&request).expect("a request is serializable");
+                return self
+                    .outbox
+                    .push(node, &Message::BackupRelay(RelayMessage::Request { ticket, document }.into()));
             }
             Ok(AuthorizedRequest::Topology { first_timeline, timeline_count }) => {
                 ResponseBody::Topology(self.directory.get_topology(first_timeline, timeline_count))
@@ -194,6 +209,33 @@ impl Node {
             Err(failure) => ResponseBody::Refused(failure),
         };
         self.responses.push((connection, Response { request_id, body }));
+    }
+
+    fn handle_backup_request(&mut self, now: Now, request: BackupRequest) -> Result<BackupReply, Failure> {
+        let cut = if let BackupRequest::SetCut { cut, .. } = request { cut } else { Timestamp::default() };
+        let clock = self.transactions.advance_clock(now, cut);
+        let check_cut = |timeline, cut| self.transactions.check_cut(now, timeline, cut);
+        self.replicator.handle_backup_request(now, clock, request, check_cut)
+    }
+
+    fn handle_relay_message(&mut self, now: Now, sender: NodeId, message: RelayMessage) {
+        match message {
+            RelayMessage::Request { ticket, document } => {
+                let create_failure = |message| Failure::new(ErrorCode::InvalidRequest, message);
+                let request = serde_json::from_str(&document).map_err(|error| create_failure(error.to_string()));
+                let result = request.and_then(|request| match self.handle_backup_request(now, request)? {
+                    BackupReply::Document(document) => Ok(document),
+                    BackupReply::Export(_) => Err(create_failure("rows cannot be read through a relay".to_owned())),
+                });
+                self.outbox.push(sender, &Message::BackupRelay(RelayMessage::Reply { ticket, result }.into()));
+            }
+            RelayMessage::Reply { ticket: RelayTicket { process_id, connection, request_id }, result } => {
+                if process_id == self.process_id {
+                    let body = result.map_or_else(ResponseBody::Refused, ResponseBody::Admin);
+                    self.responses.push((connection, Response { request_id, body }));
+                }
+            }
+        }
     }
 
     /// A node that has been down or cut off may not have the token's key yet. So the refusal, which is final, is left to

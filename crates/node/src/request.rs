@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    ErrorCode, Failure, TimelineId,
+    ErrorCode, Failure, NodeId, TimelineId,
     admin::{AdminRequest, backup::BackupRequest, directory::DirectoryRequest, replication::ReplicationRequest},
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
@@ -18,6 +18,7 @@ const MAX_METHOD_BYTES: usize = 1024;
 pub(crate) enum AuthorizedRequest {
     Transaction(ClientRequest),
     Backup(BackupRequest),
+    RelayBackup { node: NodeId, request: BackupRequest },
     Directory(DirectoryRequest),
     Replication(ReplicationRequest),
     Topology { first_timeline: TimelineId, timeline_count: u32 },
@@ -60,10 +61,16 @@ pub(crate) fn authorize_request(
             match serde_json::from_str(&json).map_err(|error| create_failure(error.to_string()))? {
                 AdminRequest::Transaction(request) => ClientRequest::Admin(request),
                 // The cut advances the clock, which must not overflow.
-                AdminRequest::Backup(BackupRequest::SetCut { cut, .. }) if cut.0 > u64::MAX / 2 => {
+                AdminRequest::Backup(BackupRequest::SetCut { cut, .. })
+                | AdminRequest::RelayBackup { request: BackupRequest::SetCut { cut, .. }, .. }
+                    if cut.0 > u64::MAX / 2 =>
+                {
                     return Err(create_failure(format!("cut={} exceeds max_cut={}", cut.0, u64::MAX / 2)));
                 }
                 AdminRequest::Backup(request) => return Ok(AuthorizedRequest::Backup(request)),
+                AdminRequest::RelayBackup { node, request } => {
+                    return Ok(AuthorizedRequest::RelayBackup { node, request });
+                }
                 AdminRequest::Directory(request) => return Ok(AuthorizedRequest::Directory(request)),
                 AdminRequest::Replication(request) => return Ok(AuthorizedRequest::Replication(request)),
                 AdminRequest::GetNodeReport => return Ok(AuthorizedRequest::NodeReport),

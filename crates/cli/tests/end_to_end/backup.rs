@@ -374,3 +374,24 @@ fn a_restored_node_ignores_the_known_members_of_the_old_cluster() {
         wait_until(|| fs::read_to_string(&members_path).unwrap().trim() == "[]");
     }
 }
+
+#[test]
+fn a_backup_needs_no_link_to_a_node_that_its_peers_reach() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let (account, path) = (cluster.open_account(70), get_backup_path(&cluster, "backup"));
+    let timeline = parse_token(&account).unwrap().reference.timeline;
+    cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "1,2,3"]);
+    // Node 1 still connects to its peers, but nobody finds it at its address.
+    cluster.run(&["cluster", "stop", "--node", "1"]);
+    let config_path = cluster.path.join("nodes/1/node.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(config_path, format!("listen_address = \"127.0.0.1:{}\"\n{config}", reserve_ports(1))).unwrap();
+    let mut start_command = cluster.build_command(&["cluster", "start", "--node", "1"]).spawn().unwrap();
+    wait_until(|| cluster.find_leader(&account) == 1);
+    start_command.kill().unwrap();
+    start_command.wait().unwrap();
+
+    cluster.run(&["backup", &path]);
+    assert_eq!(restore_cluster(&path, 1, &[]).run(&["query", &account, "getBalance"]), "70");
+}

@@ -14,6 +14,11 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 pub enum AdminRequest {
     Backup(backup::BackupRequest),
+    /// The receiving node passes `request` to `node`, and returns its answer. Rows cannot be read in this way.
+    RelayBackup {
+        node: crate::NodeId,
+        request: backup::BackupRequest,
+    },
     Directory(directory::DirectoryRequest),
     Replication(replication::ReplicationRequest),
     Transaction(transaction::TransactionRequest),
