@@ -10,7 +10,6 @@ use vatline_model::{
     admin::{AdminRequest, directory::DirectoryRequest},
 };
 use vatline_server::{read_key_ring, read_text_file};
-use vatline_value::KeyRing;
 
 use crate::{output::escape_control_characters, syntax::parse_reference};
 
@@ -52,7 +51,7 @@ impl ClusterOptions {
         ensure!(config.operator_credential.is_some(), "this command needs the credential in {}", path.display());
         // The key is optional, and matters only to nodes without a majority.
         let key_ring = read_key_ring(&self.directory.join(vatline_backup::CLUSTER_KEY_FILE)).ok();
-        Ok(Client::with_cluster_key(config, key_ring.as_ref().map(KeyRing::current))?)
+        Ok(Client::with_cluster_key(config, key_ring.as_ref())?)
     }
 
     /// Like [`Self::resolve_target`], for an operator's request. It also takes the id of an object, as `TIMELINE/OBJECT` or

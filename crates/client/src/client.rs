@@ -15,7 +15,7 @@ use vatline_model::{
     admin::{AdminRequest, server::ServerRequest},
     client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, RequestBody, ResponseBody},
 };
-use vatline_value::{ClusterKey, Value, validate_transaction_id};
+use vatline_value::{ClusterKey, KeyRing, Value, validate_transaction_id};
 
 use crate::{
     CallOptions, ClientConfig, ConfigError, Error, Seed,
@@ -73,10 +73,10 @@ impl Client {
         Self::with_cluster_key(config, None)
     }
 
-    /// Like [`Self::new`]. An operator who proves the cluster's `key` is also served by a node that reaches no timeline's
+    /// Like [`Self::new`]. An operator who proves a key of `key_ring` is also served by a node that reaches no timeline's
     /// majority, and so cannot tell whether the credential has been retired.
-    pub fn with_cluster_key(config: ClientConfig, key: Option<&ClusterKey>) -> Result<Self, ConfigError> {
-        Self::create_session(config, key, Arc::default())
+    pub fn with_cluster_key(config: ClientConfig, key_ring: Option<&KeyRing>) -> Result<Self, ConfigError> {
+        Self::create_session(config, key_ring, Arc::default())
     }
 
     /// Creates a client with a new session, which knows the keys that this one sends, and so refuses no repeat of them.
@@ -86,7 +86,7 @@ impl Client {
 
     fn create_session(
         config: ClientConfig,
-        key: Option<&ClusterKey>,
+        key_ring: Option<&KeyRing>,
         sent_keys: Arc<SentKeys>,
     ) -> Result<Self, ConfigError> {
         if config.seeds.is_empty() {
@@ -95,8 +95,9 @@ impl Client {
         let tls = Arc::new(config.create_tls_config()?).into();
         let hello = Hello { protocol_version: PROTOCOL_VERSION, operator_credential: config.operator_credential };
         let session = Session::new();
-        let key_proof = key.map(|key| {
-            let request = AdminRequest::Server(ServerRequest::ProveClusterKey { proof: key.derive_proof() });
+        let key_proof = key_ring.map(|key_ring| {
+            let proofs = key_ring.iter_all_keys().map(ClusterKey::derive_proof).collect();
+            let request = AdminRequest::Server(ServerRequest::ProveClusterKey { proofs });
             RequestBody::Admin(serde_json::json!(request).to_string())
         });
         let router = Router::new(Connector { tls, hello, key_proof }, session.id, config.seeds);

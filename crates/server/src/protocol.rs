@@ -307,8 +307,8 @@ impl ProtocolThread {
                     serde_json::json!(self.disk.archive.get_config())
                 }
                 AdminRequest::Server(ServerRequest::GetSecretsReport) => serde_json::json!(self.build_secrets_report()),
-                AdminRequest::Server(ServerRequest::ProveClusterKey { proof }) => {
-                    self.record_key_proof(connection, &proof);
+                AdminRequest::Server(ServerRequest::ProveClusterKey { proofs }) => {
+                    self.record_key_proofs(connection, &proofs);
                     serde_json::Value::Null
                 }
                 AdminRequest::Server(ServerRequest::InstallSecrets { update }) => {

@@ -22,7 +22,7 @@ use crate::{
 
 fn create_operator_client(cluster: &TestCluster) -> Client {
     let key_ring = ClusterDirectory::open(&cluster.path).unwrap().read_key_ring().unwrap();
-    Client::with_cluster_key(ClientConfig::load(&cluster.path).unwrap(), Some(key_ring.current())).unwrap()
+    Client::with_cluster_key(ClientConfig::load(&cluster.path).unwrap(), Some(&key_ring)).unwrap()
 }
 
 /// Returns the balance of `account` in a cluster that is restored from a salvage of `cluster`.

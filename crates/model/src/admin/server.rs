@@ -18,8 +18,9 @@ pub enum ServerRequest {
     /// Installs a version of the secrets that the cluster's authority has signed. Answered with a [`SecretsReport`].
     InstallSecrets { update: String },
     /// Shows that the connection's operator also has the cluster key, which a node requires while it reaches no
-    /// timeline's majority. Answered with `null`, whether or not the `proof` is right.
-    ProveClusterKey { proof: String },
+    /// timeline's majority. Answered with `null`, whether or not one of the `proofs` is right. They include those of
+    /// retired keys, because the node may have missed their rotations.
+    ProveClusterKey { proofs: Vec<String> },
 }
 
 /// How far a node is in the rotation of the cluster's secrets.

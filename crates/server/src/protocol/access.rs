@@ -57,8 +57,8 @@ pub enum Waiter {
 
 pub struct Access {
     pub confirmations: Confirmations<Waiter>,
-    /// The digest of the proof of the cluster key that each operator connection has presented.
-    key_proofs: BTreeMap<ConnectionId, CredentialDigest>,
+    /// The digests of the proofs of cluster keys that each operator connection has presented.
+    key_proofs: BTreeMap<ConnectionId, Vec<CredentialDigest>>,
     /// The requests that found [`MAX_WAITER_COUNT`] waiters.
     excess_requests: Vec<(ConnectionId, u64)>,
 }
@@ -143,8 +143,8 @@ impl Dispatcher {
 
     fn has_cluster_key(&self, connection: ConnectionId) -> bool {
         let mut keys = self.secrets.secrets().key_ring.iter_accepted_keys();
-        let digest = self.access.key_proofs.get(&connection);
-        digest.is_some_and(|&digest| keys.any(|key| CredentialDigest::from_credential(&key.derive_proof()) == digest))
+        let Some(digests) = self.access.key_proofs.get(&connection) else { return false };
+        keys.any(|key| digests.contains(&CredentialDigest::from_credential(&key.derive_proof())))
     }
 
     fn serve_operator_request(
@@ -186,10 +186,10 @@ impl Dispatcher {
 }
 
 impl ProtocolThread {
-    pub(super) fn record_key_proof(&mut self, connection: ConnectionId, proof: &str) {
-        let proofs = &mut self.dispatcher.access.key_proofs;
-        proofs.retain(|&other, _| self.transport.is_connection_open(other));
-        proofs.insert(connection, CredentialDigest::from_credential(proof));
+    pub(super) fn record_key_proofs(&mut self, connection: ConnectionId, proofs: &[String]) {
+        let digests = &mut self.dispatcher.access.key_proofs;
+        digests.retain(|&other, _| self.transport.is_connection_open(other));
+        digests.insert(connection, proofs.iter().map(|proof| CredentialDigest::from_credential(proof)).collect());
     }
 
     /// Queues the probes that are due, and ends the waits that are over.

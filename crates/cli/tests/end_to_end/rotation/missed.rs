@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    process::Command,
 };
 
 use rustix::process::Signal;
@@ -11,7 +12,10 @@ use serde_json::{Value as Json, json};
 use vatline_client::{Client, ClientConfig, Destination, ErrorCode, NodeId};
 
 use super::{create_runtime, restore_backup, send_operator_request, start_market, take_backup};
-use crate::harness::{TestCluster, wait_until};
+use crate::{
+    harness::{BINARY, TestCluster, wait_until},
+    lifecycle::Process,
+};
 
 /// Runs a rotation while node 1 is paused, and then pauses the others too. Returns the command's output.
 fn rotate_without_first_node(cluster: &TestCluster, arguments: &[&str]) -> String {
@@ -70,6 +74,23 @@ fn an_isolated_node_serves_an_operator_who_has_the_cluster_key() {
     cluster.assert_failure(&arguments, "no timeline's majority");
     fs::write(&key_path, key).unwrap();
     cluster.run(&arguments);
+}
+
+#[test]
+fn a_survivor_that_missed_a_rotation_of_the_cluster_key_is_salvaged() {
+    let (cluster, _) = start_market();
+    cluster.run(&["timeline", "move", "1", "--to", "1,2,3"]);
+    cluster.signal_node(1, Signal::KILL);
+    cluster.run(&["rotate", "cluster-key"]);
+    cluster.run(&["rotate", "cluster-key", "--finish"]);
+    [2, 3].into_iter().for_each(|node| cluster.signal_node(node, Signal::KILL));
+    // A node on another host would not have this file.
+    fs::remove_file(cluster.path.join("nodes/1/secrets-1.json")).unwrap();
+    let config_path = cluster.path.join("nodes/1/node.toml");
+    let _survivor = Process(Command::new(BINARY).args(["node", "--config"]).arg(config_path).spawn().unwrap());
+    wait_until(|| cluster.send_http(1, "GET", "/health", b"").is_ok_and(|(status, _)| status == 200));
+    let backup_path = cluster.temporary_directory.path().join("backup");
+    cluster.run(&["backup", backup_path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"]);
 }
 
 #[test]
