@@ -14,7 +14,7 @@ use vatline_model::{
     ErrorCode, Token, TransactionId,
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
-use vatline_value::{Value, validate_transaction_id};
+use vatline_value::{SEALED_ID_PREFIX, Value, validate_transaction_id};
 
 use crate::{
     Client, Error,
@@ -102,6 +102,10 @@ impl Client {
             Some(TransactionId::Keyed(key)) => self.shared.sent_keys.get_progress(&target.reference, key),
             _ => Arc::default(),
         };
+        if matches!(&options.id, Some(TransactionId::Keyed(key)) if key.starts_with(SEALED_ID_PREFIX)) {
+            // A gateway has sent the call under the numbered id that the key stands for.
+            progress.mark_proposed();
+        }
         if let Some(TransactionId::Numbered { .. }) = options.id {
             // The id is that of an earlier call. Its owner may have sent it, and acknowledged its result.
             progress.mark_proposed();

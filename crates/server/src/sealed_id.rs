@@ -16,8 +16,8 @@ use vatline_model::{
     client::{CallKind, RequestBody},
 };
 use vatline_record::CallSelector;
+use vatline_value::SEALED_ID_PREFIX;
 
-const PREFIX: &str = "vth1_";
 const TAG_BYTES: usize = 16;
 /// The session and the number.
 const PLAINTEXT_BYTES: usize = 24;
@@ -44,7 +44,7 @@ impl IdKey {
         bytes[16..].copy_from_slice(&number.to_le_bytes());
         let tag = self.compute_tag(target, &bytes);
         self.apply_keystream(&tag, &mut bytes);
-        format!("{PREFIX}{}{}", hex::encode(tag), hex::encode(bytes))
+        format!("{SEALED_ID_PREFIX}{}{}", hex::encode(tag), hex::encode(bytes))
     }
 
     fn unseal_id(&self, target: &Reference, text: &str) -> Option<TransactionId> {
@@ -78,7 +78,7 @@ impl IdKey {
 
 /// Returns the tag and the ciphertext.
 fn parse_sealed_id(text: &str) -> Option<([u8; TAG_BYTES], [u8; PLAINTEXT_BYTES])> {
-    let sealed = hex::decode(text.strip_prefix(PREFIX)?).ok()?;
+    let sealed = hex::decode(text.strip_prefix(SEALED_ID_PREFIX)?).ok()?;
     let (tag, ciphertext) = sealed.split_first_chunk()?;
     Some((*tag, ciphertext.try_into().ok()?))
 }
@@ -167,7 +167,7 @@ mod tests {
         let key = IdKey::new(&[1; 32]);
         assert_eq!(IdKey::new(&[9; 32]).unseal_id(&TARGET, FIXTURE), None);
         assert_eq!(key.unseal_id(&Reference { object: ObjectId([0; 12]), ..TARGET }, FIXTURE), None);
-        for index in PREFIX.len()..FIXTURE.len() {
+        for index in SEALED_ID_PREFIX.len()..FIXTURE.len() {
             let mut text = FIXTURE.to_owned();
             text.replace_range(index..=index, if &FIXTURE[index..=index] == "0" { "1" } else { "0" });
             assert_eq!(key.unseal_id(&TARGET, &text), None);

@@ -9,6 +9,8 @@ use crate::ValueError;
 /// The maximum length of a caller's idempotency key.
 pub const MAX_KEY_BYTES: usize = 512;
 const NUMBERED_PREFIX: &str = "vts1_";
+/// Starts an id that the HTTP API has assigned to a call. A client sends it as a key.
+pub const SEALED_ID_PREFIX: &str = "vth1_";
 
 pub fn format_transaction_id(id: &TransactionId) -> String {
     match id {

@@ -7,7 +7,7 @@ import { encodeCall, type Invocation, type Response } from "./protocol.js";
 import type { RetryBudget } from "./retry-budget.js";
 import type { Router } from "./router.js";
 import type { Session } from "./session.js";
-import { formatTransactionId, parseTransactionId, type TransactionId } from "./transaction-id.js";
+import { formatTransactionId, isAssignedId, parseTransactionId, type TransactionId } from "./transaction-id.js";
 
 /** A call with a fixed id. However often it is sent, it takes effect at most once. */
 export interface PreparedCall<Result> {
@@ -61,8 +61,8 @@ export class Call implements PreparedCall<unknown> {
     this.#isUnstarted = id === undefined;
     this.#context = context;
     this.#invocation = invocation;
-    // A numbered id is that of an earlier call. Its owner may have sent it, and acknowledged its result.
-    this.#progress.mayBeProposed = this.#callerId !== undefined && "session" in this.#callerId;
+    // An assigned id is that of an earlier call. Its owner may have sent it, and acknowledged its result.
+    this.#progress.mayBeProposed = this.#callerId !== undefined && isAssignedId(this.#callerId);
     this.#isRetained = isRetained || id !== undefined;
     this.#timeoutMs = timeoutMs;
   }

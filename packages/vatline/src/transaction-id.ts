@@ -4,11 +4,17 @@ import { RefusedError } from "./errors.js";
 
 const MAX_KEY_BYTES = 512;
 const NUMBERED_PREFIX = "vts1_";
+const SEALED_PREFIX = "vth1_";
 
 export type TransactionId = { session: Buffer; number: number } | { key: string };
 
 export function formatTransactionId(id: TransactionId): string {
   return "key" in id ? id.key : `${NUMBERED_PREFIX}${id.session.toString("hex")}_${id.number}`;
+}
+
+/** Returns whether a client or the HTTP API has assigned `id` to a call. */
+export function isAssignedId(id: TransactionId): boolean {
+  return "session" in id || id.key.startsWith(SEALED_PREFIX);
 }
 
 export function parseTransactionId(text: string): TransactionId {

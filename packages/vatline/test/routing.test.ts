@@ -71,6 +71,13 @@ for (const id of [undefined, "order"]) {
   });
 }
 
+test("a repeat with an id that the HTTP API has assigned is not refused", async (context) => {
+  const refusal: Response = { type: "refused", failure: { code: "overloaded", message: "" } };
+  const { client, account } = createClient(context, { answerRequest: () => refusal });
+  const repeat = client.prepareCall(account, { id: `vth1_${"0".repeat(80)}`, timeoutMs: 500 }).deposit(1);
+  await assert.rejects(repeat.send(), { name: "TimeoutError" });
+});
+
 test("a missing result is not undefined", async (context) => {
   const { account } = createClient(context, { answerRequest: () => ({ ...COMMITTED, result: undefined }) });
   await assert.rejects(account.deposit(1), { name: "ResultExpiredError" });

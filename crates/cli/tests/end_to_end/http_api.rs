@@ -212,9 +212,11 @@ fn a_repeat_is_not_refused_after_its_token_was_replaced() {
         cluster.post(1, "/v1/call", body)
     };
     assert_eq!(deposit("first", 60_000).0, 200);
+    let assigned_id = cluster.call(1, &account, "deposit", json!([1])).1["id"].clone();
     for rotation in [&["rotate", "token", &account][..], &["rotate", "cluster-key"]] {
         cluster.run(rotation);
         assert_error(deposit("first", 500), 504, "timeout");
+        assert_error(deposit(assigned_id.as_str().unwrap(), 500), 504, "timeout");
         assert_error(deposit("second", 60_000), 403, "invalid_reference");
     }
 }
