@@ -168,3 +168,16 @@ fn the_engine_survives_an_interrupt_at_each_poll() {
 fn the_engine_survives_an_interrupt_at_each_limit_check() {
     sweep_failures(Event::LimitCheck, 900);
 }
+
+/// A check reads the clock, which takes as long as dozens of these comparisons.
+#[test]
+fn a_search_for_a_small_value_rarely_checks_the_limits() {
+    let workloads = Workloads::new();
+    for method in ["includes", "indexOf", "lastIndexOf"] {
+        for (value, is_frequent) in [("1", false), ("'id'", false), ("'a'.repeat(10_000)", true)] {
+            let source = format!("Array.from({{ length: 100_000 }}, () => 0).{method}({value})");
+            let exceeds = |count| workloads.evaluate_source(&source, Some((Event::LimitCheck, count))).is_none();
+            assert_eq!([10, 100].map(exceeds), [true, is_frequent], "source={source}");
+        }
+    }
+}
