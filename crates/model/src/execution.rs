@@ -25,7 +25,8 @@ pub enum InvocationKind {
     /// replaced, the result is the current one.
     CreateRoot,
     /// A query that returns the class and the fields of `target` to an operator, without calling a method. If the
-    /// invocation has a method and arguments, they are those of an [`crate::admin::transaction::EntryPage`].
+    /// invocation has a method and arguments, they are those of an [`crate::admin::transaction::EntryPage`]. With a
+    /// method and no arguments, it returns only the object's revision.
     Inspect,
     /// Upgrades the object of the reference that is the only argument, if it exists and is outdated.
     Upgrade,

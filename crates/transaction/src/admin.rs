@@ -85,6 +85,11 @@ pub(crate) fn handle_admin_request(
             let target = Target { kind: InvocationKind::Inspect, reference: target, method, arguments };
             executor.start_query(context, requester, target, INSPECT_TIMEOUT);
         }
+        TransactionRequest::GetRevision { target } => {
+            let (method, arguments) = ("revision".into(), Default::default());
+            let target = Target { kind: InvocationKind::Inspect, reference: target, method, arguments };
+            executor.start_query(context, requester, target, INSPECT_TIMEOUT);
+        }
     }
 }
 

@@ -34,6 +34,8 @@ pub enum TransactionRequest {
         #[serde(default)]
         entries: Option<EntryPage>,
     },
+    /// Like `Inspect`, but the value is only the [`crate::Revision`] of the object's own reference.
+    GetRevision { target: Reference },
 }
 
 /// The attempts that are prepared or partly applied. They have no turn yet, and may have been acknowledged.

@@ -21,11 +21,15 @@ impl Runner<'_> {
     pub(super) fn inspect_object(&self, target: &Reference) -> Step<Bytes> {
         let row = self.turn().read_row(&layout::get_object_row(target))?;
         let header = self.decode_header(target, row.get_column(HEADER_COLUMN))?;
+        let mut writer = Writer::new();
         if !self.invocation.method.is_empty() {
-            return self.inspect_entries(target, &row);
+            if !self.invocation.arguments.is_empty() {
+                return self.inspect_entries(target, &row);
+            }
+            writer.write_integer(header.revisions.current.0.cast_signed());
+            return Ok(writer.finish());
         }
         let class = self.application.get_class(ClassId(header.class_id));
-        let mut writer = Writer::new();
         let is_replaced = header.revisions != Default::default();
         writer.write_object_header(5 + usize::from(is_replaced));
         if is_replaced {

@@ -132,13 +132,11 @@ async fn fetch_live_reference(publisher: &Publisher, target: Reference) -> anyho
     if target.get_facet().is_some() {
         return Ok(target);
     }
-    let request = AdminRequest::Transaction(TransactionRequest::Inspect { target, entries: None });
-    let object: serde_json::Value =
-        match publisher.client.send_admin_request(Destination::Leader(target.timeline), &request).await {
-            Err(error) if error.code() == ErrorCode::ObjectDestroyed => return Ok(target),
-            reply => reply.map_err(explain_error)?,
-        };
-    Ok(target.with_revision(Revision(object["revision"].as_u64().unwrap_or(0))))
+    let request = AdminRequest::Transaction(TransactionRequest::GetRevision { target });
+    match publisher.client.send_admin_request(Destination::Leader(target.timeline), &request).await {
+        Err(error) if error.code() == ErrorCode::ObjectDestroyed => Ok(target),
+        reply => Ok(target.with_revision(Revision(reply.map_err(explain_error)?))),
+    }
 }
 
 async fn change_salts(publisher: &mut Publisher, tokens: &[Token], steps: Steps) -> anyhow::Result<()> {

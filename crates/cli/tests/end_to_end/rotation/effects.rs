@@ -40,6 +40,15 @@ fn a_token_that_replace_ref_has_revoked_is_not_taken_for_the_live_one() {
 }
 
 #[test]
+fn a_deeply_nested_field_does_not_block_the_replacement_of_a_token() {
+    let (cluster, _) = start_market();
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    cluster.run(&["call", &account, "setNote", &format!("{}1{}", "[".repeat(99), "]".repeat(99))]);
+    cluster.run(&["rotate", "token", &account]);
+    assert_refused(&cluster, &account);
+}
+
+#[test]
 fn finish_fails_for_a_token_that_it_would_leave_working() {
     let (cluster, _) = start_market();
     let mut token = cluster.run(&["call", "root", "openAccount"]);

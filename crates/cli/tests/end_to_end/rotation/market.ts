@@ -2,6 +2,7 @@ import { Counter, Persistent, create, facet, getRef, replaceRef, send, type Ref 
 
 export class Account extends Persistent {
   balance = new Counter(0);
+  note: unknown = null;
 
   constructor(public market: Ref<Market>) {
     super();
@@ -9,6 +10,10 @@ export class Account extends Persistent {
 
   deposit(amount: number) {
     this.balance.add(amount);
+  }
+
+  setNote(note: unknown) {
+    this.note = note;
   }
 
   /** Uses a token of the request and a stored reference. */
