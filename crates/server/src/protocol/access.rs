@@ -97,6 +97,7 @@ fn is_diagnostic(request: &AdminRequest) -> bool {
                 DirectoryRequest::GetStatus
                     | DirectoryRequest::Locate { .. }
                     | DirectoryRequest::ListMembers
+                    | DirectoryRequest::DescribeMap
                     | DirectoryRequest::FindVatWithoutMajority { .. }
                     | DirectoryRequest::DescribeDeploy
             )
