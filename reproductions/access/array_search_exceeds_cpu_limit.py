@@ -1,4 +1,4 @@
-"""A loop around `includes` that takes half of the CPU limit on 0.2.0 (VATLINE_RELEASE_BINARY) must not exceed the limit.
+"""A loop around `includes` that takes half of the CPU limit on 0.2.0 (VATLINE_PREVIOUS_BINARY) must not exceed the limit.
 --control runs it on that release again."""
 import os
 import time
@@ -23,7 +23,7 @@ def measure_seconds(cluster, search_count):
 
 
 def check_promise():
-    release = os.environ["VATLINE_RELEASE_BINARY"]
+    release = os.environ["VATLINE_PREVIOUS_BINARY"]
     with Cluster(1, binary=release, source=SOURCE) as cluster:
         search_count = int(1.5 * 2000 / min(measure_seconds(cluster, 2000) for _ in range(10)))
     with Cluster(1, binary=release if IS_CONTROL else BINARY, source=SOURCE) as cluster:

@@ -1,15 +1,17 @@
 """O10: an unfinished `timeline move` continues after the restart of all nodes for an upgrade.
 
-A cluster of VATLINE_OLD_BINARY, which must be release 0.2.0, grows from 3 to 6 nodes. A move to the added nodes is unfinished
+A cluster of VATLINE_PREVIOUS_BINARY, which must be release 0.2.0, grows from 3 to 6 nodes. A move to the added nodes is unfinished
 when all nodes stop. --control starts the cluster with VATLINE_BINARY, so the restart is no upgrade.
 """
 import asyncio
 
-from harness import BINARY, IS_CONTROL, OLD_BINARY, SMALL_SOURCE, create_cluster, run_script
+import os
+
+from harness import BINARY, IS_CONTROL, SMALL_SOURCE, create_cluster, run_script
 
 
 async def check_product():
-    cluster = await create_cluster(SMALL_SOURCE, 3, binary=BINARY if IS_CONTROL else OLD_BINARY)
+    cluster = await create_cluster(SMALL_SOURCE, 3, binary=BINARY if IS_CONTROL else os.environ["VATLINE_PREVIOUS_BINARY"])
     account = await cluster.fetch_result(cluster.root, "openAccount")
     for node_id in (4, 5, 6):
         await cluster.run_command("node", "add", "--no-start")
