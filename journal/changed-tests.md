@@ -10,3 +10,6 @@ Testers, which are models and had written none of the changes, compared each cha
 | `costs.rs` | A query may take 10 trips instead of 6, and a hot one 13 instead of 9 | Kept: it is the cost of ordering queries without clocks |
 | The `availability` check | It excuses `overloaded` for an HTTP request that spans the end of an outage | Kept, and not yet replaced by an equally strict rule |
 | `rolled_back_code_cannot_leave_a_derived_field_stale` | It lost the refusal of writes with that mechanism, which admitted three stale values | Those are [fixed](bug-stale-field-after-rollback.md), with tests |
+
+The console's test `lost nodes and timelines are reported` expected turns from the last running node of three. Such a node now
+[serves no record](bug-node-with-outdated-secrets.md) for a credential alone, so the test expects that reason and no turn. No tester has compared that change.

@@ -67,7 +67,8 @@ async fn describe_timeline(
     let request = AdminRequest::Replication(ReplicationRequest::DescribeReplica { timeline });
     let descriptions = cluster.ask_nodes::<ReplicaDescription>(hosts.clone(), &request).await;
 
-    // Any replica has the same turns, so they can be read even while the timeline is unavailable.
+    // Any replica has the same turns, so they can be read while the timeline is unavailable, from a
+    // node that reaches another majority.
     let turn_count = descriptions.values().map(|replica| replica.turn_count).max();
     let turns = match turn_count {
         Some(count) => {

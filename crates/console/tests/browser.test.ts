@@ -261,7 +261,9 @@ test("lost nodes and timelines are reported", async () => {
   await waitForText(/timelines unavailable without it0, 1, 2/, ".card");
   await page.goBack();
   await page.locator(".banner.critical").getByRole("link", { name: "1", exact: true }).click();
-  await waitForText(/no answer.*sendStatement/);
+  // The other nodes could have retired this credential, so a node without any majority shows no turns.
+  await waitForText(/no answer.*follower.*has reached no timeline's majority/);
+  assert.doesNotMatch(await page.locator("main").innerText(), /sendStatement/);
 });
 
 test("no secret and no other origin was involved", async () => {
