@@ -11,10 +11,10 @@ from harness import IS_CONTROL, Cluster, run_check
 def check_promise():
     with Cluster() as cluster:
         token = cluster.fetch_result(cluster.root, "openAccount")
-        live_token = cluster.run_command("rotate", "token", token).stdout.strip()
         cluster.run_json("rotate", "cluster-key")
         cluster.run_json("rotate", "cluster-key", "--finish")
-        live_token = cluster.run_command("rotate", "convert-tokens", input_text=live_token).stdout.strip()
+        converted_token = cluster.run_command("rotate", "convert-tokens", input_text=token).stdout.strip()
+        live_token = cluster.run_command("rotate", "token", converted_token).stdout.strip()
         assert live_token.startswith("vt1_"), live_token
         binary = harness.BINARY if IS_CONTROL else os.environ["VATLINE_PREVIOUS_BINARY"]
         process = cluster.run_command("rotate", "convert-tokens", input_text=token, binary=binary)
