@@ -14,6 +14,8 @@ fi
 build_release() {
   local directory=$target_directory/releases
   [[ ! -x $directory/vatline-$1 ]] || return 0
+  # In a shallow clone, the scripts that need this release have no trigger, and count as skipped.
+  git cat-file -e "$1" || return 0
   mkdir -p "$directory/$1"
   git archive "$1" | tar -xm -C "$directory/$1"
   CARGO_INCREMENTAL=0 cargo build --quiet --locked --package vatline --manifest-path "$directory/$1/Cargo.toml" --target-dir "$directory/$1/target"
@@ -24,8 +26,9 @@ build_release() {
 scripts/install-tools.sh
 npm run build
 cargo build --workspace --locked --bin vatline
-build_release c142fa1
+build_release c142fa1 &
 build_release 08092b6
+wait $!
 export VATLINE_SOURCE=$PWD VATLINE_BINARY=$target_directory/debug/vatline
 export VATLINE_OLD_BINARY=$target_directory/releases/vatline-c142fa1
 export VATLINE_PREVIOUS_BINARY=$target_directory/releases/vatline-08092b6

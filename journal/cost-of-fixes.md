@@ -1,0 +1,15 @@
+# What the fixes since 0.2.0 cost
+
+The highest Furlong rate with a p99 of at most 100 ms, in transactions/s. Each row alternated three runs with 08092b6 on an otherwise idle AMD EPYC
+machine: 9 nodes on 12 cores, the generator on 4, release builds without LTO, and
+`bench furlong --scale 0.1 --find-max --rate 50000 --duration 4 --seed 1`. Every run exited with status 0, so none had a violation.
+
+| Commit | Its runs | 08092b6 | Ratio of medians |
+|---|---|---|---|
+| 64305c9 | 99,754; 95,529; 91,438 | 47,662; 95,585; 99,772 | 1.00 |
+| 5c88107 | 91,428; 99,690; 87,764 | 47,670; 99,656; 108,923 | 0.92 |
+
+- The first run on each new machine failed its first trial, and that run was always of 08092b6. Without it the ratios are about 0.98 and 0.88.
+- Overload costs more. At an offered 141,421/s, 08092b6 committed 131,904 and 140,980, and 5c88107 committed 102,136 (one run).
+- The fixes were measured together, so the cost of each is unknown. Those on the commit path are the attempt windows, the lock of a channel for each
+  send, the validation of queries, the checksums of log sectors and the health checks of participants.
