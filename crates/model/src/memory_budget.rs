@@ -5,7 +5,10 @@
 
 use std::{
     fmt,
-    sync::{Arc, Mutex, Weak},
+    sync::{
+        Arc, Mutex, MutexGuard, Weak,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use crate::{ErrorCode, Failure};
@@ -34,19 +37,49 @@ pub struct MemoryBudget(Arc<SharedBudget>);
 struct SharedBudget {
     limit_bytes: usize,
     read_used_bytes: Box<dyn Fn() -> usize + Send + Sync>,
-    /// The large execution that continues under high pressure.
-    exempt_execution: Mutex<Weak<ExecutionId>>,
+    large_executions: Mutex<LargeExecutions>,
 }
 
-/// See [`MemoryBudget::admit_growth`]. It is dropped together with the execution's memory.
+#[derive(Default)]
+struct LargeExecutions {
+    /// The one that continues under high pressure.
+    exempt: Weak<ExecutionId>,
+    /// The size of each large heap, and of each large set of fetched rows.
+    parts: Vec<(ExecutionId, Weak<AtomicUsize>)>,
+}
+
+impl LargeExecutions {
+    fn register_part(&mut self, execution: ExecutionId, byte_count: usize) -> Arc<AtomicUsize> {
+        let size = Arc::new(AtomicUsize::new(byte_count));
+        self.parts.retain(|(_, size)| size.strong_count() > 0);
+        self.parts.push((execution, Arc::downgrade(&size)));
+        size
+    }
+
+    fn sum_parts(&self, execution: ExecutionId) -> usize {
+        let sizes = self.parts.iter().filter(|(id, _)| *id == execution).filter_map(|(_, size)| size.upgrade());
+        sizes.map(|size| size.load(Ordering::Relaxed)).sum()
+    }
+
+    fn request_exemption(&mut self, execution: ExecutionId) -> Option<Arc<ExecutionId>> {
+        let holder = self.exempt.upgrade().unwrap_or_else(|| Arc::new(execution));
+        self.exempt = Arc::downgrade(&holder);
+        Some(holder).filter(|holder| **holder == execution)
+    }
+}
+
+/// The state of an execution's heap or rows in [`MemoryBudget::admit_growth`]. It is dropped together with that memory.
 #[derive(Clone, Debug, Default)]
-pub struct Exemption(Option<Arc<ExecutionId>>);
+pub struct Exemption {
+    holder: Option<Arc<ExecutionId>>,
+    size: Option<Arc<AtomicUsize>>,
+}
 
 impl MemoryBudget {
     /// `read_used_bytes` is called for every transaction, so it should be one atomic load.
     pub fn new(limit_bytes: usize, read_used_bytes: impl Fn() -> usize + Send + Sync + 'static) -> Self {
         let read_used_bytes = Box::new(read_used_bytes);
-        Self(Arc::new(SharedBudget { limit_bytes, read_used_bytes, exempt_execution: Mutex::default() }))
+        Self(Arc::new(SharedBudget { limit_bytes, read_used_bytes, large_executions: Mutex::default() }))
     }
 
     pub fn get_limit_bytes(&self) -> usize {
@@ -76,38 +109,65 @@ impl MemoryBudget {
 
     /// Returns true if three quarters of the limit are used. A follower then takes large entries one at a time.
     pub fn is_overdrawn(&self) -> bool {
-        self.get_used_bytes() >= self.0.limit_bytes / 4 * 3
+        self.predict_overdraft(0)
     }
 
-    /// Returns the limit on the heap of one execution, and on the rows that it fetches. It leaves a quarter of the budget
-    /// below exhaustion, so that an execution reaches it instead of being refused forever.
+    fn predict_overdraft(&self, added_bytes: usize) -> bool {
+        self.get_used_bytes().saturating_add(added_bytes) >= self.0.limit_bytes / 4 * 3
+    }
+
+    /// Returns the limit on the heap of one execution, and on the rows that it fetches.
     pub fn get_max_execution_bytes(&self) -> usize {
-        MAX_EXECUTION_BYTES.min(self.0.limit_bytes / 8 * 3)
+        MAX_EXECUTION_BYTES.min(self.get_guaranteed_bytes())
     }
 
-    /// Returns false if `execution`, which grows to `byte_count` by allocating `added_bytes`, must end with
-    /// [`Self::describe_shortage`].
+    /// Returns the size, of heap and rows together, up to which the exempt execution goes before new work.
+    fn get_guaranteed_bytes(&self) -> usize {
+        self.0.limit_bytes / 8 * 3
+    }
+
+    /// Decides on `execution`, whose `part` grows to `byte_count` by allocating `added_bytes`.
     ///
-    /// Large executions end before the budget is exhausted, so that they keep no small one from starting. The first to
-    /// meet high pressure is exempt for as long as `exemption` exists, so that they do not all end together.
+    /// The first large execution to meet high pressure is exempt for as long as its parts exist, so that they do not all
+    /// end together. Within its guaranteed size it may exhaust the budget: that stops new work, which would otherwise end
+    /// each of its repeats. Beyond that size it uses only spare memory, and a shortage is final, since no repeat may ever fit.
     pub fn admit_growth(
         &self,
         execution: ExecutionId,
         byte_count: usize,
         added_bytes: usize,
-        exemption: &mut Exemption,
-    ) -> bool {
-        if byte_count <= MAX_SMALL_EXECUTION_BYTES || self.predict_pressure(added_bytes) == MemoryPressure::Low {
-            return true;
+        part: &mut Exemption,
+    ) -> Result<(), Failure> {
+        if let Some(size) = &part.size {
+            size.store(byte_count, Ordering::Relaxed);
         }
-        if exemption.0.is_none() {
-            let mut exempt_execution = self.0.exempt_execution.lock().expect("no holder of the lock panics");
-            let holder = exempt_execution.upgrade().unwrap_or_else(|| Arc::new(execution));
-            *exempt_execution = Arc::downgrade(&holder);
-            exemption.0 = Some(holder).filter(|holder| **holder == execution);
+        if byte_count <= MAX_SMALL_EXECUTION_BYTES {
+            return Ok(());
         }
-        exemption.0.is_some()
-            && self.predict_pressure(added_bytes + self.0.limit_bytes / 32) < MemoryPressure::Exhausted
+        part.size.get_or_insert_with(|| self.lock_executions().register_part(execution, byte_count));
+        if self.predict_pressure(added_bytes) == MemoryPressure::Low {
+            return Ok(());
+        }
+        part.holder = part.holder.take().or_else(|| self.lock_executions().request_exemption(execution));
+        part.holder.as_ref().ok_or_else(|| self.describe_shortage())?;
+        if self.predict_pressure(added_bytes + self.0.limit_bytes / 32) < MemoryPressure::Exhausted {
+            return Ok(());
+        }
+        let (total_bytes, max_bytes) = (self.lock_executions().sum_parts(execution), self.get_guaranteed_bytes());
+        if total_bytes > max_bytes {
+            let message = format!(
+                "heap_and_fetched_bytes={total_bytes} exceeds max_heap_and_fetched_bytes={max_bytes}, and the node has no spare memory"
+            );
+            Err(Failure::new(ErrorCode::LimitExceeded, message))
+        } else if self.predict_overdraft(added_bytes) {
+            Err(self.describe_shortage())
+        } else {
+            Ok(())
+        }
+    }
+
+    fn lock_executions(&self) -> MutexGuard<'_, LargeExecutions> {
+        self.0.large_executions.lock().expect("no holder of the lock panics")
     }
 
     /// Returns the retryable failure of work that the budget has no room for.
@@ -135,23 +195,44 @@ mod tests {
     use super::*;
 
     const LARGE_BYTES: usize = MAX_SMALL_EXECUTION_BYTES + 1;
+    const LIMIT_BYTES: usize = 512 << 20;
 
-    #[test]
-    fn one_large_execution_continues_under_high_pressure() {
-        let budget = MemoryBudget::new(3200, || 1600);
-        let [mut first, mut second] = [Exemption::default(), Exemption::default()];
-        assert!(budget.admit_growth([1; 16], LARGE_BYTES, 0, &mut first));
-        assert!(budget.admit_growth([1; 16], LARGE_BYTES, 0, &mut Exemption::default()));
-        assert!(budget.admit_growth([2; 16], LARGE_BYTES - 1, 0, &mut second));
-        assert!(!budget.admit_growth([2; 16], LARGE_BYTES, 0, &mut second));
-        drop(first);
-        assert!(budget.admit_growth([2; 16], LARGE_BYTES, 0, &mut second));
+    fn get_refusal(budget: &MemoryBudget, id: u8, byte_count: usize, part: &mut Exemption) -> Option<ErrorCode> {
+        budget.admit_growth([id; 16], byte_count, 0, part).err().map(|failure| failure.code)
     }
 
     #[test]
-    fn a_large_execution_ends_before_the_budget_is_exhausted() {
-        let budget = MemoryBudget::new(3200, || 2100);
+    fn one_large_execution_continues_under_high_pressure() {
+        let budget = MemoryBudget::new(LIMIT_BYTES, || LIMIT_BYTES / 2);
+        let [mut first, mut second] = [Exemption::default(), Exemption::default()];
+        assert_eq!(get_refusal(&budget, 1, LARGE_BYTES, &mut first), None);
+        assert_eq!(get_refusal(&budget, 1, LARGE_BYTES, &mut Exemption::default()), None);
+        assert_eq!(get_refusal(&budget, 2, LARGE_BYTES - 1, &mut second), None);
+        assert_eq!(get_refusal(&budget, 2, LARGE_BYTES, &mut second), Some(ErrorCode::Overloaded));
+        drop(first);
+        assert_eq!(get_refusal(&budget, 2, LARGE_BYTES, &mut second), None);
+    }
+
+    #[test]
+    fn the_exempt_execution_reaches_its_limit_unless_the_budget_is_overdrawn() {
+        for (used_bytes, expected) in [(LIMIT_BYTES / 10 * 7, None), (LIMIT_BYTES / 4 * 3, Some(ErrorCode::Overloaded))]
+        {
+            let budget = MemoryBudget::new(LIMIT_BYTES, move || used_bytes);
+            assert_eq!(get_refusal(&budget, 1, budget.get_max_execution_bytes(), &mut Exemption::default()), expected);
+        }
+    }
+
+    #[test]
+    fn an_execution_beyond_its_guaranteed_size_fails_for_good_before_the_budget_is_exhausted() {
+        static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+        let budget = MemoryBudget::new(LIMIT_BYTES, || USED_BYTES.load(Ordering::Relaxed));
+        let [mut rows, mut heap] = [Exemption::default(), Exemption::default()];
+        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut rows), None);
+        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), None);
+        USED_BYTES.store(LIMIT_BYTES / 100 * 65, Ordering::Relaxed);
         assert!(!budget.is_exhausted());
-        assert!(!budget.admit_growth([1; 16], LARGE_BYTES, 0, &mut Exemption::default()));
+        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), Some(ErrorCode::LimitExceeded));
+        drop(rows);
+        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), None);
     }
 }

@@ -380,6 +380,7 @@ impl Transactions {
             }
             Request::Commit(message) => leader.handle_commit_message(services, host, message),
             Request::Legacy(message) => leader.handle_legacy_message(services, host, *message),
+            Request::Renew { priority, duration_ms } => leader.renew_reservation(services, host, priority, duration_ms),
             Request::Release { priority, round } => leader.handle_release(services, host, priority, round),
             Request::PrepareBranch(request) => leader.handle_branch_request(services, host, request),
             Request::Branch(message) => leader.handle_branch_message(services, host, message),
@@ -399,6 +400,9 @@ impl Transactions {
 
     fn handle_timer(&mut self, host: &mut Host, timer: Timer) {
         match timer {
+            Timer::RenewReservations(id) => {
+                self.call_executor(host, |executor, context| executor.renew_reservations(context, id))
+            }
             Timer::Task(id) => self.call_executor(host, |executor, context| executor.handle_task_timer(context, id)),
             Timer::Attempt(id) => {
                 self.call_executor(host, |executor, context| executor.handle_attempt_timer(context, id))

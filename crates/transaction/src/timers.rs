@@ -10,6 +10,7 @@ use crate::wire::{Priority, TaskId};
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Timer {
     Task(TaskId),
+    RenewReservations(TaskId),
     Attempt(AttemptId),
     Leader {
         timeline: TimelineId,

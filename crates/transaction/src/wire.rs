@@ -36,6 +36,16 @@ pub(crate) struct Position {
     pub index: u32,
 }
 
+impl Position {
+    /// Due timers take the indexes from here on. No transaction sends that many messages.
+    pub const FIRST_TIMER_INDEX: u32 = 1 << 31;
+
+    /// Returns true if the message is outside the send order.
+    pub fn is_timer(self) -> bool {
+        self.index >= Self::FIRST_TIMER_INDEX
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
     pub(crate) clock: Timestamp,
@@ -131,6 +141,11 @@ pub(crate) enum Request {
     Release {
         priority: Priority,
         round: u32,
+    },
+    /// Extends a reservation that still exists.
+    Renew {
+        priority: Priority,
+        duration_ms: u32,
     },
     PrepareBranch(BranchRequest),
     Branch(ParticipantMessage),

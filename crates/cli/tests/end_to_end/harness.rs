@@ -85,6 +85,16 @@ impl TestCluster {
         }
     }
 
+    /// Restarts the cluster with the top-level `setting` in the configuration of each node.
+    pub fn restart_with_setting(&self, node_count: u16, setting: &str) {
+        self.run(&["cluster", "stop"]);
+        for node in 1..=node_count {
+            let config_path = self.path.join(format!("nodes/{node}/node.toml"));
+            fs::write(&config_path, format!("{setting}\n{}", fs::read_to_string(&config_path).unwrap())).unwrap();
+        }
+        self.run(&["cluster", "start"]);
+    }
+
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(BINARY);
         command.args(arguments).env("VATLINE_CLUSTER", &self.path);

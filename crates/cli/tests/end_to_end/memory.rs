@@ -31,22 +31,19 @@ impl LimitedNode {
 
     fn start_nodes(node_count: u16) -> Self {
         let cluster = TestCluster::start(node_count);
-        cluster.run(&["cluster", "stop"]);
-        for node in 1..=node_count {
-            let config_path = cluster.path.join(format!("nodes/{node}/node.toml"));
-            let config = format!("memory_limit_bytes = {LIMIT_BYTES}\n{}", fs::read_to_string(&config_path).unwrap());
-            fs::write(config_path, config).unwrap();
-        }
-        cluster.run(&["cluster", "start"]);
+        cluster.restart_with_setting(node_count, &format!("memory_limit_bytes = {LIMIT_BYTES}"));
         Self { root: cluster.run_json(&["deploy", APPLICATION_PATH])["root"].take(), cluster, node_count }
     }
 
     /// Repeats the request while it is refused as `overloaded`, and returns the document of the response.
     fn send_request(&self, path: &str, target: &Json, method: &str, arguments: Json) -> Json {
         let body = json!({"ref": target, "method": method, "args": arguments, "timeout_ms": 120_000});
-        let mut response = Default::default();
+        let mut response = (0, Json::Null);
         wait_until(|| {
             response = self.cluster.post(1, path, body.clone());
+            if response.0 == 429 {
+                println!("method={method} was refused: {}", response.1["error"]["message"]);
+            }
             response.0 != 429
         });
         response.1
@@ -87,6 +84,7 @@ impl Drop for LimitedNode {
             let status = fs::read_to_string(format!("/proc/{}/status", self.cluster.read_node(node)["pid"])).unwrap();
             let peak_text = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
             let peak_bytes = peak_text.trim().parse::<usize>().unwrap() << 10;
+            println!("node={node} peak_bytes={peak_bytes}");
             assert!(peak_bytes < LIMIT_BYTES, "peak_bytes={peak_bytes}");
         }
     }
@@ -282,4 +280,12 @@ fn running_arguments_are_bounded_and_released() {
     run_concurrently(200, |_| assert_eq!(node.call(&node.root, "forwardText", json!([items[0], text])), text.len()));
     wait_until(|| node.read_metric("vatline_server_memory_used_bytes") < 50 * MEGABYTE);
     assert_eq!(node.call(&items[0], "getCount", json!([])), 200);
+}
+
+#[test]
+fn an_execution_whose_heap_and_rows_can_never_fit_together_exceeds_a_limit() {
+    let node = LimitedNode::start();
+    (0..20).for_each(|index| drop(node.call(&node.root, "setEntries", json!([index * 9, 9, MEGABYTE]))));
+    node.assert_limit_exceeded("/v1/call", "loadEntries", json!([180]), "heap_and_fetched_bytes");
+    assert_eq!(node.call(&node.root, "loadEntries", json!([80])), 80);
 }

@@ -113,6 +113,12 @@ export default class Root extends Persistent {
     return text.length;
   }
 
+  async loadEntries(entryCount: number) {
+    const texts = [];
+    for (let key = 0; key < entryCount; key++) texts.push(await this.entries.get(key));
+    return texts.length;
+  }
+
   getEntryCount() {
     return this.entries.getSize();
   }

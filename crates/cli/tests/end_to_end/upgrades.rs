@@ -121,3 +121,13 @@ fn objects_of_the_first_release_finish_their_migrations_exactly_once() {
     assert_eq!(read_object(&cluster, "call", &outdated), json!([["Base 1", "Root 1"], 5]));
     assert_eq!(read_object(&cluster, "call", &current), json!([["Base 2"], 5]));
 }
+
+#[test]
+fn a_query_in_the_only_running_slot_commits_its_upgrades() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["deploy", &write_items(&cluster, "app.ts", "")]);
+    cluster.run(&["call", "root", "fill", "2"]);
+    cluster.run(&["deploy", &write_items(&cluster, "app.ts", "static version = 2; id = 1; migrate() { this.id++; }")]);
+    cluster.restart_with_setting(1, "execution.max_running_transactions = 1");
+    assert_eq!(read_object(&cluster, "query", "root"), json!([{"id": 2}, {"id": 2}]));
+}

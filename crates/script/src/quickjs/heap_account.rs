@@ -17,9 +17,8 @@ impl HeapAccount {
 
     /// Returns whether the execution may grow to `byte_count` by allocating `added_bytes`.
     pub fn admit_growth(&mut self, byte_count: usize, added_bytes: usize) -> bool {
-        if self.shortage.is_none() && !self.memory.admit_growth(self.seed, byte_count, added_bytes, &mut self.exemption)
-        {
-            self.shortage = Some(self.memory.describe_shortage());
+        if self.shortage.is_none() {
+            self.shortage = self.memory.admit_growth(self.seed, byte_count, added_bytes, &mut self.exemption).err();
         }
         self.shortage.is_none()
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_model::TimelineId;
+use vatline_model::{ErrorCode, TimelineId};
 use vatline_simulator::{Simulation, cluster::Crash, workload::Step};
 
 use crate::support::*;
@@ -68,8 +68,7 @@ fn sender_is_refused_while_its_handlers_are_behind() -> TestResult {
 #[test]
 fn handler_that_waits_for_a_lost_timeline_leaves_its_room_to_other_channels() -> TestResult {
     let mut simulation = start_cluster_with(|settings| settings.transaction.max_inbox_bytes = 1000)?;
-    let lost_nodes = simulation.move_to_exclusive_majority(C)?;
-    lost_nodes.into_iter().for_each(|node| simulation.cluster.crash_node(node, Crash::Process));
+    crash_majority(&mut simulation, C)?;
     let steps = (0..50).map(|_| create_cross_timeline_send(&mut simulation, C)).collect();
     simulation.submit_call(A, steps);
     simulation.run_for(Duration::from_secs(5))?;
@@ -81,4 +80,87 @@ fn handler_that_waits_for_a_lost_timeline_leaves_its_room_to_other_channels() ->
     simulation.verify()?;
     assert_eq!(get_length(&mut simulation, C, 1)?, 50);
     Ok(())
+}
+
+/// Ends the majority of `timeline`, and that of no other.
+fn crash_majority(simulation: &mut Simulation, timeline: TimelineId) -> TestResult {
+    let lost_nodes = simulation.move_to_exclusive_majority(timeline)?;
+    lost_nodes.into_iter().for_each(|node| simulation.cluster.crash_node(node, Crash::Process));
+    Ok(())
+}
+
+#[test]
+fn handler_that_waits_for_a_lost_timeline_holds_no_running_slot() -> TestResult {
+    let mut simulation = start_cluster_with(|settings| settings.transaction.max_running_transactions = 1)?;
+    crash_majority(&mut simulation, C)?;
+    let send = create_cross_timeline_send(&mut simulation, C);
+    simulation.submit_call(A, vec![send]);
+    simulation.run_for(TIMEOUT)?;
+    let (_, task) = simulation.submit_call(B, vec![append(B, 2)]);
+    expect_commit_within(&mut simulation, task, Duration::from_secs(2))?;
+    simulation.verify()?;
+    assert_eq!(get_length(&mut simulation, C, 1)?, 1);
+    Ok(())
+}
+
+#[test]
+fn timer_that_needs_a_lost_timeline_delays_nothing_else_of_its_channel() -> TestResult {
+    for source in [A, B] {
+        let mut simulation = start_cluster()?;
+        crash_majority(&mut simulation, C)?;
+        let mut submit_send = |delay_ms, steps| {
+            let (sender, handler) = (get_field(source, 0).object, simulation.generator.create_program(steps));
+            let (_, task) =
+                simulation.submit_call(source, vec![Step::Send { sender, destination: B, delay_ms, handler }]);
+            expect_commit(&mut simulation, task)?;
+            simulation.run_for(Duration::from_secs(5))
+        };
+        submit_send(100, vec![append(B, 1), append(C, 1)])?;
+        submit_send(100, vec![append(B, 2)])?;
+        submit_send(0, vec![append(B, 2)])?;
+        assert_eq!([get_length(&mut simulation, B, 1)?, get_length(&mut simulation, B, 2)?], [0, 2]);
+        simulation.cluster.list_nodes().for_each(|node| simulation.cluster.crash_node(node, Crash::PowerLoss));
+        simulation.verify()?;
+        assert_eq!([get_length(&mut simulation, B, 1)?, get_length(&mut simulation, C, 1)?], [1, 1]);
+    }
+    Ok(())
+}
+
+#[test]
+fn sender_is_not_refused_for_the_backlog_of_a_lost_vat() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let lost_nodes = simulation.move_to_exclusive_majority(B)?;
+    let steps = (0..2000).map(|_| create_cross_timeline_send(&mut simulation, C)).collect();
+    simulation.submit_call(A, steps);
+    simulation.run_for(Duration::from_millis(500))?;
+    let steps = (0..200).map(|_| create_cross_timeline_send(&mut simulation, C)).collect();
+    let (_, task) = simulation.submit_call(A, steps);
+    expect_commit(&mut simulation, task)?;
+    assert!(!lost_nodes.contains(&simulation.find_leader(A)?));
+    lost_nodes.into_iter().for_each(|node| simulation.cluster.crash_node(node, Crash::Process));
+    let (_, task) = submit_transfer(&mut simulation);
+    assert_eq!(wait_for_errors(&mut simulation, &[task])?, [Some(ErrorCode::TimelineUnavailable)]);
+    let send = create_cross_timeline_send(&mut simulation, C);
+    let (_, task) = simulation.submit_call(A, vec![send]);
+    expect_commit_within(&mut simulation, task, Duration::from_millis(100))?;
+    simulation.verify()
+}
+
+#[test]
+fn messages_of_handlers_use_none_of_the_credit_of_calls() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let mut create_chain = |length| {
+        let create_link = |next: Option<Step>, _| {
+            let handler = simulation.generator.create_program([append(C, 1)].into_iter().chain(next).collect());
+            Some(Step::Send { sender: get_field(B, 0).object, destination: B, delay_ms: 0, handler })
+        };
+        (0..length).fold(None, create_link).unwrap()
+    };
+    let (chains, send) = ((0..600).map(|_| create_chain(4)).collect(), create_chain(1));
+    simulation.submit_call(B, chains);
+    simulation.run_for(Duration::from_secs(3))?;
+    let (_, task) = simulation.submit_call(B, vec![send]);
+    expect_commit_within(&mut simulation, task, Duration::from_millis(200))?;
+    assert!(count_undelivered(&simulation) >= 600);
+    simulation.verify()
 }

@@ -97,3 +97,17 @@ fn query_that_follows_constantly_changing_references_has_a_bounded_execution_cou
     }
     Ok(())
 }
+
+#[test]
+fn call_that_outlasts_a_reservation_commits_while_others_write_its_cell() -> TestResult {
+    let mut simulation = start_cluster()?;
+    for index in 0..40 {
+        schedule_call(&mut simulation, 1500 * MILLISECOND * index, A, vec![append(A, 0)]);
+    }
+    let steps = [vec![append(A, 0)], create_slow_steps(B, 3000)].concat();
+    let (started_at, long_call) = (simulation.time(), schedule_call(&mut simulation, Duration::ZERO, A, steps));
+    expect_commit_within(&mut simulation, long_call, Duration::from_secs(50))?;
+    assert!(simulation.time() - started_at > Duration::from_secs(24), "each execution must outlast a reservation");
+    assert_eq!(sum_reports(&simulation, None, |report| report.background_executions_total), 2);
+    simulation.verify()
+}

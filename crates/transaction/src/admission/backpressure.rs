@@ -58,13 +58,18 @@ impl Backpressure {
             throttled_until: Duration::ZERO,
         });
         state.message_count += delta;
-        let can_borrow =
-            || state.check_backlog(now).is_err() && state.rule.estimate_delay(-state.credit) < MAX_DEBT_TIME;
-        if delta > 0 && (state.credit > 0.0 || can_borrow()) {
-            state.credit -= delta as f64;
-        }
         if state.message_count == 0 {
             self.0.remove(&destination);
+        }
+    }
+
+    /// Charges one message of a call. Those of handlers and timers cannot be refused, so they would use up all credit.
+    pub fn charge_message(&mut self, now: Duration, destination: TimelineId) {
+        let Some(state) = self.0.get_mut(&destination) else { return };
+        let can_borrow =
+            || state.check_backlog(now).is_err() && state.rule.estimate_delay(-state.credit) < MAX_DEBT_TIME;
+        if state.credit > 0.0 || can_borrow() {
+            state.credit -= 1.0;
         }
     }
 

@@ -178,7 +178,10 @@ fn run_channel(state: &mut (Backpressure, Duration, usize), offered: usize, capa
     for _ in 0..seconds * 10 {
         for _ in 0..offered / MESSAGES_PER_CALL {
             if backpressure.check_sender(*now, destination).is_ok() {
-                (0..MESSAGES_PER_CALL).for_each(|_| backpressure.resize_backlog(*now, destination, 1));
+                for _ in 0..MESSAGES_PER_CALL {
+                    backpressure.resize_backlog(*now, destination, 1);
+                    backpressure.charge_message(*now, destination);
+                }
                 *backlog += MESSAGES_PER_CALL;
             } else {
                 refused_count += MESSAGES_PER_CALL;

@@ -41,8 +41,7 @@ impl FetchAccount {
     ) -> Result<(), Failure> {
         self.byte_count += added_bytes;
         check_limit("fetched_bytes", self.byte_count, memory.get_max_execution_bytes())?;
-        let is_admitted = memory.admit_growth(invocation.seed, self.byte_count, 0, &mut self.exemption);
-        if is_admitted { Ok(()) } else { Err(memory.describe_shortage()) }
+        memory.admit_growth(invocation.seed, self.byte_count, 0, &mut self.exemption)
     }
 }
 

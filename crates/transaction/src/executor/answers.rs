@@ -33,7 +33,7 @@ impl Executor {
             return self.resume(context, transaction);
         }
         if matches!(transaction.origin, Origin::Delivery { .. }) && failure.code == ErrorCode::TimelineUnavailable {
-            return self.suspend(context, transaction, Phase::Sleeping);
+            return self.defer_handler(context, transaction);
         }
         if is_locked {
             // The id belongs to an attempt in doubt, so it cannot be aborted either.

@@ -18,7 +18,6 @@ use crate::{
 };
 
 const SPARE_VAT_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_RESERVATION_EXTENSION: Duration = Duration::from_secs(10);
 
 impl Executor {
     pub(super) fn fetch(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut needs: Needs) {
@@ -93,13 +92,11 @@ impl Executor {
         transaction.pending_commit = pending_commit;
         transaction.exact_rows.sort();
         transaction.exact_rows.dedup();
-        // A long execution needs a long reservation. Its age bounds how long the last one took.
-        let age = context.host.now.monotonic.saturating_sub(transaction.started_at);
         let is_background = transaction.lane == Lane::Background;
         let is_long = transaction.get_active_query().map_or(is_background, |query| query.is_holding_reservations());
         // Unrelated objects share a channel, and must not wait for a long execution. See `retry_commit`.
         let omits_channels = is_background && transaction.pending_commit.is_none();
-        let extension = if is_long { age.min(MAX_RESERVATION_EXTENSION) } else { Duration::ZERO };
+        let extension = if is_long { transaction.extend_reservations(context) } else { Duration::ZERO };
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         for (&timeline, footprint) in footprints {
             let is_exact = |key: &vatline_model::Key| {

@@ -20,6 +20,7 @@ mod large_attempts;
 mod large_commits;
 mod queries;
 mod query_order;
+mod renewals;
 mod repeats;
 mod requests;
 mod retries;
@@ -27,6 +28,7 @@ mod round;
 mod scheduling;
 mod slow_calls;
 mod source;
+mod stalled_handlers;
 mod streaming;
 mod upgrades;
 mod waiting;
@@ -183,6 +185,7 @@ struct Transaction {
     /// It has waited in vain for spare vats, so the execution that confirms the failure does not wait again.
     has_vat_timeout: bool,
     has_timer: bool,
+    has_renewal_timer: bool,
     /// It is in [`Executor::originals`].
     is_original: bool,
     /// Later requests with the same id.

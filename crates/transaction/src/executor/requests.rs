@@ -203,6 +203,7 @@ impl Executor {
             timer_offset_ms: 0,
             pending_commit: None,
             has_timer: false,
+            has_renewal_timer: false,
             is_original: false,
             repeats: Vec::new(),
         })

@@ -123,8 +123,11 @@ impl Executor {
                 host.timelines.is_backlogged(timeline)
             }
         };
-        let can_start =
-            |flow: FlowId, turn: &QueuedTurn| matches!(turn, QueuedTurn::Resumed(_)) || (has_room && !is_paused(flow));
+        let can_start = |flow: FlowId, turn: &QueuedTurn| match turn {
+            QueuedTurn::Resumed(_) => true,
+            // An upgrade runs in the slot of the query that waits for it.
+            QueuedTurn::New(new) => (has_room || matches!(new.origin, Origin::Upgrade { .. })) && !is_paused(flow),
+        };
         let Some((flow, turn)) = self.turns.pop(can_start) else {
             self.turns.end_backlog();
             return false;

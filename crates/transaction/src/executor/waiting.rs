@@ -3,7 +3,6 @@
 use super::{Executor, JobId, Origin, Phase, Transaction};
 use crate::{
     Output,
-    claim::Claim,
     context::Context,
     timers::Timer,
     wire::{Reply, TaskId},
@@ -83,19 +82,6 @@ impl Executor {
             transaction.phase = Phase::Ready;
             self.resumed.push_back(transaction.id);
         }
-    }
-
-    /// A handler can sleep for as long as a timeline is lost, so it ends if other channels need the room of its inbox.
-    fn end_sleep(&mut self, context: &mut Context, transaction: Box<Transaction>) {
-        let leader =
-            context.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
-        if let (Some(leader), Some(Claim::Inbox { source, .. })) = (leader, transaction.get_claim())
-            && context.services.channel_memory.must_evict_inboxes(&context.services.settings)
-        {
-            leader.evict_inbox(source);
-            return self.interrupt(context, transaction);
-        }
-        self.resume(context, transaction);
     }
 
     pub(crate) fn handle_task_timer(&mut self, context: &mut Context, id: TaskId) {

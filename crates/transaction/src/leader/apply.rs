@@ -38,9 +38,20 @@ impl ApplyOrigin {
 impl Leader {
     /// Commits a footprint that has no other participant. The caller has just passed it to [`Self::check_footprint`].
     pub fn commit_directly(&mut self, services: &mut Services, host: &mut Host, footprint: &Footprint) {
+        self.commit_from_index(services, host, footprint, 0);
+    }
+
+    /// Like [`Self::commit_directly`], with the [`Position::index`] of the first message.
+    pub(super) fn commit_from_index(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        footprint: &Footprint,
+        index: u32,
+    ) {
         host.timelines.close_full_entry(self.timeline);
         let timestamp = services.clock.tick(host.now);
-        self.apply_footprint(services, host, footprint, None, timestamp, None);
+        self.apply_footprint(services, host, footprint, None, timestamp, Some(Position { timestamp, index }));
         self.request_paced_commit(services, host);
         self.ship_released_messages(services, host, footprint);
     }

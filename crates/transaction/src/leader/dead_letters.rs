@@ -116,7 +116,7 @@ impl Leader {
         if message.target.get_revision().is_some() {
             message.target = message.target.with_revision(vatline_model::Revision::ANY);
         }
-        self.enqueue_messages(services, host, (!is_discarded).then_some(message).into_iter());
+        self.enqueue_messages(services, host, (!is_discarded).then_some(message).into_iter(), 0);
         true
     }
 }

@@ -90,6 +90,13 @@ impl Leader {
         previous.map(|grant| grant.waiters).unwrap_or_default()
     }
 
+    pub fn renew_reservation(&mut self, services: &mut Services, host: &Host, priority: Priority, duration_ms: u32) {
+        let Some(grant) = self.locks.get_grant(Owner::Reserved(priority)) else { return };
+        let duration = services.timeouts().reservation + Duration::from_millis(duration_ms.into());
+        grant.time = host.now.monotonic + duration;
+        self.schedule(services, host, duration, LeaderTimer::ExpireReservation(priority));
+    }
+
     /// Returns `footprint` without its hot rows, or `None` if it has none.
     fn strip_hot_rows(&self, host: &Host, footprint: &Footprint) -> Option<Arc<Footprint>> {
         let is_hot = |(key, row): &_| self.contention.find_stream(host.now, key, row).is_some();

@@ -75,6 +75,11 @@ impl Leader {
         } else {
             return next;
         }
+        self.acknowledge_messages(services, host, source);
+        next
+    }
+
+    fn acknowledge_messages(&mut self, services: &mut Services, host: &mut Host, source: TimelineId) {
         let request =
             Request::Delivered { destination: self.timeline, position: self.read_inbox_position(host, source) };
         self.after_commit(
@@ -83,12 +88,12 @@ impl Leader {
             Urgency::Immediate,
             Gated::Send { timeline: source, request, is_deferrable: false },
         );
-        next
     }
 
     /// Drops the messages of `source`, which ships them again. The caller ends the running one.
-    pub fn evict_inbox(&mut self, source: TimelineId) {
+    pub fn evict_inbox(&mut self, services: &mut Services, host: &mut Host, source: TimelineId) {
         self.inboxes.remove(&source);
+        self.acknowledge_messages(services, host, source);
     }
 
     pub fn has_inbox(&self, source: TimelineId) -> bool {

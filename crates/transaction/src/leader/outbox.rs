@@ -86,7 +86,8 @@ impl Leader {
     pub(super) fn is_outbox_full(&self, services: &Services, host: &Host, destination: TimelineId) -> bool {
         let is_at_limit = |channel: &Channel| channel.message_count >= services.settings.max_outbox_messages;
         self.channels.get(&destination).is_some_and(is_at_limit)
-            || services.backpressure.check_sender(host.now.monotonic, destination).is_err()
+            || (services.backpressure.check_sender(host.now.monotonic, destination).is_err()
+                && services.router.get_health(destination) != Health::Unavailable)
     }
 
     pub(super) fn close_channels(&self, services: &mut Services) {
@@ -96,7 +97,7 @@ impl Leader {
     }
 
     pub(super) fn store_sends(&mut self, services: &mut Services, host: &mut Host, sends: &[Sending], first: Position) {
-        for (index, Sending { message, due_ms, .. }) in sends.iter().enumerate() {
+        for (index, Sending { message, due_ms, is_from_call }) in sends.iter().enumerate() {
             let position = Position { index: first.index + index as u32, ..first };
             if let Some(due_ms) = *due_ms {
                 let key = append_position(Key::new(KeySpace::Timer).with_suffix(&due_ms.to_be_bytes()), position);
@@ -110,19 +111,23 @@ impl Leader {
                     encode_row(&(position, message)),
                 );
                 self.resize_channel(services, host, destination, 1);
+                if *is_from_call {
+                    services.backpressure.charge_message(host.now.monotonic, destination);
+                }
             }
         }
     }
 
-    /// Sends `messages` outside a transaction.
+    /// Sends `messages` outside a transaction, from the [`Position::index`] `first_index` on.
     pub(super) fn enqueue_messages(
         &mut self,
         services: &mut Services,
         host: &mut Host,
         messages: impl Iterator<Item = Message>,
+        first_index: u32,
     ) {
         let sends = messages.map(|message| Sending { message, due_ms: None, is_from_call: false }).collect();
-        self.commit_directly(services, host, &Footprint { sends, ..Footprint::default() });
+        self.commit_from_index(services, host, &Footprint { sends, ..Footprint::default() }, first_index);
     }
 
     /// Ships on the channels that `footprint` sent on, or no longer holds back.
@@ -311,7 +316,7 @@ impl Leader {
         if !rows.is_empty() {
             rows.iter().for_each(|(key, _)| host.timelines.write_row(self.timeline, key.clone(), Row::default()));
             let messages = rows.iter().filter_map(|(_, row)| decode_row::<(u64, Message)>(row));
-            self.enqueue_messages(services, host, messages.map(|(_, message)| message));
+            self.enqueue_messages(services, host, messages.map(|(_, message)| message), Position::FIRST_TIMER_INDEX);
         }
         self.schedule_first_timer(services, host);
     }

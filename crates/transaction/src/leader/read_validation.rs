@@ -4,7 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatline_model::{NodeId, Timestamp};
 
-use super::{Leader, LockRequest, history::Change, locks::LockGrant, snapshot_reads::compute_fence};
+use super::{
+    Leader, LockRequest,
+    history::{Change, Selection},
+    locks::LockGrant,
+    snapshot_reads::compute_fence,
+};
 use crate::{
     Host,
     read_order::{LastChanges, Validation, ValidationRequest},
@@ -22,13 +27,14 @@ impl Leader {
     pub(super) fn find_last_changes(
         &self,
         services: &Services,
+        changes: &Selection,
         timestamp: Timestamp,
         known_clock: Timestamp,
         is_read: impl Fn(&Change) -> bool,
     ) -> LastChanges {
         let logged_at = self.start_clock.max(self.history.get_discarded_clock());
         let mut last = LastChanges { process: services.process, logged_at, branches: BTreeMap::new() };
-        let included = self.history.iter_entries().filter(|(_, change)| change.committed_at <= timestamp);
+        let included = changes.iter_entries().filter(|(_, change)| change.committed_at <= timestamp);
         for (index, (applied_at, change)) in included.enumerate() {
             if applied_at <= known_clock.max(last.logged_at) || index == MAX_EXAMINED_ENTRY_COUNT {
                 last.logged_at = last.logged_at.max(applied_at);
@@ -73,10 +79,12 @@ impl Leader {
             let is_relevant = |grant: &LockGrant| grant.timestamp <= horizon && grant.get_sequencer() == sequencer;
             !self.locks.list_conflicts_with(LockRequest::new(reads, HIGHEST_PRIORITY), is_relevant).is_empty()
         });
-        let changes = self.history.iter_changes_after(timestamp).filter(|change| change.logged_at <= horizon);
+        let (keys, ranges) = (reads.rows.iter().map(|(key, _)| key), reads.scans.iter().map(|scan| &scan.range));
+        let selection = self.history.select_changes(timestamp, keys, ranges);
+        let changes = selection.iter_changes_after(timestamp).filter(|change| change.logged_at <= horizon);
         writers.extend(changes.filter(|change| is_read(change)).map(|change| change.sequencer));
         Validation {
-            last_changes: Some(self.find_last_changes(services, timestamp, known_clock, is_read)),
+            last_changes: Some(self.find_last_changes(services, &selection, timestamp, known_clock, is_read)),
             is_current: !writers.contains(&None),
             sequencers: writers.into_iter().flatten().collect(),
         }

@@ -19,6 +19,7 @@ use vatline_model::{Key, LogEntryNumber, NodeId, TimelineId, Timestamp};
 use super::{
     Leader,
     fetch::Undo,
+    history::Selection,
     locks::{LockGrant, Owner, Waiter},
 };
 use crate::{
@@ -106,12 +107,23 @@ impl Leader {
             request.timestamp = services.clock.tick(host.now);
         }
         let FetchMode::Snapshot(request) = &fetch.mode else { return Ok(()) };
-        let mut validity = self.find_validity(services, host, fetch, request)?;
+        let ranges = fetch.scans.iter().map(|scan| &scan.range);
+        let changes = self.history.select_changes(request.timestamp, fetch.keys.iter(), ranges);
+        let mut validity = match self.find_validity(services, host, fetch, request, &changes) {
+            Ok(validity) => validity,
+            Err((blocker, awaited_timestamp)) => {
+                if let Some(timestamp) = awaited_timestamp {
+                    let lowest = self.snapshot_reads.awaited_branches.entry(blocker).or_insert(timestamp);
+                    *lowest = timestamp.min(*lowest);
+                }
+                return Err(Owner::Prepared(blocker));
+            }
+        };
         let fence = compute_fence(validity.first_contact.1).max(validity.start);
         validity.end = validity.end.min(fence.max(self.snapshot_reads.confirmed_fence));
 
         let mut undo = Undo::new();
-        for change in self.history.iter_changes_after(validity.start).filter(|change| fetch.contains_key(&change.key)) {
+        for change in changes.iter_changes_after(validity.start).filter(|change| fetch.contains_key(&change.key)) {
             undo.entry(&change.key).or_default().push(change);
         }
         let reply = self.create_reply(fetch, self.read_rows(host, fetch, &undo, Some(Box::new(validity))));
@@ -141,17 +153,18 @@ impl Leader {
         }
     }
 
+    /// Fails with the attempt to wait for, and for a branch, the timestamp of its stream that also ends the wait.
     fn find_validity(
-        &mut self,
+        &self,
         services: &mut Services,
         host: &Host,
         fetch: &Fetch,
         request: &SnapshotRequest,
-    ) -> Result<Validity, Owner> {
+        changes: &Selection,
+    ) -> Result<Validity, (AttemptId, Option<Timestamp>)> {
         let (first_contact, horizon) = request.first_contact.zip(request.horizon).expect("the read was admitted");
         let select_asked = |sequencer: Option<TimelineId>| sequencer.filter(|id| request.asked_timelines.contains(id));
-        let iter_changes =
-            |after| self.history.iter_changes_after(after).filter(|change| fetch.contains_key(&change.key));
+        let iter_changes = |after| changes.iter_changes_after(after).filter(|change| fetch.contains_key(&change.key));
         let start = iter_changes(request.timestamp)
             .filter(|change| change.logged_at <= horizon.1 && select_asked(change.sequencer).is_none())
             .fold(request.timestamp, |start, change| start.max(change.committed_at));
@@ -165,21 +178,17 @@ impl Leader {
         for (id, grant) in self.locks.iter_prepared_writers(&fetch.keys, &fetch.scans) {
             let (earliest_commit, sequencer) = (self.get_earliest_commit(grant), select_asked(grant.get_sequencer()));
             if grant.timestamp <= horizon.1 && sequencer.is_none() {
-                return Err(Owner::Prepared(id));
+                return Err((id, None));
             }
             if earliest_commit <= start {
-                if grant.is_branch() {
-                    let lowest = self.snapshot_reads.awaited_branches.entry(id).or_insert(start);
-                    *lowest = start.min(*lowest);
-                }
-                return Err(Owner::Prepared(id));
+                return Err((id, grant.is_branch().then_some(start)));
             }
             exclude_footprint(grant.timestamp, earliest_commit, sequencer);
         }
         iter_changes(start)
             .for_each(|change| exclude_footprint(change.logged_at, change.committed_at, change.sequencer));
-        let last_changes =
-            self.find_last_changes(services, start, request.known_clock, |change| fetch.contains_key(&change.key));
+        let last_changes = self
+            .find_last_changes(services, changes, start, request.known_clock, |change| fetch.contains_key(&change.key));
         Ok(Validity { first_contact, horizon, start, end, sequencers, last_changes })
     }
 

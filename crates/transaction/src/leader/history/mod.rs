@@ -1,12 +1,16 @@
 //! The recent changes of a timeline, from which queries reconstruct earlier rows.
 
 mod change;
+mod index;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cell::RefCell, collections::VecDeque, time::Duration};
 
 use vatline_model::{Key, MemoryPressure, Timestamp, prefetch::prefetch_queue_ends};
 
-pub(super) use self::change::{Change, Difference};
+pub(super) use self::{
+    change::{Change, Difference},
+    index::Selection,
+};
 use super::Leader;
 use crate::{Host, services::Services, timers::LeaderTimer};
 
@@ -51,12 +55,22 @@ pub(super) struct History {
     floor: Timestamp,
     /// The `clock` of the last entry that was discarded.
     discarded_clock: Option<Timestamp>,
+    /// The number of the first of `entries`.
+    discarded_count: usize,
+    index: RefCell<index::KeyIndex>,
     byte_count: usize,
 }
 
 impl History {
     pub fn new(floor: Timestamp) -> Self {
-        Self { entries: VecDeque::new(), floor, discarded_clock: None, byte_count: 0 }
+        Self {
+            entries: VecDeque::new(),
+            floor,
+            discarded_clock: None,
+            discarded_count: 0,
+            index: RefCell::default(),
+            byte_count: 0,
+        }
     }
 
     pub fn get_floor(&self) -> Timestamp {
@@ -66,11 +80,6 @@ impl History {
     /// Returns the node's clock when the last discarded change was applied.
     pub fn get_discarded_clock(&self) -> Timestamp {
         self.discarded_clock.unwrap_or_default()
-    }
-
-    /// Iterates over the changes, last applied first, each with the node's clock at that time.
-    pub fn iter_entries(&self) -> impl Iterator<Item = (Timestamp, &Change)> {
-        self.entries.iter().rev().map(|entry| (entry.clock, &entry.change))
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -89,16 +98,11 @@ impl History {
             self.discarded_clock = Some(clock);
             self.floor = self.floor.max(change.committed_at);
             freed_bytes += get_entry_bytes(&change);
+            self.index.get_mut().discard_entry(change.key, self.discarded_count);
+            self.discarded_count += 1;
         }
         self.byte_count -= freed_bytes;
         freed_bytes
-    }
-
-    /// Iterates over the changes that committed after `timestamp`, last applied first. It must be at least the floor.
-    pub fn iter_changes_after(&self, timestamp: Timestamp) -> impl Iterator<Item = &Change> {
-        assert!(timestamp >= self.floor, "timestamp={timestamp:?} is below floor={:?}", self.floor);
-        let candidates = self.entries.iter().rev().take_while(move |entry| entry.clock > timestamp);
-        candidates.map(|entry| &entry.change).filter(move |change| change.committed_at > timestamp)
     }
 
     /// Returns the clock of the last change that may have a requested key and can still be lost. The log has committed all

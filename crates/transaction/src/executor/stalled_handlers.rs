@@ -1,0 +1,60 @@
+//! Keeps a handler that cannot continue from holding anything but its position in the send order.
+
+use vatline_model::{Message, RowAddress, client::ResponseBody};
+
+use super::{Executor, Transaction, answers::Durability};
+use crate::{
+    cells::{Sending, Workspace, Write},
+    claim::Claim,
+    codec::encode_cell,
+    context::Context,
+};
+
+const TIMER_RETRY_DELAY_MS: u64 = 2000;
+
+impl Executor {
+    /// Runs a transaction again after its sleep. A handler can sleep without end, so it yields if others need its room.
+    pub(super) fn end_sleep(&mut self, context: &mut Context, transaction: Box<Transaction>) {
+        let settings = &context.services.settings;
+        let is_room_needed = context.services.channel_memory.must_evict_inboxes(settings)
+            || self.waiting.len() >= settings.max_running_transactions / 2;
+        if is_room_needed && matches!(transaction.get_claim(), Some(Claim::Inbox { .. })) {
+            self.evict_handler(context, transaction);
+        } else {
+            self.resume(context, transaction);
+        }
+    }
+
+    /// Ends a handler that needs a lost timeline. A timer leaves its channel, and becomes a timer of the receiving vat.
+    pub(super) fn defer_handler(&mut self, context: &mut Context, transaction: Box<Transaction>) {
+        let (root, invocation) = (transaction.get_root(), &transaction.invocation);
+        if let Some(claim @ Claim::Inbox { source, previous, position, deploy }) = transaction.get_claim()
+            && position.is_timer()
+            && let Some(leader) = context.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch)
+            && !leader.is_prepared(&claim.get_key())
+            && leader.read_inbox_position(context.host, source) == previous
+        {
+            let (method, arguments) = (invocation.method.clone(), invocation.arguments.clone());
+            let message = Message { target: invocation.target, method, arguments, deploy };
+            let now_ms = context.host.timelines.get_wall_time(context.host.now).as_millis() as u64;
+            let timer = Sending { message, due_ms: Some(now_ms + TIMER_RETRY_DELAY_MS), is_from_call: false };
+            let (mut workspace, inbox) = (Workspace::default(), RowAddress { timeline: root, key: claim.get_key() });
+            workspace.write_cell(&inbox, &[], Write::Put(Some(encode_cell(&position)[..].into())));
+            workspace.get_footprint(root).sends.push(timer);
+            leader.commit_directly(context.services, context.host, &workspace.into_footprint(false));
+            self.finish(context, transaction, ResponseBody::Done, Durability::Proposed);
+        } else {
+            self.evict_handler(context, transaction);
+        }
+    }
+
+    /// Ends a handler without consuming its message, which its sender ships again.
+    fn evict_handler(&mut self, context: &mut Context, transaction: Box<Transaction>) {
+        let leader =
+            context.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
+        if let (Some(leader), Some(Claim::Inbox { source, .. })) = (leader, transaction.get_claim()) {
+            leader.evict_inbox(context.services, context.host, source);
+        }
+        self.interrupt(context, transaction);
+    }
+}
