@@ -193,6 +193,9 @@ pub trait Turn {
     /// Claims an empty timeline for this transaction. Each successful call returns another.
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched>;
 
+    /// Undoes all writes, messages and claims, for another execution. The reads remain. Requires that no savepoint is open.
+    fn restart(&mut self);
+
     /// Marks a state that the turn can return to. Savepoints nest, and each ends before the execution does.
     fn create_savepoint(&mut self);
 

@@ -10,7 +10,7 @@ use vatline_model::{
 use crate::{
     ConsoleSink, Limits,
     application::Application,
-    execution::{Runner, Settings, Tables},
+    execution::{Runner, Settings, Tables, run_checked},
     quickjs::heap_account::HeapAccount,
     quickjs::loader::{Loader, load_application, unload_application},
 };
@@ -118,23 +118,29 @@ impl Engine for ScriptEngine {
     }
 
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
-        let Some(application) = &mut self.application else { return Execution::DeployMissing(DeployNumber(1)) };
+        let Some(application) = &self.application else { return Execution::DeployMissing(DeployNumber(1)) };
         let start = Instant::now();
         let settings = Settings { lane: self.lane, limits: &self.limits, has_console: self.console_sink.is_some() };
-        let account = self.memory.as_ref().map(|memory| HeapAccount::new(memory, invocation));
-        application.context.budget().heap_account.replace(account);
-        let execution = Runner::new(application, settings, &self.tables, invocation, turn).run(start);
-        let shortage = application.context.budget().heap_account.take().and_then(HeapAccount::into_shortage);
-        let execution = shortage.map_or(execution, Execution::Failed);
+        let (mut console_lines, mut retained_bytes) = (Vec::new(), 0);
+        let execution = run_checked(turn, |turn, replay| {
+            let account = self.memory.as_ref().map(|memory| HeapAccount::new(memory, invocation));
+            application.context.budget().heap_account.replace(account);
+            let (execution, replay) =
+                Runner::new(application, settings, &self.tables, invocation, turn).run(start, replay);
+            let shortage = application.context.budget().heap_account.take().and_then(HeapAccount::into_shortage);
+            console_lines = self.tables.take_console_lines();
+            self.tables.clear();
+            match &application.snapshot {
+                Some(snapshot) => snapshot.restore(),
+                None => retained_bytes = application.context.collect_garbage(),
+            }
+            (shortage.map_or(execution, Execution::Failed), replay)
+        });
 
-        let console_lines = self.tables.take_console_lines();
         if let (Execution::Returned(_) | Execution::Failed(_), Some(sink)) = (&execution, &mut self.console_sink) {
             console_lines.into_iter().for_each(sink);
         }
-        self.tables.clear();
-        if let Some(snapshot) = &application.snapshot {
-            snapshot.restore();
-        } else if application.context.collect_garbage() > application.initial_heap_bytes + MAX_RETAINED_HEAP_BYTES {
+        if retained_bytes > application.initial_heap_bytes + MAX_RETAINED_HEAP_BYTES {
             self.reload_application();
         }
         self.busy_time += start.elapsed();

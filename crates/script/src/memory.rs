@@ -277,6 +277,10 @@ impl Turn for MemoryTurn<'_> {
         Ok(TimelineId(self.store.last_timeline.0 + self.claimed_count))
     }
 
+    fn restart(&mut self) {
+        self.roll_back();
+    }
+
     fn create_savepoint(&mut self) {
         self.savepoints.push(Savepoint {
             undo_count: self.undo_log.len(),

@@ -95,7 +95,7 @@ impl Runner<'_> {
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
         self.release_entry_copies(&key, value)?;
         self.record_write(value, || Location::Entry(collection.index, key.clone()));
-        self.record_access(Access::Update, || Location::Attachment(collection.index));
+        self.record_access(Access::Update(0), || Location::Attachment(collection.index));
         if let Some((value, cell)) = value.zip(cell.as_ref()) {
             self.track_entry_copy(&collection, &key, value, cell)?;
         }
@@ -148,7 +148,7 @@ impl Runner<'_> {
         self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
         self.end_queued_slices(&list, &key)?;
-        self.record_access(Access::Update, || Location::Attachment(list.index));
+        self.record_access(Access::Update(0), || Location::Attachment(list.index));
         Ok(self.context.new_undefined())
     }
 

@@ -229,8 +229,9 @@ impl Runner<'_> {
     pub(super) fn add_to_counter(&self, receiver: &Value, delta: &Value) -> JsResult<()> {
         let counter = self.require_attachment(receiver, "Counter")?;
         self.require_changeable(&counter)?;
-        self.record_access(Access::Update, || Location::Attachment(counter.index));
-        self.add_to_count(&counter, self.require_integer(delta, "Counter.add: delta")?)
+        let delta = self.require_integer(delta, "Counter.add: delta")?;
+        self.record_access(Access::Update(delta), || Location::Attachment(counter.index));
+        self.add_to_count(&counter, delta)
     }
 
     pub(super) fn set_counter(&self, receiver: &Value, value: &Value) -> JsResult<Value> {

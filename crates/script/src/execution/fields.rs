@@ -79,6 +79,15 @@ impl Instance {
         self.fields.borrow().iter().map(|field| (field.name.clone(), field.get_changeable_value())).collect()
     }
 
+    /// Returns whether a variable may hold a mutable object of a field.
+    pub fn has_changeable_object(&self) -> bool {
+        let is_mutable = |value: &Value| value.is_object() && value.get_host_handle().is_none();
+        self.fields
+            .borrow()
+            .iter()
+            .any(|field| matches!(&field.content, Content::Dirty(Some(value)) if is_mutable(value)))
+    }
+
     /// Returns a field that a migration has used instead of a member with the same name, and has not deleted.
     pub fn find_visible_hidden_field(&self) -> Option<Rc<FieldName>> {
         let is_visible = |field: &&Field| field.name.is_hidden && !field.is_replaced_by_member();
@@ -291,6 +300,9 @@ impl Runner<'_> {
             self.load_field(instance, index)?;
         }
         self.record_write(value.as_ref(), || Location::Field(instance.reference.object, name.atom.as_atom().get_id()));
+        if !name.is_declared() {
+            self.record_access(Access::Update(0), || Location::FieldNames(instance.reference.object));
+        }
         value.iter().for_each(|value| self.watch_value(value));
         let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
         let previous = std::mem::replace(&mut instance.fields.borrow_mut()[index].content, Content::Dirty(value));
@@ -305,6 +317,7 @@ impl Runner<'_> {
     /// Returns the declared fields, then the others, without the `#private` ones. It reads the whole row.
     pub(super) fn list_fields(&self, instance: &Instance) -> JsResult<Vec<OwnedAtom>> {
         let class = self.get_class(instance);
+        self.record_access(Access::Read, || Location::FieldNames(instance.reference.object));
         let row = self.read_object_row(instance);
         for (column, _) in row.columns().filter(|(column, _)| layout::is_field_column(column)) {
             self.find_field(instance, self.get_field_key(instance, column)?.as_atom())?;

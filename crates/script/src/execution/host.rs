@@ -150,7 +150,7 @@ impl Host for Runner<'_> {
         self.handle_strand_event(event, strand)
     }
 
-    fn track_access(&self, object: &Value, atom: Option<Atom>, key: Option<&Value>, access: ObjectAccess) {
+    fn track_access(&self, object: &Value, atom: Option<Atom>, key: &Value, access: ObjectAccess) {
         self.record_nested_access(object, atom, key, access);
     }
 }

@@ -51,11 +51,15 @@ use vatline_model::{
     ObjectId, Reference, RowAddress, Turn,
 };
 
-pub use self::tables::Tables;
 use self::{
-    entry_copies::EntryCopies, objects::Instance, races::Races, scheduler::Frame, speculation::FieldSource,
+    entry_copies::EntryCopies,
+    objects::Instance,
+    races::{Races, Replay},
+    scheduler::Frame,
+    speculation::FieldSource,
     try_call::UndoLog,
 };
+pub use self::{races::run_checked, tables::Tables};
 use crate::{
     Limits,
     application::{Application, Class},
@@ -169,12 +173,14 @@ impl<'a> Runner<'a> {
         }
     }
 
-    pub fn run(self, start: Instant) -> Execution {
+    pub fn run(mut self, start: Instant, replay: Replay) -> (Execution, Replay) {
+        self.context.set_access_reports(replay.is_counting());
+        self.races = Races::new(replay);
         let execution = self.context.enter(&self, self.settings.limits, start, || match self.run_invocation() {
             Ok(result) => Execution::Returned(result),
             Err(Thrown) => self.describe_early_end(),
         });
-        self.require_committed_upgrades(execution)
+        (self.require_committed_upgrades(execution), self.races.replay)
     }
 
     fn run_invocation(&self) -> JsResult<Bytes> {
@@ -183,6 +189,7 @@ impl<'a> Runner<'a> {
         }
         self.run_operation(&mut self.create_first_operation()?).map_err(|_| Thrown)?;
         self.check_rejections()?;
+        self.check_replay()?;
         self.check_entry_copies()?;
         self.flush_objects()?;
         self.check_stateful_constants()?;

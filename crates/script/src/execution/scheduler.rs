@@ -91,10 +91,6 @@ impl Runner<'_> {
     pub(super) fn submit_operation(&self, operation: Operation) -> JsResult<Value> {
         let (promise, resolve) = self.context.new_promise()?;
         self.require_await(&promise, self.get_origin(&operation));
-        if operation.is_call() && self.context.is_result_assigned() {
-            // The following statements can reach the contents of a field through a variable.
-            self.record_until_calls_end();
-        }
         self.queue_operation(operation, Resolver::Promise { promise: promise.clone(), resolve }).map(|()| promise)
     }
 
@@ -105,7 +101,11 @@ impl Runner<'_> {
 
     pub(super) fn queue_operation(&self, operation: Operation, resolver: Resolver) -> JsResult<()> {
         self.races.has_queued_call.update(|has_call| has_call || operation.is_call());
-        self.get_current_frame()?.queue.borrow_mut().push(operation, resolver, self.reserve_position());
+        let frame = self.get_current_frame()?;
+        if operation.is_call() && !matches!(resolver, Resolver::Variant { .. }) && !self.context.is_result_awaited() {
+            self.record_held_values(&frame);
+        }
+        frame.queue.borrow_mut().push(operation, resolver, self.reserve_position());
         // A task's memory is reused once it has run, so only the largest number of queued tasks counts.
         match self.reusable_task_count.get().checked_sub(1) {
             Some(count) => self.reusable_task_count.set(count),
@@ -188,8 +188,9 @@ impl Runner<'_> {
     fn run_call(&self, target: &Reference, name: Atom, arguments: &[Value]) -> Step<Value> {
         let (instance, method) = self.resolve_call(target, name, arguments)?;
         self.run_frame(instance, Purpose::Method(self.context.share_atom(name)), |frame| {
-            // A variant could not be abandoned at a missing row.
-            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative()) {
+            // A variant could not be abandoned at a missing row, and its tickets could not run early.
+            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative() && !self.races.replay.is_serial())
+            {
                 Some(variant) => self.run_variant(frame, variant, arguments),
                 None => {
                     self.races.starting_method.set(method.function.get_identity());

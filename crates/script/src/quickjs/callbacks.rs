@@ -69,8 +69,8 @@ pub trait Host {
     }
 
     /// Reports an access of a [watched](Value::watch) object: of the member that `atom` or the object `key` denotes,
-    /// or else of all its contents. It must not run JavaScript.
-    fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: Option<&Value>, _access: ObjectAccess) {}
+    /// or else of all its contents. `key` is undefined except in a `Map` or a `Set`. It must not run JavaScript.
+    fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: &Value, _access: ObjectAccess) {}
 }
 
 pub(super) static HOST_OBJECT_METHODS: qjs::JSClassExoticMethods = qjs::JSClassExoticMethods {

@@ -1,19 +1,24 @@
 //! The interface of `patches/bytecode-queries.patch`, `patches/strands.patch` and `patches/watched-objects.patch`.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 
 use rquickjs_sys as qjs;
 
-use super::{Atom, Context, Value};
+use super::{Atom, Context, Kind, Value};
+
+const ACCESS_READ: c_int = 0;
+const ACCESS_NUMBER_WRITE: c_int = 2;
+const ACCESS_MOVE_FLAG: c_int = 4;
 
 type StrandHook = unsafe extern "C" fn(*mut qjs::JSContext, c_int, u32, qjs::JSValue) -> u32;
-type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, *mut c_void, c_int);
+type AccessHook =
+    unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, qjs::JSValue, qjs::JSValue, c_int);
 
 unsafe extern "C" {
     fn JS_SetRaceHooks(runtime: *mut qjs::JSRuntime, strand_hook: StrandHook, access_hook: Option<AccessHook>);
     fn JS_WatchValue(value: qjs::JSValue);
     fn JS_IsOperandComputed(context: *mut qjs::JSContext) -> bool;
-    fn JS_IsResultAssigned(context: *mut qjs::JSContext) -> bool;
+    fn JS_IsResultAwaited(context: *mut qjs::JSContext) -> bool;
 }
 
 #[derive(Clone, Copy)]
@@ -25,14 +30,19 @@ pub enum StrandEvent {
     /// A job of the strand starts.
     Job,
     End,
+    /// The strand has registered a callback.
+    Registered,
 }
 
 #[derive(Clone, Copy)]
 pub enum ObjectAccess {
     Read,
-    Write,
-    /// A write of a number or a `bigint` that is [computed](Context::is_operand_computed).
-    NumberWrite,
+    Write {
+        /// The written [number](Value::to_comparable_number), if it is [computed](Context::is_operand_computed).
+        computed_number: Option<f64>,
+        /// Whether a method of an array writes an element.
+        is_move: bool,
+    },
 }
 
 impl Context {
@@ -49,10 +59,10 @@ impl Context {
         unsafe { JS_IsOperandComputed(self.as_raw()) }
     }
 
-    /// Returns whether the result of the running native function is assigned to a local variable.
-    pub fn is_result_assigned(&self) -> bool {
+    /// Returns whether the result of the running native function is awaited at once.
+    pub fn is_result_awaited(&self) -> bool {
         // SAFETY: the context is live.
-        unsafe { JS_IsResultAssigned(self.as_raw()) }
+        unsafe { JS_IsResultAwaited(self.as_raw()) }
     }
 }
 
@@ -61,6 +71,20 @@ impl Value {
     pub fn watch(&self) {
         // SAFETY: the value is live.
         unsafe { JS_WatchValue(self.as_raw()) }
+    }
+
+    /// Returns a number, or the low 52 bits of a `bigint`.
+    pub fn to_comparable_number(&self, context: &Context) -> Option<f64> {
+        match self.get_kind() {
+            Kind::Number(number) => Some(number),
+            Kind::BigInt => {
+                let mut low_bits = 0;
+                // SAFETY: the value is a live `bigint`, whose conversion cannot fail.
+                unsafe { qjs::JS_ToBigInt64(context.as_raw(), &mut low_bits, self.as_raw()) };
+                Some((low_bits & ((1 << 52) - 1)) as f64)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -82,7 +106,8 @@ unsafe extern "C" fn track_strand(
             1 => host.track_strand(StrandEvent::Call, strand),
             2 => host.track_strand(StrandEvent::Return, strand),
             3 => host.track_strand(StrandEvent::Job, strand),
-            _ => host.track_strand(StrandEvent::End, strand),
+            4 => host.track_strand(StrandEvent::End, strand),
+            _ => host.track_strand(StrandEvent::Registered, strand),
         })
     });
     result.unwrap_or(0)
@@ -92,17 +117,25 @@ unsafe extern "C" fn track_access(
     raw_context: *mut qjs::JSContext,
     object: qjs::JSValue,
     atom: qjs::JSAtom,
-    key_object: *mut c_void,
+    key: qjs::JSValue,
+    value: qjs::JSValue,
     access: c_int,
 ) {
-    let access = [ObjectAccess::Read, ObjectAccess::Write, ObjectAccess::NumberWrite][access as usize];
-    // SAFETY: a live context registered the hook, and `object`, `atom` and `key_object` are valid during the call.
+    // SAFETY: a live context registered the hook, and `object`, `atom`, `key` and `value` are valid during the call.
     unsafe {
         let context = Context::borrow_raw(raw_context);
         let atom = (atom != qjs::JS_ATOM_NULL).then(|| Atom::from_raw(atom));
-        let key = (!key_object.is_null()).then(|| context.borrow(qjs::JS_MKPTR(qjs::JS_TAG_OBJECT, key_object)));
+        let access = match access {
+            ACCESS_READ => ObjectAccess::Read,
+            _ => ObjectAccess::Write {
+                computed_number: (access & ACCESS_NUMBER_WRITE != 0)
+                    .then(|| context.borrow(value).to_comparable_number(&context))
+                    .flatten(),
+                is_move: access & ACCESS_MOVE_FLAG != 0,
+            },
+        };
         let _ = context.with_host(|host| {
-            host.track_access(&context.borrow(object), atom, key.as_deref(), access);
+            host.track_access(&context.borrow(object), atom, &context.borrow(key), access);
             Ok(())
         });
     }

@@ -6,13 +6,15 @@ use vatline_script::memory::FetchMode;
 use crate::{differential::run_node, harness::*};
 
 /// Each way to run `this.step` for 1, 2 and 3.
-const SCHEDULES: [&str; 6] = [
+const SCHEDULES: [&str; 8] = [
     "await Promise.all([this.step(1), this.step(2), this.step(3)]);",
     "await Promise.all([1, 2, 3].map(async (n) => { await this.step(n); }));",
     "await Promise.allSettled([1, 2, 3].map((n) => Promise.resolve(n).then((n) => this.step(n))));",
     "const started = [this.step(1), this.step(2)]; await this.step(3); await Promise.all(started);",
     "await Promise.all([getRef(this).step(1), this.step(2), this.step(3)]);",
     "const helper = { run: (n) => this.step(n) }; await Promise.all([1, 2, 3].map((n) => helper.run(n)));",
+    "await Promise.all([1, 2, 3].map((n) => this.generateStep(n).next()));",
+    "const started = this.step(1), other = this.generateStep(2).next(); for await (const _ of this.generateStep(3)); await started; await other;",
 ];
 /// The replacements of `WAIT`. With the last two, the steps end in reverse order.
 const WAITS: [&str; 4] = [
@@ -32,6 +34,7 @@ fn format_source(step: &str) -> String {
            check() {{ if (this.isSold) throw new Error('sold'); }} sell() {{ this.isSold = true; }}
            async add(n) {{ const old = this.balance; await this.log.append(0); this.balance = old + n; return this.balance; }}
            callBack(root) {{ return root.step(0); }}
+           withdraw(n) {{ this.balance -= n; if (this.balance < -100) throw new Error('overdrawn'); }}
            close() {{ destroy(this); }}
          }}
          export default class Root extends Persistent {{
@@ -43,6 +46,7 @@ fn format_source(step: &str) -> String {
            async pause(n) {{ for (let i = n; i < 3; i++) await this.entries.has('absent'); }}
            async load(key) {{ return await this.entries.get(key) ?? 0; }}
            async step(n) {{ {step} }}
+           private async *generateStep(n) {{ {step} }}
            async runInSequence() {{ for (const n of [1, 2, 3]) await this.step(n); }}
            async dump() {{
              const {{ peer, voucher, counter, entries, list, ...values }} = this;
@@ -113,6 +117,8 @@ fn race_aborts_and_names_its_location() {
         ("if (this.set.has(this.peer)) return; WAIT; this.set.add(this.peer);", "Root.set"),
         ("const time = this.date.getTime(); WAIT; this.date.setTime(time + n);", "Root.date"),
         ("if (this.bytes[0]) return; WAIT; this.bytes[0] = 1;", "Root.bytes"),
+        ("if (this.numbers[0] === undefined) return; WAIT; this.numbers.length = 0;", "Root.numbers"),
+        ("if (Object.keys(this).includes('owner')) return; WAIT; this.owner = n;", "Root"),
         ("const old = await this.counter.get(); WAIT; await this.counter.set(old + n);", "Root.counter"),
         ("if (await this.counter.get()) return; WAIT; this.counter.add(1);", "Root.counter"),
         ("const old = await this.load('k'); WAIT; this.entries.set('k', old + n);", "Root.entries[\"k\"]"),
@@ -143,6 +149,84 @@ fn race_aborts_and_names_its_location() {
 }
 
 #[test]
+fn test_within_an_update_gives_the_sequential_result_or_aborts() {
+    for step in [
+        "if (this.total >= 2) return; this.total++; WAIT; this.total++;",
+        "this.total -= 1; if (this.total < -9) return; WAIT; this.total -= 90;",
+        "if (this.total >= 4) throw new Error('sold'); this.total++; WAIT; this.total += 9;",
+        "const left = await this.peer.add(1); WAIT; await this.peer.add(left > 9 ? 0 : 90);",
+        "const isFree = this.total++ < 3; WAIT; this.total += 2; if (isFree) this.counter.add(1);",
+        "if (this.numbers.length > 5) return; this.numbers.push(0); WAIT; this.numbers.push(0);",
+        "if (this.set.size > 1) return; this.set.add(n); WAIT; this.set.add(-n);",
+        "if (this.bytes[0] > 1) return; this.bytes[0]++; WAIT; this.bytes[0]++;",
+        "if (+this.date > 1) return; this.date.setTime(1); WAIT; this.date.setTime(2); this.counter.add(1);",
+    ] {
+        for wait in WAITS {
+            let mut run = create_runner(&step.replace("WAIT", wait));
+            let expected = run("runInSequence");
+            for index in 0..SCHEDULES.len() {
+                match run(&format!("run{index}")) {
+                    Err(failure) if failure.message.contains("race on") => {}
+                    result => {
+                        assert_ne!(index, 0, "step={step}, wait={wait}");
+                        assert_eq!(result.ok(), expected.clone().ok(), "step={step}, wait={wait}, index={index}");
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn reordered_sums_commit_in_callbacks_pools_and_fractions() {
+    for (body, expected) in [
+        ("await Promise.all([1, 2].map(() => { this.total++; return self.touch().then(() => this.total++); }));", "4"),
+        (
+            "const running = new Set();
+             for (const n of [1, 2, 3]) {
+               const promise = this.addTwice(n).then(() => running.delete(promise));
+               if (running.add(promise).size > 1) await Promise.race(running);
+             }
+             await Promise.all(running);",
+            "12",
+        ),
+        (
+            "const jobs = [1, 2, 3]; await Promise.all([1, 2].map(async () => { while (jobs.length) await this.addTwice(jobs.pop()); }));",
+            "12",
+        ),
+        (
+            "await Promise.all([0.1, 0.2, 0.7, -1].map((n) => this.addTwice(n))); this.total = Math.round(this.total + 1);",
+            "1",
+        ),
+    ] {
+        let source = format!(
+            "export default class Root extends Persistent {{
+               total = 0; touch() {{}}
+               async addTwice(n) {{ this.total += n; await getRef(this).touch(); this.total += n; }}
+               async run() {{ const self = getRef(this); {body} return this.total; }}
+             }}"
+        );
+        Harness::new(&source).expect_result("run", expected);
+    }
+}
+
+/// Compares each built-in function on two values, to learn whether it reads or writes its operand.
+#[test]
+fn every_builtin_function_reports_what_it_reads_and_writes() {
+    let mut harness = Harness::new(include_str!("builtin_accesses.js"));
+    let (rows, cases) = (harness.store.rows.clone(), harness.call("listCases", &[]).unwrap().to_json());
+    let cases = cases.as_array().unwrap();
+    assert!(cases.len() > 400, "case_count={}", cases.len());
+    let missed_cases = cases.iter().filter(|case| {
+        harness.store.rows = rows.clone();
+        !harness
+            .call("race", &[parse_json(&case.to_string())])
+            .is_err_and(|failure| failure.message.contains("race on"))
+    });
+    assert_eq!(missed_cases.map(ToString::to_string).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
 fn independent_functions_and_atomic_updates_give_the_sequential_result() {
     for step in [
         "WAIT; this.total += n;",
@@ -162,6 +246,11 @@ fn independent_functions_and_atomic_updates_give_the_sequential_result() {
         "this.counter.add(n); WAIT; this.counter.add(n); await this.list.append(0);",
         "const old = await this.load(n); WAIT; this.entries.set(n, old + n);",
         "WAIT; this.entries.set('k', await this.load('k') + n);",
+        "if (this.total < -100) return; this.total -= 10; WAIT; if (n === 2) this.total += 10; else this.total--;",
+        "for (const amount of [n, 10]) { WAIT; await this.peer.withdraw(amount); await tryCall(this.peer).withdraw(999); }",
+        "for (const _ of [1, 2]) { WAIT; this.numbers.push(0); send(this.peer).touch(); }",
+        "for (const _ of [1, 2]) { const id = this.total++; WAIT; await create(Peer, [], { newVat: true }); this.entries.set(id, 0); }",
+        "const key = [0, 1, '1', 1n][n]; if (this.map.has(key)) return; WAIT; this.map.delete(key);",
     ] {
         for wait in WAITS {
             let mut run = create_runner(&step.replace("WAIT", wait));
@@ -187,6 +276,9 @@ fn race_without_a_call_or_an_async_function_aborts() {
         "const { inner } = this.nested; await Promise.all([1, 2].map(async (n) => { const { count } = inner; inner.count = await n + count; }));",
         "await Promise.all([this.pause(3)]); const item = { count: 0 }; this.items.push(item);
          await Promise.all([1, 2].map(async (n) => { const { count } = item; item.count = await n + count; }));",
+        "await Promise.all([1, 2].map(() => this.isSold || new Promise((end) => queueMicrotask(() => end(this.isSold = true)))));",
+        "await Promise.all([1, 2].map(() => this.isSold || Promise.resolve({ then: (end) => end(this.isSold = true) })));",
+        "const copy = Promise.resolve(this.numbers).then(JSON.stringify); this.numbers[0]++; await copy;",
         "const move = async () => { this.total--; await null; this.#other++; };
          await Promise.all([move(), (async () => this.total + this.#other)()]);",
     ] {
@@ -234,6 +326,19 @@ fn read_that_overtakes_a_reentrant_call_aborts() {
     let through_variable = "const { numbers } = this; if (n === 0) return numbers.push(1);
         const promise = this.peer.callBack(getRef(this)), { length } = numbers; await promise;";
     expect_failure(create_runner(through_variable)("runInSequence"), ErrorCode::UnawaitedCall, "Root.numbers");
+    for caller in ["this", "getRef(this)"] {
+        for (write, body) in [
+            ("numbers.push(1)", "await Promise.all([peer.callBack(self), peer.setBalance(numbers.length)]);"),
+            ("numbers.push(1)", "const promise = peer.callBack(self); numbers.push(2); await promise;"),
+            ("this.total = 1", "const promise = peer.callBack(self); this.total = 2; await promise;"),
+        ] {
+            let step = format!(
+                "if (n > 0) return await {caller}.step(-1); const {{ numbers, peer }} = this, self = getRef(this);
+                 if (n === 0) return {write}; {body}"
+            );
+            expect_failure(create_runner(&step)("runInSequence"), ErrorCode::UnawaitedCall, "race on");
+        }
+    }
     let queued_read = "if (n === 0) return this.entries.set(await this.entries.getSize(), 0);
         if ((await Promise.all([this.peer.callBack(getRef(this)), this.entries.getSize()]))[1] !== n) throw new Error();";
     create_runner(queued_read)("runInSequence").unwrap();

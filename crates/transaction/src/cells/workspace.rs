@@ -473,6 +473,18 @@ impl Turn for WorkspaceTurn<'_> {
         }
     }
 
+    fn restart(&mut self) {
+        let workspace = &mut *self.workspace;
+        let is_created = |(row, footprint): &(&RowAddress, &RowFootprint)| {
+            footprint.base == RowBase::New || row.key.is_in(KeySpace::VatClaim) && footprint.is_changed()
+        };
+        for address in Vec::from_iter(workspace.iter_row_footprints().filter(is_created).map(|(row, _)| row.clone())) {
+            workspace.get_state(&address).footprint = RowFootprint::default();
+        }
+        (workspace.vat_cursors, workspace.new_vat_count) = Default::default();
+        workspace.discard_writes();
+    }
+
     fn create_savepoint(&mut self) {
         self.workspace.create_savepoint();
     }

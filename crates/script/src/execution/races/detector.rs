@@ -1,15 +1,20 @@
 //! Compares the accesses of one call with the serial order.
 
+use std::mem::Discriminant;
+
 use rustc_hash::FxHashMap;
 use vatline_model::{Key, ObjectId, Reference};
 
 use super::order::{Position, Strands};
+use crate::quickjs::Kind;
 
 /// A part of persistent state.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Location {
     /// By the id of the name's atom.
     Field(ObjectId, u32),
+    /// Which undeclared fields the object has.
+    FieldNames(ObjectId),
     /// By the identity of an object within a field.
     Nested(usize, Member),
     /// A `Counter` or a whole collection, by the index of the attachment.
@@ -17,12 +22,14 @@ pub enum Location {
     Entry(usize, Key),
     /// Whether the reference is usable.
     Status(Reference),
+    /// The messages of the transaction.
+    Outbox,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Member {
-    /// A property, or a primitive key of a `Map` or `Set`.
-    Atom(u32),
+    /// A property, or a primitive key of a `Map` or `Set` with its type.
+    Atom(u32, Discriminant<Kind>),
     /// The identity of a key.
     Object(usize),
     All,
@@ -37,9 +44,11 @@ pub enum Access {
     Observation,
     Write,
     /// A write of a number that the code has computed, and that may therefore accumulate, unlike an enum member.
-    NumberWrite,
-    /// A read and a write that accumulate.
-    Update,
+    NumberWrite(f64),
+    /// A read and a write that accumulate, with the amount for a `Counter`.
+    Update(i64),
+    /// An update of an array by one of its methods, after which the elements are in the order of execution.
+    Move,
 }
 
 /// The accesses of one location. Each `latest_` position is the last in serial order.
@@ -52,23 +61,26 @@ pub struct History {
     replacements: Vec<Position>,
     /// The write that was submitted last. One within a call counts as submitted with that call.
     newest_write: Position,
-    /// The segment of the newest access.
+    /// The segment and the position of the newest access.
     segment: u32,
+    position: Position,
     is_written_in_segment: bool,
     /// A read in `segment` that no write has followed.
     unclassified_read: Option<Position>,
     /// The number of locations that were accessed before this one.
     rank: u32,
     has_race: bool,
+    has_accumulated: bool,
+    /// Whether the code has obtained a value in an update, and may therefore have tested it.
+    has_read_in_update: bool,
+    has_reordered_write: bool,
 }
 
 impl History {
-    fn enter_segment(&mut self, strands: &Strands, segment: u32) {
-        if self.segment != segment {
-            (self.segment, self.is_written_in_segment) = (segment, false);
-            if let Some(read) = self.unclassified_read.take() {
-                self.add_access(strands, read, Access::Observation);
-            }
+    fn end_segment(&mut self, strands: &Strands) {
+        self.is_written_in_segment = false;
+        if let Some(read) = self.unclassified_read.take() {
+            self.add_access(strands, read, Access::Observation);
         }
     }
 
@@ -79,26 +91,34 @@ impl History {
                 self.has_race |= !is_later(self.newest_write);
                 strands.advance(&mut self.latest_observation, position);
             }
-            Access::Read | Access::QueuedRead if self.is_written_in_segment => {}
+            Access::Read | Access::QueuedRead if self.is_written_in_segment => {
+                self.has_read_in_update |= self.has_accumulated
+            }
             Access::Read | Access::QueuedRead => self.unclassified_read = Some(position),
             Access::Observation => {
                 self.has_race |= self.latest_write.is_some_and(is_later);
                 strands.advance(&mut self.latest_observation, position);
             }
-            Access::Write | Access::NumberWrite | Access::Update => {
-                let is_update = self.unclassified_read.take().is_some()
-                    || self.is_written_in_segment
-                    || matches!(access, Access::Update);
+            Access::Write | Access::NumberWrite(_) | Access::Update(_) | Access::Move => {
+                let follows_read = self.unclassified_read.take().is_some();
+                let accumulates = matches!(access, Access::Update(_) | Access::Move);
+                let is_update = follows_read || self.is_written_in_segment || accumulates;
+                self.has_read_in_update |= follows_read;
+                self.has_accumulated |= accumulates;
                 self.has_race |= self.latest_observation.is_some_and(is_later);
                 let earlier_count = self.replacements.partition_point(|&other| !is_later(other));
                 if let Some(later_write) = strands.advance(&mut self.latest_write, position) {
                     // Two writes can change places, unless this one may depend on a value from before the other.
                     let [branch, _] = strands.find_branches([position, later_write]);
+                    self.has_reordered_write = true;
                     let source = if is_update { self.latest_observation } else { self.latest_read };
                     // Such an update may have been a check, as in a change of a status from "open" to "pending".
                     let replacement = self.replacements[..earlier_count].last().filter(|_| !self.is_written_in_segment);
                     self.has_race |=
                         source.iter().chain(replacement).any(|&source| strands.compare(source, branch).is_ge());
+                    // The caller has overtaken its own call. No JavaScript engine has that order, so only sums may take it.
+                    let is_sum = is_update && matches!(access, Access::NumberWrite(_) | Access::Update(_));
+                    self.has_race |= later_write.strand == position.strand && !is_sum;
                 }
                 if is_update && matches!(access, Access::Write) && !self.is_written_in_segment {
                     self.replacements.insert(earlier_count, position);
@@ -107,7 +127,7 @@ impl History {
                 self.is_written_in_segment = true;
             }
         }
-        if !matches!(access, Access::Write | Access::NumberWrite) {
+        if !matches!(access, Access::Write | Access::NumberWrite(_)) {
             strands.advance(&mut self.latest_read, position);
         }
     }
@@ -148,14 +168,29 @@ impl Detector {
     pub fn add_access(&mut self, strands: &Strands, location: &Location, access: Access) -> bool {
         let rank = self.histories.len() as u32;
         let history = self.histories.entry(location.clone()).or_insert_with(|| History { rank, ..History::default() });
-        history.enter_segment(strands, self.segment);
+        // A callback that is the only job continues the segment, but may precede the rest of it in serial order.
+        if history.segment != self.segment || strands.compare(self.position, history.position).is_lt() {
+            history.end_segment(strands);
+        }
+        (history.segment, history.position) = (self.segment, self.position);
         history.add_access(strands, self.position, access);
         history.rank == rank
     }
 
+    /// Returns the locations whose updates may have acted on a value that no serial execution has.
+    pub fn iter_reordered_updates(&self) -> impl Iterator<Item = &Location> {
+        let mut histories: Vec<_> = self
+            .histories
+            .iter()
+            .filter(|(_, history)| history.has_read_in_update && history.has_reordered_write)
+            .collect();
+        histories.sort_unstable_by_key(|(_, history)| history.rank);
+        histories.into_iter().map(|(location, _)| location)
+    }
+
     /// Returns the first location that has a race.
     pub fn find_race(mut self, strands: &Strands) -> Option<Location> {
-        self.histories.values_mut().for_each(|history| history.enter_segment(strands, self.segment + 1));
+        self.histories.values_mut().for_each(|history| history.end_segment(strands));
         let races = self.histories.into_iter().filter(|(_, history)| history.has_race);
         races.min_by_key(|(_, history)| history.rank).map(|(location, _)| location)
     }

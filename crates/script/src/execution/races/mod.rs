@@ -11,10 +11,12 @@
 //! # Invariants
 //! - In a call that returns, each observation has seen exactly the writes that precede it in [serial order](order).
 //! - Writes depart from that order only if no update is lost. So `this.paid += amount` can run in any order.
+//!   An update may also test what it reads, so such an execution must [match a serial one](replay).
 //! - A call that has no strands and overtakes no call records nothing, unless it is nested in one that does.
 
 mod detector;
 mod order;
+mod replay;
 
 use std::cell::{Cell, RefCell};
 
@@ -23,6 +25,7 @@ use vatline_model::{ErrorCode, FacetId, Reference};
 pub use self::{
     detector::{Access, Location},
     order::Position,
+    replay::{Replay, run_checked},
 };
 use self::{
     detector::{Detector, History, Member},
@@ -31,7 +34,7 @@ use self::{
 use super::{Runner, scheduler::Frame};
 use crate::{
     layout::Descriptor,
-    quickjs::{Atom, JsResult, Kind, ObjectAccess, OwnedAtom, StrandEvent, Value},
+    quickjs::{Atom, JsResult, ObjectAccess, OwnedAtom, StrandEvent, Value},
 };
 
 #[derive(Default)]
@@ -45,6 +48,7 @@ pub struct Races {
     /// The identity of a method that the scheduler is about to call, and which is therefore no strand.
     pub starting_method: Cell<Option<usize>>,
     state: RefCell<Option<Box<State>>>,
+    pub replay: Replay,
 }
 
 #[derive(Default)]
@@ -57,7 +61,19 @@ struct State {
     retained_keys: Vec<(Value, Option<OwnedAtom>)>,
 }
 
+impl Races {
+    pub fn new(replay: Replay) -> Self {
+        let is_counting = Cell::new(replay.is_counting());
+        Self { is_watching: is_counting.clone(), is_recording: is_counting, replay, ..Self::default() }
+    }
+}
+
 impl State {
+    /// Returns 0 for a strand of a frame other than that at `depth`.
+    fn get_local_strand(&self, strand: u32, depth: u32) -> u32 {
+        self.strands.get(strand).filter(|other| other.frame_depth == depth).map_or(0, |_| strand)
+    }
+
     /// Moves the innermost detector to a new position in `strand`.
     fn enter_strand(&mut self, strand: u32) -> &mut Detector {
         self.time += 1;
@@ -73,7 +89,7 @@ impl Runner<'_> {
         let mut state = self.races.state.borrow_mut();
         let state = state.get_or_insert_default();
         let result = action(state);
-        let is_recording = state.detectors.iter().any(Detector::is_recording);
+        let is_recording = self.races.replay.is_counting() || state.detectors.iter().any(Detector::is_recording);
         if self.races.is_recording.replace(is_recording) != is_recording {
             self.context.set_access_reports(is_recording);
         }
@@ -96,7 +112,11 @@ impl Runner<'_> {
         if is_method {
             return 0;
         }
+        if self.races.replay.is_serial() {
+            self.run_pending_work();
+        }
         let strand = self.with_new_detector(|state, frame| {
+            let parent = state.get_local_strand(parent, frame.depth);
             self.context.budget().charge_heap(size_of::<Strand>());
             let start = state.enter_strand(parent).position;
             state.enter_strand(parent).running_strand_count += 1;
@@ -105,8 +125,15 @@ impl Runner<'_> {
         strand.unwrap_or(0)
     }
 
+    /// Must be called for a call whose caller continues. That code can reach the contents of a field through a variable.
+    pub(super) fn record_held_values(&self, frame: &Frame) {
+        if frame.instance.has_changeable_object() {
+            self.record_until_calls_end();
+        }
+    }
+
     /// Records the accesses of the current object until the current frame has no call left.
-    pub(super) fn record_until_calls_end(&self) {
+    fn record_until_calls_end(&self) {
         self.with_new_detector(|state, frame| {
             let strand = state.detectors.last().map_or(0, |detector| detector.position.strand);
             state.enter_strand(strand).overtaking_object = Some(frame.instance.reference.object);
@@ -132,12 +159,14 @@ impl Runner<'_> {
 
     /// Returns the strand that runs next. A job that a nested call runs for its caller is part of that nested call.
     pub(super) fn handle_strand_event(&self, event: StrandEvent, strand: u32) -> u32 {
+        if matches!(event, StrandEvent::Return | StrandEvent::Registered) && self.races.replay.is_eager() {
+            self.run_pending_work();
+        }
         let next_strand = self.with_detector(|state| {
-            let depth = state.detectors.last()?.frame_depth;
-            let strand = state.strands.get(strand).filter(|other| other.frame_depth == depth).map_or(0, |_| strand);
+            let strand = state.get_local_strand(strand, state.detectors.last()?.frame_depth);
             let detector = state.enter_strand(strand);
             match event {
-                StrandEvent::Call => {}
+                StrandEvent::Call | StrandEvent::Registered => {}
                 StrandEvent::Return => {
                     detector.end_segment();
                     detector.has_competing_job |= self.context.has_pending_job();
@@ -207,7 +236,7 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn record_access(&self, access: Access, get_location: impl FnOnce() -> Location) {
         if self.prepare_recording() {
-            self.add_access(&get_location(), access);
+            self.add_counted_access(&get_location(), access);
         }
     }
 
@@ -215,9 +244,9 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn record_write(&self, value: Option<&Value>, get_location: impl FnOnce() -> Location) {
         if self.prepare_recording() {
-            let is_computed_number = matches!(value.map(Value::get_kind), Some(Kind::Number(_) | Kind::BigInt))
-                && self.context.is_operand_computed();
-            self.add_access(&get_location(), if is_computed_number { Access::NumberWrite } else { Access::Write });
+            let number = value.and_then(|value| value.to_comparable_number(self.context));
+            let computed_number = number.filter(|_| self.context.is_operand_computed());
+            self.add_counted_access(&get_location(), computed_number.map_or(Access::Write, Access::NumberWrite));
         }
     }
 
@@ -246,6 +275,11 @@ impl Runner<'_> {
         self.record_access(access, || Location::Status(Reference { facet, ..*target }));
     }
 
+    /// Returns whether `location` is new to a detector or to the replay.
+    fn add_counted_access(&self, location: &Location, access: Access) -> bool {
+        self.add_access(location, access) | self.count_write(location, access)
+    }
+
     /// Returns whether `location` is new to a detector.
     fn add_access(&self, location: &Location, access: Access) -> bool {
         let (mut state, frame) = (self.races.state.borrow_mut(), self.current_frame.borrow());
@@ -265,26 +299,23 @@ impl Runner<'_> {
         is_new
     }
 
-    pub(super) fn record_nested_access(
-        &self,
-        object: &Value,
-        atom: Option<Atom>,
-        key: Option<&Value>,
-        access: ObjectAccess,
-    ) {
+    pub(super) fn record_nested_access(&self, object: &Value, atom: Option<Atom>, key: &Value, access: ObjectAccess) {
         let Some(identity) = object.get_identity() else { return };
-        let member =
-            atom.map(|atom| Member::Atom(atom.get_id())).or(key.and_then(Value::get_identity).map(Member::Object));
-        let add_access = |member, access| self.add_access(&Location::Nested(identity, member), access);
-        let add_write =
-            |write| member.is_some_and(|member| add_access(member, write)) | add_access(Member::All, Access::Update);
+        let member = (atom.map(|atom| Member::Atom(atom.get_id(), std::mem::discriminant(&key.get_kind()))))
+            .or(key.get_identity().map(Member::Object));
+        let locate = |member| Location::Nested(identity, member);
         let is_new = match access {
-            ObjectAccess::Read => add_access(member.unwrap_or(Member::All), Access::Read),
-            ObjectAccess::Write => add_write(Access::Write),
-            ObjectAccess::NumberWrite => add_write(Access::NumberWrite),
+            ObjectAccess::Read => self.add_access(&locate(member.unwrap_or(Member::All)), Access::Read),
+            ObjectAccess::Write { computed_number, is_move } => {
+                let write = computed_number.map_or(Access::Write, Access::NumberWrite);
+                // The number of elements that a method moves depends on the order of harmless updates.
+                let add_access = if is_move { Self::add_access } else { Self::add_counted_access };
+                member.is_some_and(|member| add_access(self, &locate(member), write))
+                    | add_access(self, &locate(Member::All), if is_move { Access::Move } else { Access::Update(0) })
+            }
         };
         if is_new && let Some(state) = &mut *self.races.state.borrow_mut() {
-            state.retained_keys.extend(key.map(|key| (key.clone(), None)));
+            state.retained_keys.extend(key.is_object().then(|| (key.clone(), None)));
             state.retained_keys.push((object.clone(), atom.map(|atom| self.context.share_atom(atom))));
         }
     }
@@ -311,16 +342,24 @@ impl Runner<'_> {
     /// Fails if the strands of `frame`, which is the current one and has returned, have raced.
     #[inline]
     pub(super) fn check_races(&self, frame: &Frame) -> JsResult<()> {
-        let race = self.with_detector(|state| state.detectors.pop()?.find_race(&state.strands));
+        let race = self.with_detector(|state| {
+            let detector = state.detectors.pop()?;
+            self.add_reordered_updates(detector.iter_reordered_updates());
+            detector.find_race(&state.strands)
+        });
         race.flatten().map_or(Ok(()), |location| self.fail_on_race(frame, &location))
     }
 
     #[cold]
     pub(super) fn fail_on_race(&self, frame: &Frame, location: &Location) -> JsResult<()> {
+        self.fail_on_race_in(&self.describe_frame(frame), location)
+    }
+
+    #[cold]
+    fn fail_on_race_in(&self, method: &str, location: &Location) -> JsResult<()> {
         let message = format!(
-            "concurrent async functions in {} race on {}: one changed it, and another read it out of order; await each \
-             function or call where it is made, as in a for...of loop, or call the functions through getRef(this)",
-            self.describe_frame(frame),
+            "concurrent async functions in {method} race on {}: one changed it, and another used it out of order; await \
+             each function or call where it is made, as in a for...of loop, or call the functions through getRef(this)",
             self.describe_location(location)?.unwrap_or_else(|| "a value that was in a field".into())
         );
         Err(self.fail(ErrorCode::UnawaitedCall, message))
@@ -339,12 +378,15 @@ impl Runner<'_> {
             Location::Nested(identity, member) => {
                 let state = self.races.state.take().unwrap_or_default();
                 let mut atoms = state.retained_keys.iter().flat_map(|(_, atom)| atom).map(OwnedAtom::as_atom);
-                let part = (atoms.find(|atom| *member == Member::Atom(atom.get_id())))
+                let part = (atoms.find(|atom| matches!(*member, Member::Atom(id, _) if id == atom.get_id())))
                     .map_or("the contents of".into(), |atom| format!("{:?} in", self.describe_key(atom)));
                 fields
                     .find(|(_, _, value)| value.as_ref().is_some_and(|value| self.contains_object(value, *identity)))
                     .map(|(owner, name, _)| format!("{part} {}", self.describe_field(owner, &name)))
             }
+            Location::FieldNames(object) => (instances.iter().find(|instance| instance.reference.object == *object))
+                .map(|owner| format!("the names of the fields of {}", self.get_class(owner).name)),
+            Location::Outbox => None,
             Location::Attachment(index) => Some(self.describe_attachment(&get_attachment(*index))),
             Location::Entry(index, key) => Some(self.describe_entry(&get_attachment(*index), key)?),
             Location::Status(reference) => Some(format!("the status of {}", self.describe_reference(reference))),
