@@ -162,6 +162,21 @@ mod tests {
         (workspace, observations)
     }
 
+    #[test]
+    fn restart_keeps_the_reads_and_offers_the_same_vats() {
+        let (mut workspace, mut source) = (Workspace::default(), Fetched::default());
+        source.rows.insert(get_address(0), create_row(1));
+        source.vats = vec![(None, TimelineId(7))];
+        let mut turn = WorkspaceTurn { workspace: &mut workspace, source: &mut source, wall_time_ms: 0 };
+        for _ in 0..2 {
+            assert_eq!(turn.claim_vat(None), Ok(TimelineId(7)));
+            assert_eq!(turn.read_row(&get_address(0)), Ok(create_row(1)));
+            turn.delete_row(&get_address(0));
+            turn.restart();
+        }
+        assert_eq!(workspace.list_timelines()[..], [TimelineId(0)]);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::with_cases(2000) })]
 
