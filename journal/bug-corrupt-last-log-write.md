@@ -18,7 +18,7 @@ one stays down would then stop timelines that have lost nothing.
 garbles a sector at a power loss makes its node wait like a copy.
 
 **What remains.** A synced sector that reverts to zeros or to its old contents is the same as one that was never written. A timeline with
-one replica has no other copy of the write.
+one replica has no other copy of the write. Both were [fixed later](bug-zeroed-log-sector.md).
 
 **Test.** `corrupt_last_write_makes_the_directory_possibly_old_and_a_torn_one_does_not` in `crates/storage/tests/data_directory.rs`
 failed before the change.

@@ -16,3 +16,7 @@ The console's test `lost nodes and timelines are reported` expected turns from t
 
 The script `applications/k7_race_detector_misses` required a sequential result or an abort for a race on a local variable, and for the order of two concurrent
 `push` calls. Both are [documented as the program's own](bug-race-detector-misses.md), so it now requires exactly the result of Node.js, and no abort. No tester has compared that change.
+The [parity block](bug-zeroed-log-sector.md) made each log frame 4 KiB longer. In `crates/storage/tests`, the tests of an invalid last frame now
+damage its parity too, and the idle phase of `steady_load_needs_no_new_space_and_an_idle_log_shrinks` writes 3 frames of 8 KiB instead of 5 of 4 KiB.
+The test of bit damage no longer excuses the last frame. `limit_on_uncheckpointed_bytes_includes_the_running_checkpoint` still allows an excess
+of two minimal frames, which are now 16 KiB instead of 8. No tester has compared these changes.

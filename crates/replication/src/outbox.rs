@@ -9,15 +9,13 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use vatline_model::{NodeId, append_encoded};
-use vatline_storage::{LogBatch, LogSequence};
+use vatline_storage::{LogBatch, LogSequence, MIN_FRAME_BYTES};
 
 use crate::{
     message::{Bundle, Message, NodeMessage, ReplicaMessage, Route},
     record::Record,
 };
 
-/// The least space that a batch takes in the log.
-const MIN_BATCH_BYTES: usize = vatline_storage::BLOCK_BYTES;
 /// A bundle of this size takes no further message.
 const FULL_BUNDLE_BYTES: usize = 256 << 10;
 /// Entries beyond this much for one peer in one flush are dropped, as the transport would drop them, and retransmitted
@@ -111,7 +109,7 @@ impl Outbox {
 
     /// Returns what the sync in progress can still add to `bytes_since_checkpoint`.
     pub fn get_pending_padding_bytes(&self) -> usize {
-        self.unsynced_batches.front().map_or(0, |batch| MIN_BATCH_BYTES.saturating_sub(batch.byte_count))
+        self.unsynced_batches.front().map_or(0, |batch| MIN_FRAME_BYTES.saturating_sub(batch.byte_count))
     }
 
     pub fn handle_tick(&mut self) {
@@ -139,7 +137,7 @@ impl Outbox {
             synced_bytes += batch.byte_count;
         }
         self.submitted_bytes -= synced_bytes;
-        self.bytes_since_checkpoint += MIN_BATCH_BYTES.saturating_sub(synced_bytes);
+        self.bytes_since_checkpoint += MIN_FRAME_BYTES.saturating_sub(synced_bytes);
         while let Some((_, node, message)) = self.held_messages.pop_front_if(|held| held.0 <= durable_sequence) {
             self.send_message(node, message);
         }

@@ -21,6 +21,6 @@ pub use data_directory::{DataDirectory, DataDirectoryOptions, DiskCondition};
 pub use disk::{BLOCK_BYTES, Disk, DiskFile, FileDisk, SimulatedDisk};
 pub use error::StorageError;
 pub use files::sync_directory;
-pub use log::{LogBatch, LogHandle, LogOptions, LogSequence, LogWriter, MAX_RECORD_BYTES, open_log};
+pub use log::{LogBatch, LogHandle, LogOptions, LogSequence, LogWriter, MAX_RECORD_BYTES, MIN_FRAME_BYTES, open_log};
 pub use priority::{lower_thread_priority, pause_after_work};
 pub use state::{Checkpoint, MemoryStore, StateReader, StateStore};

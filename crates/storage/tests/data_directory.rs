@@ -189,7 +189,7 @@ fn backup_restored_over_the_original_is_a_copy() {
 #[test]
 fn corrupt_last_write_makes_the_directory_possibly_old_and_a_torn_one_does_not() {
     // The larger record starts the next segment.
-    for (record_bytes, segment_number, frame_offset) in [(6000, 1, 5 * 4096), (1 << 20, 2, 4096)] {
+    for (record_bytes, segment_number, frame_offset) in [(6000, 1, 10 * 4096), (1 << 20, 2, 2 * 4096)] {
         for (offset, is_torn) in [20, 100, 5000].into_iter().flat_map(|offset| [(offset, false), (offset, true)]) {
             let directory = create_sample();
             let mut batch = LogBatch::new(LogSequence(5));
@@ -197,6 +197,8 @@ fn corrupt_last_write_makes_the_directory_possibly_old_and_a_torn_one_does_not()
             open_directory(directory.path()).unwrap().log.commit_batches(&[batch]).unwrap();
             let path = directory.path().join(format!("active/log/{segment_number:012}.log"));
             let mut contents = fs::read(&path).unwrap();
+            // Without its parity, the frame cannot be restored.
+            contents[frame_offset - 4096..frame_offset].fill(0);
             if is_torn {
                 contents[frame_offset + offset / 512 * 512..][..512].fill(0);
             } else {

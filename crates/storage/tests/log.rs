@@ -16,11 +16,16 @@ use vatline_storage::{
 
 const LOG_ID: u64 = 0x1122_3344_5566_7788;
 const VERSION_1_HEADER: &str = "5641544c4e4c4f47 01000000 8877665544332211 d4f36826";
-/// The number of one-block frames in a segment of [`open_files`].
+/// The number of minimal frames in a segment of [`open_files`].
 const FRAMES_PER_SEGMENT: u64 = 7;
+const SEGMENT_BYTES: u64 = 60 << 10;
 
 fn open_files(directory: &Path, log_start: u64) -> Result<LogWriter, StorageError> {
-    let options = LogOptions { max_segment_bytes: 32 << 10, ..LogOptions::for_simulation(LOG_ID) };
+    let options = LogOptions {
+        min_segment_bytes: SEGMENT_BYTES,
+        max_segment_bytes: SEGMENT_BYTES,
+        ..LogOptions::for_simulation(LOG_ID)
+    };
     open_log(Arc::new(FileDisk::new(directory)), options, LogSequence(log_start))
 }
 
@@ -49,11 +54,13 @@ fn read_sequences(handle: &LogHandle, first_sequence: u64) -> Result<Vec<u64>, S
     Ok(sequences)
 }
 
-/// Overwrites part of the frame of [`commit_frames`] that holds `sequence`.
+/// Overwrites part of the frame of [`commit_frames`] that holds `sequence`, and of its parity.
 fn corrupt_frame(directory: &Path, sequence: u64, offset_in_frame: u64) {
     let (segment_index, frame_index) = ((sequence - 1) / FRAMES_PER_SEGMENT, (sequence - 1) % FRAMES_PER_SEGMENT);
     let file = File::options().write(true).open(get_segment_path(directory, segment_index + 1)).unwrap();
-    file.write_all_at(b"junk", (frame_index + 1) * BLOCK_BYTES as u64 + offset_in_frame).unwrap();
+    for block_index in [2 * frame_index + 1, 2 * frame_index + 2] {
+        file.write_all_at(b"junk", block_index * BLOCK_BYTES as u64 + offset_in_frame).unwrap();
+    }
 }
 
 fn create_log(frame_count: u64) -> tempfile::TempDir {
@@ -72,7 +79,7 @@ fn decode_hex(text: &str) -> Vec<u8> {
 }
 
 #[test]
-fn format_version_2_is_written_and_version_1_is_read_byte_for_byte() {
+fn format_version_3_is_written_and_earlier_ones_are_read_byte_for_byte() {
     let blocks = [
         "5641544c4e4c4f47 02000000 8877665544332211 2421f651 0080000000000000 9b3534ed",
         "8877665544332211 0100000000000000 0100000000000000 0200000000000000 0b00000000000000 70330a44 28807c6e \
@@ -99,26 +106,85 @@ fn format_version_2_is_written_and_version_1_is_read_byte_for_byte() {
         let checksum = crc32fast::hash(&frame[..508]);
         frame[508..512].copy_from_slice(&checksum.to_le_bytes());
     }
-    assert!(fs::read(get_segment_path(written.path(), 1)).unwrap() == with_sectors);
+    let mut with_parity = decode_hex("5641544c4e4c4f47 03000000 8877665544332211 4b6d53ca 00f0000000000000 b0e55c01");
+    with_parity.resize(BLOCK_BYTES, 0);
+    with_sectors.chunks(BLOCK_BYTES).skip(1).for_each(|block| with_parity.extend(block.repeat(2)));
+    assert!(fs::read(get_segment_path(written.path(), 1)).unwrap() == with_parity);
 
     expected[..BLOCK_BYTES].fill(0);
     expected[..24].copy_from_slice(&decode_hex(VERSION_1_HEADER));
-    let fixture = tempfile::tempdir().unwrap();
-    fs::write(get_segment_path(fixture.path(), 1), expected).unwrap();
-    let mut records = Vec::new();
-    let collect_record = |sequence: LogSequence, record: &[u8]| {
-        records.push((sequence.0, record.to_vec()));
-        ControlFlow::Continue(())
-    };
-    open_files(fixture.path(), 1).unwrap().get_handle().read_records(LogSequence::FIRST, collect_record).unwrap();
-    assert_eq!(records, [(1, b"abc".to_vec()), (2, vec![]), (3, vec![0xac, 0x02])]);
+    let mut spare = with_sectors.clone();
+    spare[BLOCK_BYTES..].fill(0);
+    for segments in [vec![expected], vec![with_sectors, spare]] {
+        let fixture = tempfile::tempdir().unwrap();
+        (1..)
+            .zip(segments)
+            .for_each(|(number, bytes)| fs::write(get_segment_path(fixture.path(), number), bytes).unwrap());
+        let mut records = Vec::new();
+        let collect_record = |sequence: LogSequence, record: &[u8]| {
+            records.push((sequence.0, record.to_vec()));
+            ControlFlow::Continue(())
+        };
+        open_files(fixture.path(), 1).unwrap().get_handle().read_records(LogSequence::FIRST, collect_record).unwrap();
+        assert_eq!(records, [(1, b"abc".to_vec()), (2, vec![]), (3, vec![0xac, 0x02])]);
 
-    // The next frame starts a segment of version 2, whose truncation is noticed.
-    assert_eq!(commit_frames(&mut open_files(fixture.path(), 1).unwrap(), 1), LogSequence(4));
-    assert_eq!(read_sequences(&open_files(fixture.path(), 1).unwrap().get_handle(), 4).unwrap(), [4]);
-    let file = File::options().write(true).open(get_segment_path(fixture.path(), 2)).unwrap();
-    file.set_len(BLOCK_BYTES as u64).unwrap();
-    assert!(is_damaged(open_files(fixture.path(), 1)));
+        // Later frames reach the next segment, whose truncation is noticed.
+        assert_eq!(commit_frames(&mut open_files(fixture.path(), 1).unwrap(), 20), LogSequence(23));
+        assert_eq!(
+            read_sequences(&open_files(fixture.path(), 1).unwrap().get_handle(), 4).unwrap(),
+            Vec::from_iter(4..=23)
+        );
+        let file = File::options().write(true).open(get_segment_path(fixture.path(), 2)).unwrap();
+        file.set_len(BLOCK_BYTES as u64).unwrap();
+        assert!(is_damaged(open_files(fixture.path(), 1)));
+    }
+}
+
+/// Commits one record of `byte_count` bytes after `frame_count` minimal frames, and returns the record.
+fn create_log_with_record(frame_count: u64, byte_count: u32) -> (tempfile::TempDir, Vec<u8>) {
+    let (directory, mut batch) = (create_log(frame_count), LogBatch::new(LogSequence(frame_count + 1)));
+    let record: Vec<u8> = (0..byte_count / 4).flat_map(u32::to_le_bytes).collect();
+    batch.append_bytes(&record);
+    open_files(directory.path(), 1).unwrap().commit_batches(&[batch]).unwrap();
+    (directory, record)
+}
+
+#[test]
+fn last_frame_survives_the_loss_of_any_sector_or_block() {
+    // Each case has the segment and the blocks of the last frame.
+    for (frame_count, record_bytes, number, blocks) in
+        [(2, 100, 1, 5..7), (2, 10_000, 1, 5..9), (7, 100, 2, 1..3), (6, 5000, 2, 1..4)]
+    {
+        let (directory, expected) = create_log_with_record(frame_count, record_bytes);
+        let path = get_segment_path(directory.path(), number);
+        let (intact, first_segment) =
+            (fs::read(&path).unwrap(), fs::read(get_segment_path(directory.path(), 1)).unwrap());
+        for block_index in blocks {
+            for replacement in [&[0; 512][..], &[0; BLOCK_BYTES], b"junk", &first_segment[BLOCK_BYTES..][..BLOCK_BYTES]]
+            {
+                let mut contents = intact.clone();
+                contents[block_index * BLOCK_BYTES..][..replacement.len()].copy_from_slice(replacement);
+                fs::write(&path, contents).unwrap();
+                let (handle, mut records) = (open_files(directory.path(), 1).unwrap().get_handle(), Vec::new());
+                let collect_record = |_, record: &[u8]| {
+                    records.push(record.to_vec());
+                    ControlFlow::Continue(())
+                };
+                handle.read_records(LogSequence(frame_count + 1), collect_record).unwrap();
+                assert!(records == [&expected[..]], "record_bytes={record_bytes}, block_index={block_index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn truncated_frame_that_exceeds_its_segment_is_damage() {
+    let (directory, _) = create_log_with_record(1, 2 * SEGMENT_BYTES as u32);
+    let file = File::options().write(true).open(get_segment_path(directory.path(), 2)).unwrap();
+    for length in [2 * SEGMENT_BYTES, SEGMENT_BYTES] {
+        file.set_len(length).unwrap();
+        assert!(is_damaged(open_files(directory.path(), 1)), "length={length}");
+    }
 }
 
 #[test]
@@ -137,8 +203,8 @@ fn empty_log_of_version_1_takes_frames() {
 fn newer_format_version_is_refused() {
     let directory = create_log(1);
     let file = File::options().write(true).open(get_segment_path(directory.path(), 1)).unwrap();
-    file.write_all_at(&decode_hex("5641544c4e4c4f47 03000000 8877665544332211 4b6d53ca"), 0).unwrap();
-    assert!(matches!(open_files(directory.path(), 1), Err(StorageError::UnsupportedFormat { found: 3, .. })));
+    file.write_all_at(&decode_hex("5641544c4e4c4f47 04000000 8877665544332211 c484cbbe"), 0).unwrap();
+    assert!(matches!(open_files(directory.path(), 1), Err(StorageError::UnsupportedFormat { found: 4, .. })));
 }
 
 #[test]
@@ -211,7 +277,7 @@ fn torn_frame_at_a_rotation_does_not_hide_its_replacement() {
     let mut batch = LogBatch::new(LogSequence(FRAMES_PER_SEGMENT));
     batch.append_bytes(&[1; BLOCK_BYTES]);
     open_files(directory.path(), 1).unwrap().commit_batches(&[batch]).unwrap();
-    // That frame has two blocks, so it starts the second segment. Its replacement fits into the first.
+    // That frame has three blocks, so it starts the second segment. Its replacement fits into the first.
     corrupt_frame(directory.path(), FRAMES_PER_SEGMENT + 1, 100);
     let sequence = commit_frames(&mut open_files(directory.path(), 1).unwrap(), 1);
     assert_eq!(sequence, LogSequence(FRAMES_PER_SEGMENT));
@@ -246,7 +312,7 @@ fn steady_load_needs_no_new_space_and_an_idle_log_shrinks() {
     disk.set_full(true);
     run_checkpoints(20, 500);
     disk.set_full(false);
-    run_checkpoints(100, 5);
+    run_checkpoints(100, 3);
 
     let total_bytes = measure_disk_bytes(&disk);
     assert!(total_bytes <= 4 * options.min_segment_bytes, "total_bytes={total_bytes}");

@@ -14,8 +14,6 @@ struct Harness {
     records: Vec<Vec<u8>>,
     /// The number of records that were reported as durable, by a commit or by a recovery.
     durable_count: usize,
-    /// The number of records before the last frame.
-    count_before_last_frame: usize,
     log_start: LogSequence,
 }
 
@@ -27,7 +25,6 @@ impl Harness {
             disk: SimulatedDisk::new(seed),
             records: Vec::new(),
             durable_count: 0,
-            count_before_last_frame: 0,
             log_start: LogSequence::FIRST,
         }
     }
@@ -57,7 +54,6 @@ impl Harness {
     fn run_workload(&mut self, commit_count: usize) -> Result<(), StorageError> {
         let mut writer = self.recover_log()?;
         for _ in 0..commit_count {
-            self.count_before_last_frame = self.records.len();
             let batches: Vec<_> = (0..self.rng.random_range(1..3)).map(|_| self.generate_batch()).collect();
             self.durable_count = writer.commit_batches(&batches)?.0 as usize;
             assert_eq!(self.durable_count, self.records.len());
@@ -147,19 +143,17 @@ fn repeated_faults_keep_every_durable_record() {
 }
 
 #[test]
-fn bit_damage_is_reported_unless_it_is_harmless_or_in_the_last_frame() {
-    let (mut damaged_count, mut shortened_count) = (0, 0);
+fn bit_damage_is_reported_unless_it_loses_no_record() {
+    let mut damaged_count = 0;
     for seed in 0..1500 {
         let mut harness = Harness::new(seed);
         harness.run_workload(15).unwrap();
-        let written_count = harness.records.len();
         assert!(harness.disk.flip_random_bit());
-        harness.durable_count = harness.count_before_last_frame;
         match harness.recover_log() {
-            Ok(_) => shortened_count += usize::from(harness.records.len() < written_count),
+            Ok(_) => {}
             Err(StorageError::Damaged { .. }) => damaged_count += 1,
             Err(error) => panic!("seed={seed}: {error}"),
         }
     }
-    assert!(damaged_count > 100 && shortened_count > 10, "{damaged_count} damaged, {shortened_count} shortened");
+    assert!(damaged_count > 100, "damaged_count={damaged_count}");
 }

@@ -36,9 +36,11 @@ fn start_idle_cluster() -> Cluster {
 
 #[test]
 fn limit_on_uncheckpointed_bytes_includes_the_running_checkpoint() {
-    // Each of the two checkpoints can exceed its share: by a log block on the leader, and on a follower by half of
+    // Each of the two checkpoints can exceed its share: by two log frames on the leader, and on a follower by half of
     // `checkpoint_bytes` and one message.
-    for (slow_node, excess_bytes) in [(NODE_1, 8 << 10), (NODE_2, CHECKPOINT_BYTES / 2 + (256 << 10))] {
+    for (slow_node, excess_bytes) in
+        [(NODE_1, 2 * vatline_storage::MIN_FRAME_BYTES), (NODE_2, CHECKPOINT_BYTES / 2 + (256 << 10))]
+    {
         let mut cluster = start_idle_cluster();
         let max_bytes = overload_node(&mut cluster, slow_node, 1_000) as usize;
         let expected_range = MAX_UNCHECKPOINTED_BYTES..MAX_UNCHECKPOINTED_BYTES + 2 * excess_bytes;

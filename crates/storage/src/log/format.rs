@@ -1,8 +1,9 @@
-//! The bytes of a segment file, format version 2. Integers are little-endian, and checksums are CRC-32 (IEEE).
+//! The bytes of a segment file, format version 3. Integers are little-endian, and checksums are CRC-32 (IEEE).
 //!
 //! ```text
 //! segment = segment_header length_header padding frame*    the headers have the first block, and never change
-//! frame   = sector* padding                                zero padding up to the next block
+//! frame   = parity sector* padding                         zero padding up to the next block
+//! parity  = sector{8}                                      the XOR of the content of the frame's other blocks
 //! sector  = 508 bytes of the content, checksum:u32
 //! content = frame_header record* padding
 //! record  = length:u32 bytes
@@ -15,20 +16,23 @@
 //!
 //! Recycling gives a segment a new number, which invalidates the frames that it holds.
 //!
-//! Version 1 has no `length_header`, and a frame is its content, without sectors.
+//! Version 2 has no `parity`. Version 1 also has no `length_header`, and a frame is its content, without sectors.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::LogSequence;
 use crate::BLOCK_BYTES;
 
-pub(super) const FORMAT_VERSION: u32 = 2;
+pub(super) const FORMAT_VERSION: u32 = 3;
 pub(super) const MAGIC: [u8; 8] = *b"VATLNLOG";
 pub(super) const FIRST_FRAME_OFFSET: u64 = BLOCK_BYTES as u64;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// The smallest unit that a device writes atomically.
 pub(super) const SECTOR_BYTES: usize = 512;
 const SECTOR_CONTENT_BYTES: usize = SECTOR_BYTES - CHECKSUM_BYTES;
+pub(super) const BLOCK_CONTENT_BYTES: usize = BLOCK_BYTES / SECTOR_BYTES * SECTOR_CONTENT_BYTES;
+/// The least space that a write takes in the log.
+pub const MIN_FRAME_BYTES: usize = 2 * BLOCK_BYTES;
 
 /// A fixed-size structure that is stored with a checksum.
 pub(super) trait Header: Serialize + DeserializeOwned {
@@ -71,7 +75,7 @@ impl Header for LengthHeader {
     const ENCODED_BYTES: usize = 12;
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct FrameHeader {
     #[serde(with = "postcard::fixint::le")]
     pub log_id: u64,
@@ -98,7 +102,7 @@ impl FrameHeader {
     }
 }
 
-/// Returns the size of a frame with its header and padding.
+/// Returns the size of a frame with its header and padding, without its parity.
 pub(super) fn compute_frame_bytes(payload_bytes: usize) -> usize {
     (count_sectors(payload_bytes) * SECTOR_BYTES).next_multiple_of(BLOCK_BYTES)
 }
@@ -108,8 +112,8 @@ fn count_sectors(payload_bytes: usize) -> usize {
 }
 
 /// Spreads the content, which is at the start of `frame` and followed by zeros, over its sectors.
-pub(super) fn encode_sectors(frame: &mut [u8], payload_bytes: usize) {
-    for index in (0..count_sectors(payload_bytes)).rev() {
+pub(super) fn encode_sectors(frame: &mut [u8], content_bytes: usize) {
+    for index in (0..content_bytes.div_ceil(SECTOR_CONTENT_BYTES)).rev() {
         frame.copy_within(index * SECTOR_CONTENT_BYTES..(index + 1) * SECTOR_CONTENT_BYTES, index * SECTOR_BYTES);
         let (content, checksum) = frame[index * SECTOR_BYTES..][..SECTOR_BYTES].split_at_mut(SECTOR_CONTENT_BYTES);
         checksum.copy_from_slice(&crc32fast::hash(content).to_le_bytes());

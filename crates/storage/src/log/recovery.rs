@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use super::{
     LogOptions, LogSequence, LogWriter,
-    format::{FIRST_FRAME_OFFSET, format_segment_name, parse_segment_name},
+    format::{FIRST_FRAME_OFFSET, MIN_FRAME_BYTES, format_segment_name, parse_segment_name},
     pool::{SegmentPool, UsedSegment},
     segment::{Segment, TEMPORARY_NAME, remove_durably},
 };
@@ -37,7 +37,7 @@ pub fn open_log(disk: Arc<dyn Disk>, options: LogOptions, log_start: LogSequence
     let LogOptions { min_segment_bytes, max_segment_bytes, .. } = options;
     assert!(
         (min_segment_bytes | max_segment_bytes).is_multiple_of(BLOCK_BYTES as u64)
-            && (FIRST_FRAME_OFFSET + 1..=max_segment_bytes).contains(&min_segment_bytes),
+            && (FIRST_FRAME_OFFSET + MIN_FRAME_BYTES as u64..=max_segment_bytes).contains(&min_segment_bytes),
         "invalid segment sizes: min_segment_bytes={min_segment_bytes}, max_segment_bytes={max_segment_bytes}"
     );
     let mut numbers = list_segments(&*disk)?;
@@ -50,6 +50,9 @@ pub fn open_log(disk: Arc<dyn Disk>, options: LogOptions, log_start: LogSequence
     // The writer of version 1 did not keep a spare after its segment.
     if let Some(last) = summaries.last().filter(|last| last.first_sequence.is_some() && !last.is_version_1) {
         return Err(build_missing_segment_error(&*disk, last.number + 1));
+    }
+    if repair_tail(&*disk, &summaries[end.segment_index..], &end)? {
+        return open_log(disk, options, log_start);
     }
 
     let (used, mut spares) = summaries.split_at(end.segment_index + 1);
@@ -169,6 +172,19 @@ fn check_tail(
          although synced_sequence={synced_sequence}"
     );
     Err(StorageError::from_damage(disk.get_path(), reason))
+}
+
+/// Returns true if it has restored the frame at `end`. `summaries` starts with the segment of `end`.
+fn repair_tail(disk: &dyn Disk, summaries: &[SegmentSummary], end: &LogEnd) -> Result<bool, StorageError> {
+    for (summary, offset) in summaries.iter().zip([end.offset, FIRST_FRAME_OFFSET]) {
+        let segment = Segment::open(disk, summary.number)?;
+        let mut reader = segment.start_reading();
+        reader.offset = offset;
+        if reader.repair_frame(end.next_sequence)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Describes the segments up to the log's end. One that starts with an invalid frame precedes the verified part, so it

@@ -8,11 +8,12 @@ use std::{
 
 use super::{
     LogBatch, LogHandle, LogSequence,
-    format::{FIRST_FRAME_OFFSET, FrameHeader, Header, compute_frame_bytes, encode_sectors},
+    format::{BLOCK_CONTENT_BYTES, FIRST_FRAME_OFFSET, FrameHeader, Header, compute_frame_bytes, encode_sectors},
+    parity::add_blocks,
     pool::SegmentPool,
     segment::Segment,
 };
-use crate::{StorageError, disk::BlockBuffer};
+use crate::{BLOCK_BYTES, StorageError, disk::BlockBuffer};
 
 /// The one writer of a log. It belongs to the sync thread. After an error, every later call fails too, because a
 /// repeated sync can succeed without having written the data.
@@ -96,7 +97,7 @@ impl LogWriter {
         if payload_bytes == 0 {
             return Ok(());
         }
-        let frame_bytes = compute_frame_bytes(payload_bytes);
+        let frame_bytes = BLOCK_BYTES + compute_frame_bytes(payload_bytes);
         // A segment of format version 1 has no `created_length`, so the writer leaves it at once.
         let is_full = self.segment.created_length.is_none_or(|length| self.offset + frame_bytes as u64 > length);
         if is_full && self.offset > FIRST_FRAME_OFFSET {
@@ -104,7 +105,8 @@ impl LogWriter {
         }
 
         let frame = self.buffer.allocate_slice(frame_bytes);
-        let (payload, padding) = frame[FrameHeader::ENCODED_BYTES..].split_at_mut(payload_bytes);
+        let (parity, content) = frame.split_at_mut(BLOCK_BYTES);
+        let (payload, padding) = content[FrameHeader::ENCODED_BYTES..].split_at_mut(payload_bytes);
         padding.fill(0);
         let (mut next_sequence, mut copied_bytes) = (first_sequence, 0);
         for batch in batches {
@@ -121,11 +123,16 @@ impl LogWriter {
             payload_bytes: payload_bytes as u64,
             payload_checksum: crc32fast::hash(payload),
         };
-        header.encode_into(frame);
-        encode_sectors(frame, payload_bytes);
+        header.encode_into(content);
+        let content_bytes = FrameHeader::ENCODED_BYTES + payload_bytes;
+        parity.fill(0);
+        add_blocks(parity, &content[..content_bytes]);
+        encode_sectors(parity, content_bytes.min(BLOCK_CONTENT_BYTES));
+        encode_sectors(content, content_bytes);
 
+        let frame = &frame[BLOCK_BYTES - self.segment.parity_bytes..];
         self.segment.write_frame(frame, self.offset)?;
-        self.offset += frame_bytes as u64;
+        self.offset += frame.len() as u64;
         self.written_sequence = next_sequence.previous();
         Ok(())
     }
