@@ -12,8 +12,14 @@ Node 2's copy then proved that node 1's disk had lost a boot, on which no replic
 replica from before is gone. Boot numbers now follow the wall clock, so the lost boots of the original count as earlier too.
 The disk cannot simply take a new incarnation, because returning the original directories relies on their replicas.
 
-**What remains.** If the node restarts before its stale replicas are gone, or its clock is behind the lost boot, a later objection
-still discards all of its replicas.
+**Two remainders.** The `remainders` tester, a model, showed that a later objection still discarded everything if the node restarted
+before its stale replicas were gone (`old_disk_refutes_node_that_restarted_early`), or if its clock was behind the lost boot
+(`old_disk_refutes_node_whose_clock_is_behind`).
 
-**Test.** `old_disk_does_not_refute_a_node_whose_replicas_are_all_newer` in `crates/replication/tests/cluster/disks.rs` failed
-before the change.
+The return and the replicas from before it are now stored, before any peer can forget the other disk. Half of a boot's id is a
+*lineage*, which boots inherit and a return changes. A witness with one of the disk's earlier lineages cannot descend from the return,
+whatever its number. An unknown lineage can, so there the boot numbers still decide, and an error is on the side of refuting.
+
+Hosting the old replicas under the old incarnation and new ones under another would be exact, but peers would have to witness both.
+
+**Tests.** The three tests `old_disk_does_not_refute_a_node_*` in `crates/replication/tests/cluster/disks.rs` each failed before their change.

@@ -19,9 +19,11 @@ use crate::{
 pub struct CheckpointJob {
     pub(crate) checkpoint: Checkpoint,
     pub(crate) runs: Vec<(TimelineId, Arc<EntryRun>)>,
+    /// The id of the rows of each of `runs` in the state store.
+    pub(crate) run_store_ids: Vec<TimelineId>,
     /// The entries of removed and replaced replicas. Their writes do not go to the state store.
     pub(crate) detached_runs: Vec<(TimelineId, Arc<EntryRun>)>,
-    /// The chunks of incoming snapshots.
+    /// The chunks of incoming snapshots, by their id in the state store.
     pub(crate) snapshot_writes: Vec<(TimelineId, Vec<Bytes>)>,
     pub(crate) replicas: Vec<(TimelineId, StoredReplica)>,
     pub(crate) released_pins: Vec<Pin>,
@@ -92,13 +94,14 @@ impl CheckpointJob {
 
     /// Writes the state store and truncates the log. Then call [`crate::Replicator::handle_checkpoint_done`].
     pub fn execute(self, store: &dyn StateStore, log: &LogHandle) -> Result<(), StorageError> {
-        let Self { mut checkpoint, runs, snapshot_writes, replicas, released_pins, hash_seed, .. } = self;
+        let Self { mut checkpoint, runs, run_store_ids, snapshot_writes, replicas, released_pins, hash_seed, .. } =
+            self;
         drop(released_pins);
         let mut accumulator =
             WriteAccumulator { rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() };
-        for (timeline, run) in &runs {
+        for ((_, run), store_id) in runs.iter().zip(run_store_ids) {
             let writes = run.payloads().flat_map(|payload| decode_writes(payload.data));
-            accumulator.fold_writes(*timeline, writes, &mut checkpoint);
+            accumulator.fold_writes(store_id, writes, &mut checkpoint);
         }
         for (timeline, chunks) in &snapshot_writes {
             accumulator.fold_writes(*timeline, chunks.iter().flat_map(|chunk| split_writes(chunk)), &mut checkpoint);

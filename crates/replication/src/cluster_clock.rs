@@ -99,6 +99,11 @@ impl ClusterClock {
         });
     }
 
+    /// For a node that shares no timeline. No sample would ever correct the agreed time, or end a drift from it.
+    pub fn forget_agreement(&mut self) {
+        *self = Self { now: self.now, ..Self::default() };
+    }
+
     /// The time agreed so far breaks a tie, so of two clocks the one that stepped loses.
     pub fn count_votes(&mut self, max_error: Duration) {
         if self.peers.is_empty() {

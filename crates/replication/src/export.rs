@@ -31,8 +31,9 @@ pub(crate) struct Overlay {
 pub struct ExportJob {
     pub(crate) timeline: TimelineId,
     pub(crate) cut: Timestamp,
-    /// Holds the rows as of some entry of `runs` within the cut, or as of their base. `None` is empty.
-    pub(crate) view: Option<Arc<dyn StateReader>>,
+    /// Holds the rows as of some entry of `runs` within the cut, or as of their base. The id is that of their
+    /// slot. `None` is empty.
+    pub(crate) view: Option<(Arc<dyn StateReader>, TimelineId)>,
     /// Consecutive, and not empty.
     pub(crate) runs: Vec<Arc<EntryRun>>,
     /// Kept from one page to the next.
@@ -56,7 +57,10 @@ impl ExportJob {
         let end = if is_directory { Key::new(KeySpace::Object) } else { get_full_range().end };
         let range = KeyRange { start: self.start.clone(), end };
         let (mut page, empty_store) = (ScanPage::default(), MemoryStore::new());
-        let source = (self.view.as_deref().unwrap_or(&empty_store), self.timeline);
+        let source = match &self.view {
+            Some((view, store_id)) => (&**view, *store_id),
+            None => (&empty_store as _, self.timeline),
+        };
         let push_row = |key, row| page.push_row(key, row, u32::MAX, PAGE_BYTES);
         let updates = overlay.rows.range(self.start.clone()..).take_while(|(key, _)| range.contains(key));
         let is_last = visit_overlaid_rows(source, &range, false, updates, push_row).is_continue();

@@ -163,7 +163,7 @@ fn formats_match_the_fixture() {
     let hosted = StoredReplica::Hosted(Box::new(ReplicaImage {
         member: MEMBER,
         hard_state,
-        has_rows: true,
+        row_slot: RowSlot::First,
         run: log.open_run().clone(),
     }));
     let history = postcard::from_bytes(&postcard::to_stdvec(&vec![WITNESS]).unwrap()).unwrap();

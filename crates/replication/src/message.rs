@@ -53,10 +53,10 @@ pub(crate) enum NodeMessage {
         session_id: u64,
         reply: SnapshotReply,
     },
-    /// The sender still has the data of its removed replicas of these timelines.
-    CopyProbe(Vec<TimelineId>),
-    /// The probed timelines of which the sender hosts a replica with rows.
-    CopyReply(Vec<TimelineId>),
+    /// The sender still has the data of its removed replicas of these timelines, whose logs end at these positions.
+    CopyProbe(Vec<(TimelineId, LogPosition)>),
+    /// The probed timelines of which the sender has durably stored every committed entry up to that position.
+    CopyReply(Vec<(TimelineId, LogPosition)>),
 }
 
 /// Any number of `(Route, ReplicaMessage)`, in postcard. A busy node sends hundreds to each peer per flush. They are

@@ -61,6 +61,11 @@ pub(crate) enum Record<'a> {
         timeline: TimelineId,
         tombstone: Tombstone,
     },
+    /// Hosts `image`, which has no rows. An earlier replica with rows stays, in a [`StoredReplica::Receiving`].
+    Receiving {
+        timeline: TimelineId,
+        image: Box<ReplicaImage>,
+    },
 }
 
 impl Record<'_> {
@@ -87,6 +92,50 @@ pub(crate) enum StoredReplica {
     Refuted(Box<ReplicaImage>),
     /// A removed replica of which no successor has confirmed a copy. Only a salvage reads it.
     Superseded(Tombstone, Box<ReplicaImage>),
+    /// `hosted` has no rows yet. Until it has, a salvage can read `previous`.
+    Receiving {
+        hosted: Box<ReplicaImage>,
+        previous: Box<ReplicaImage>,
+    },
+}
+
+impl StoredReplica {
+    pub fn into_image_with_rows(self) -> Option<Box<ReplicaImage>> {
+        match self {
+            Self::Hosted(image)
+            | Self::Refuted(image)
+            | Self::Superseded(_, image)
+            | Self::Receiving { previous: image, .. } => Some(image).filter(|image| image.has_rows()),
+            Self::Removed(_) => None,
+        }
+    }
+}
+
+/// Where the state store has the rows of a replica. A snapshot goes to the slot that the previous replica does not use.
+/// The first two variants have the encoding of a `bool`, which releases up to 0.2.0 stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RowSlot {
+    None,
+    First,
+    Second,
+}
+
+/// Timeline ids are below this one, from which on the state store has the rows of [`RowSlot::Second`].
+pub(crate) const SECOND_SLOT_OFFSET: u32 = 1 << 31;
+
+impl RowSlot {
+    /// Returns the id under which the state store has the rows of `timeline`.
+    pub fn get_store_id(self, timeline: TimelineId) -> TimelineId {
+        match self {
+            Self::None => panic!("the replica of timeline={timeline} has no rows"),
+            Self::First => timeline,
+            Self::Second => TimelineId(timeline.0 + SECOND_SLOT_OFFSET),
+        }
+    }
+
+    pub fn get_other_slot(self) -> Self {
+        if self == Self::First { Self::Second } else { Self::First }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,9 +151,15 @@ pub(crate) struct ReplicaImage {
     /// The replica as it was added.
     pub member: GroupMember,
     pub hard_state: HardState,
-    /// Whether the state store has the rows as of `run.base`. False while a snapshot is incomplete.
-    pub has_rows: bool,
+    /// The rows as of `run.base`. There are none while a snapshot is incomplete.
+    pub row_slot: RowSlot,
     pub run: EntryRun,
+}
+
+impl ReplicaImage {
+    pub fn has_rows(&self) -> bool {
+        self.row_slot != RowSlot::None
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

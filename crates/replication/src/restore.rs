@@ -11,7 +11,7 @@ use crate::{
     GroupMember, Membership, ReplicaId,
     entry_log::{AppliedState, EntryRun},
     identity::BootHistory,
-    record::{HardState, NODE_VALUE_TIMELINE, ReplicaImage, StoredNode, StoredReplica, encode_metadata},
+    record::{HardState, NODE_VALUE_TIMELINE, ReplicaImage, RowSlot, StoredNode, StoredReplica, encode_metadata},
 };
 
 /// Restored rows hold ballots with old epochs, which are entry indexes, and new epochs must exceed them. A sealed cut
@@ -51,7 +51,7 @@ impl RestoredReplicas {
         let image = ReplicaImage {
             member: get_member(node),
             hard_state: HardState { term, vote: raft::INVALID_ID, commit_index: index },
-            has_rows: true,
+            row_slot: RowSlot::First,
             run: EntryRun::new(AppliedState { index, term, turn_count, digest, clock: self.cut, membership }),
         };
         checkpoint.set_replica_metadata(timeline, Some(encode_metadata(&StoredReplica::Hosted(Box::new(image)))));

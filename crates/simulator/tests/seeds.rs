@@ -40,11 +40,3 @@ fn large_cluster_keeps_every_promise_and_idles_cheaply() {
     let statistics = run_scale_scenario(1, 50).unwrap();
     assert!(statistics.counters["scale.timelines"] >= 6000);
 }
-
-/// The clock of a single node steps, a second node joins, and a timer is still pending at the end. A change of the random
-/// stream can move this to another seed; see `journal/bug-timer-stays-pending-after-growth.md`.
-#[test]
-#[should_panic(expected = "the handler has record=None")]
-fn known_issue_timer_fires_after_a_clock_step_and_growth_from_one_node() {
-    run_seed(4225).unwrap();
-}

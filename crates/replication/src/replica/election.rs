@@ -41,7 +41,7 @@ impl Replica {
 
     pub(super) fn can_campaign(&self, context: &Context) -> bool {
         let membership = self.membership();
-        self.has_rows
+        self.has_rows()
             && membership.is_voter(self.member.id)
             && !context.is_stopping
             && !context.is_disk_stalled

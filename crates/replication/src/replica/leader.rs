@@ -162,7 +162,7 @@ impl Replica {
     fn create_leader(&mut self, context: &mut Context) {
         let first_index = self.log().last_index();
         self.leader = Some(Box::new(Leader {
-            rows: RowCache::new(self.timeline, self.log().checkpointed_index, context.hash_seed),
+            rows: RowCache::new(self.get_store_id(), self.log().checkpointed_index, context.hash_seed),
             batch: None,
             queued_payloads: VecDeque::new(),
             is_batch_held: false,

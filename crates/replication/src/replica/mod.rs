@@ -34,7 +34,7 @@ use crate::{
     context::Context,
     entry_log::EntryLog,
     message::{Delivery, LogPosition, NodeMessage, ReplicaMessage, Route},
-    record::{HardState, Record, ReplicaImage, StoredReplica},
+    record::{HardState, Record, ReplicaImage, RowSlot, StoredReplica},
 };
 
 const MAX_APPEND_BYTES: u64 = 256 << 10;
@@ -71,8 +71,8 @@ pub(crate) struct Replica {
     pub raft: Raft<EntryLog>,
     /// Present exactly while `raft` is the leader.
     pub leader: Option<Box<Leader>>,
-    /// See [`ReplicaImage::has_rows`]. Without rows, a replica votes but takes no entries and does not campaign.
-    pub has_rows: bool,
+    /// See [`ReplicaImage::row_slot`]. Without rows, a replica votes but takes no entries and does not campaign.
+    pub row_slot: RowSlot,
     /// Whether the replica is in `Queues::dirty_replicas`.
     pub is_dirty: bool,
     /// The replica's latest record.
@@ -92,7 +92,7 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(context: &mut Context, timeline: TimelineId, image: ReplicaImage) -> Box<Self> {
-        let ReplicaImage { member, hard_state: HardState { term, vote, commit_index }, has_rows, run } = image;
+        let ReplicaImage { member, hard_state: HardState { term, vote, commit_index }, row_slot, run } = image;
         let mut log = EntryLog::new(run);
         while log.apply_next_payload(commit_index).is_some() {}
         context.peers.watch_membership(&log.applied.membership);
@@ -118,7 +118,7 @@ impl Replica {
             member,
             raft,
             leader: None,
-            has_rows,
+            row_slot,
             is_dirty: false,
             last_sequence: LogSequence::default(),
             vote_sequence: LogSequence::default(),
@@ -130,6 +130,15 @@ impl Replica {
             survey: None,
             reported_membership: None,
         })
+    }
+
+    pub fn has_rows(&self) -> bool {
+        self.row_slot != RowSlot::None
+    }
+
+    /// See [`RowSlot::get_store_id`].
+    pub fn get_store_id(&self) -> TimelineId {
+        self.row_slot.get_store_id(self.timeline)
     }
 
     pub fn log(&self) -> &EntryLog {
@@ -171,14 +180,19 @@ impl Replica {
     }
 
     pub fn to_image(&self) -> Box<ReplicaImage> {
-        let (member, has_rows, run) = (self.member, self.has_rows, self.log().open_run().clone());
-        Box::new(ReplicaImage { member, hard_state: self.get_hard_state(), has_rows, run })
+        let (member, row_slot, run) = (self.member, self.row_slot, self.log().open_run().clone());
+        Box::new(ReplicaImage { member, hard_state: self.get_hard_state(), row_slot, run })
     }
 
     /// Logs the whole replica, which must have no sealed entries.
     /// Returns the sequence of the record.
     pub fn log_image(&mut self, context: &mut Context) -> LogSequence {
-        self.append_record(context, &Record::Replica { timeline: self.timeline, stored: self.to_stored() });
+        let record = if self.has_rows() {
+            Record::Replica { timeline: self.timeline, stored: self.to_stored() }
+        } else {
+            Record::Receiving { timeline: self.timeline, image: self.to_image() }
+        };
+        self.append_record(context, &record);
         self.vote_sequence = self.last_sequence;
         self.last_sequence
     }
@@ -189,7 +203,7 @@ impl Replica {
             timeline: self.timeline,
             membership,
             is_leader: self.leader.as_ref().is_some_and(|leader| leader.is_serving),
-            is_voter: self.has_rows && membership.is_voter(self.member.id),
+            is_voter: self.has_rows() && membership.is_voter(self.member.id),
             is_settled: membership.is_at_target() && self.leader.as_ref().is_none_or(|leader| leader.change.is_idle()),
             turn_count: self.log().applied.turn_count,
         }
@@ -216,7 +230,7 @@ impl Replica {
                 let lacks_memory = entries.first().is_some_and(|entry| entry.data.len() as u64 > MAX_APPEND_BYTES)
                     && context.outbox.get_unsynced_bytes() as u64 > MAX_APPEND_BYTES
                     && context.config.memory.is_overdrawn();
-                if !self.has_rows {
+                if !self.has_rows() {
                     self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });
                 } else if entries.is_empty() || !(lacks_memory || context.is_disk_overrun()) {
                     if !self.try_accept_append(context, sender, &message) {
@@ -289,7 +303,7 @@ impl Replica {
                 false
             }
             &ReplicaMessage::Committed(LogPosition { term, index }) => {
-                if self.leader.is_none() && self.has_rows && index > self.log().applied.index {
+                if self.leader.is_none() && self.has_rows() && index > self.log().applied.index {
                     self.drive_raft(context, |raft| _ = raft.raft_log.maybe_commit(index, term));
                 }
                 false

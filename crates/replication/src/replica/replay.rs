@@ -32,7 +32,7 @@ impl Leader {
         let cursor = &mut self.replay;
         if cursor.index < log.checkpointed_index {
             // The state store has overtaken the cache.
-            let rows = RowCache::new(timeline, log.checkpointed_index, context.hash_seed);
+            let rows = RowCache::new(self.rows.store_id, log.checkpointed_index, context.hash_seed);
             context.discard_rows(mem::replace(&mut self.rows, rows));
             (cursor.index, cursor.write_offset) = (log.checkpointed_index, 0);
         }

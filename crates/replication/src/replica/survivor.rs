@@ -44,7 +44,7 @@ impl Replica {
     pub(super) fn commit_pending_promotion(&mut self, context: &mut Context) {
         if let Some((_, Some((index, next)))) = self.inspect_loss(context)
             && next.is_voter(self.member.id)
-            && self.has_rows
+            && self.has_rows()
         {
             self.drive_raft(context, |raft| raft.raft_log.commit_to(index));
         }

@@ -67,8 +67,8 @@ struct Hold {
 }
 
 struct PinnedTimeline {
-    /// False for a replica that was created after the view. Its runs start at the first entry.
-    is_in_view: bool,
+    /// The id of its rows in the view. `None` for a replica that was created later, whose runs start at the first entry.
+    store_id: Option<TimelineId>,
     runs: Vec<Arc<EntryRun>>,
     /// The state after `runs`.
     end: AppliedState,
@@ -103,14 +103,14 @@ impl PinnedTimeline {
 }
 
 impl Pin {
-    fn add_timeline(&mut self, timeline: TimelineId, log: &EntryLog, is_in_view: bool) {
-        let base_index = if is_in_view { log.checkpointed_index } else { 0 };
+    fn add_timeline(&mut self, timeline: TimelineId, log: &EntryLog, store_id: Option<TimelineId>) {
+        let base_index = if store_id.is_some() { log.checkpointed_index } else { 0 };
         let runs: Vec<_> = log.sealed_runs().filter(|run| run.base.index >= base_index).cloned().collect();
         self.run_bytes += runs.iter().map(|run| run.get_memory_bytes()).sum::<usize>();
         let end = log.open_run().base.clone();
         self.refuted_replicas.remove(&timeline);
         self.timelines
-            .insert(timeline, PinnedTimeline { is_in_view, runs, end, held_position: (0, 0), overlay: Arc::default() });
+            .insert(timeline, PinnedTimeline { store_id, runs, end, held_position: (0, 0), overlay: Arc::default() });
     }
 }
 
@@ -221,8 +221,8 @@ impl Replicator {
             expiry_time,
         };
         for replica in self.replicas.values() {
-            if replica.has_rows {
-                pin.add_timeline(replica.timeline, replica.log(), true);
+            if replica.has_rows() {
+                pin.add_timeline(replica.timeline, replica.log(), Some(replica.get_store_id()));
             }
         }
         self.pins.insert(id, pin);
@@ -310,8 +310,8 @@ impl Replicator {
         let (mut unsealed_leaders, mut open_count, mut needs_checkpoint) = (Vec::new(), 0, false);
         for (&timeline, replica) in &self.replicas {
             let log = replica.log();
-            if !pin.timelines.contains_key(&timeline) && replica.has_rows && log.first_index() == 1 {
-                pin.add_timeline(timeline, log, false);
+            if !pin.timelines.contains_key(&timeline) && replica.has_rows() && log.first_index() == 1 {
+                pin.add_timeline(timeline, log, None);
             }
             if log.applied.clock <= cut {
                 open_count += 1;
@@ -356,7 +356,8 @@ impl Replicator {
         self.renew_pin(id)?;
         let (node, pin) = (self.context.config.node, self.pins.get_mut(&id).expect("the pin was just renewed"));
         if let (Some(cut), Some(replica)) = (pin.cut, pin.refuted_replicas.get(&timeline).filter(|_| is_salvage)) {
-            let (view, runs) = (Some(pin.view.clone()), replica.list_runs());
+            let (view, runs) =
+                (Some((pin.view.clone(), replica.get_row_slot().get_store_id(timeline))), replica.list_runs());
             return Ok(ExportJob { timeline, cut, view, runs, overlay: Arc::default(), start });
         }
         let (Some(cut), Some(pinned)) = (pin.cut, pin.timelines.get_mut(&timeline)) else {
@@ -375,7 +376,7 @@ impl Replicator {
                 (pinned.runs, pinned.end) = (runs.clone(), log.applied.clone());
             }
         }
-        let view = pinned.is_in_view.then(|| pin.view.clone());
+        let view = pinned.store_id.map(|store_id| (pin.view.clone(), store_id));
         Ok(ExportJob { timeline, cut, view, runs, overlay: pinned.overlay.clone(), start })
     }
 

@@ -6,7 +6,7 @@
 //! - A job either captures every changed replica and advances the start of the log, or only writes snapshot rows.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     time::Duration,
 };
@@ -19,7 +19,7 @@ use super::{Pin, Replicator, history::DetachedRuns};
 use crate::{
     CheckpointJob,
     fence_ceiling::FenceCeiling,
-    record::{NODE_VALUE_TIMELINE, StoredNode, StoredReplica, encode_metadata},
+    record::{NODE_VALUE_TIMELINE, RowSlot, StoredNode, StoredReplica, encode_metadata},
     replica::Access,
 };
 
@@ -72,6 +72,8 @@ pub(super) struct Checkpoints {
     pub log_start: LogSequence,
     pub node_values: BTreeMap<Key, Row>,
     pub detached_runs: DetachedRuns,
+    /// The timelines whose unused [`RowSlot`] may have the rows of an earlier replica.
+    pub replaced_timelines: BTreeSet<TimelineId>,
     /// A follower needs a snapshot at a later index, or a backup needs its runs.
     pub is_requested: bool,
     /// The next job drops them, because that can delete table files.
@@ -159,6 +161,7 @@ impl Replicator {
         let mut job = CheckpointJob {
             checkpoint: Checkpoint::new(checkpoints.log_start),
             runs: Vec::new(),
+            run_store_ids: Vec::new(),
             detached_runs: Vec::new(),
             snapshot_writes: Vec::new(),
             replicas: Vec::new(),
@@ -211,19 +214,31 @@ impl Replicator {
     }
 
     fn capture_replica(&mut self, timeline: TimelineId, job: &mut CheckpointJob) {
+        let (kept, tombstone) = (self.refuted_replicas.get(&timeline), self.tombstones.get(&timeline));
+        let is_replaced = self.checkpoints.replaced_timelines.remove(&timeline);
+        let mut wipe_slot = |slot: RowSlot| job.checkpoint.wipe_rows(slot.get_store_id(timeline));
         if let Some(replica) = self.replicas.get_mut(&timeline) {
             replica.is_dirty = false;
-            if replica.has_rows {
-                job.runs.extend(replica.raft.mut_store().seal_applied_entries().map(|run| (timeline, run)));
+            if replica.has_rows() {
+                if is_replaced {
+                    wipe_slot(replica.row_slot.get_other_slot());
+                }
+                if let Some(run) = replica.raft.mut_store().seal_applied_entries() {
+                    job.runs.push((timeline, run));
+                    job.run_store_ids.push(replica.get_store_id());
+                }
             }
-            job.replicas.push((timeline, replica.to_stored()));
-        } else if let Some(replica) = self.refuted_replicas.get(&timeline) {
-            job.replicas.push((timeline, replica.to_stored(self.tombstones.get(&timeline))));
-        } else if let Some(tombstone) = self.tombstones.get(&timeline) {
-            job.checkpoint.wipe_rows(timeline);
-            job.replicas.push((timeline, StoredReplica::Removed(tombstone.clone())));
+            job.replicas
+                .push((timeline, kept.map_or_else(|| replica.to_stored(), |kept| kept.to_stored_with(replica))));
+        } else if let Some(kept) = kept {
+            wipe_slot(kept.get_row_slot().get_other_slot());
+            job.replicas.push((timeline, kept.to_stored(tombstone)));
         } else {
-            job.checkpoint.set_replica_metadata(timeline, None);
+            [RowSlot::First, RowSlot::Second].into_iter().for_each(wipe_slot);
+            match tombstone {
+                Some(tombstone) => job.replicas.push((timeline, StoredReplica::Removed(tombstone.clone()))),
+                None => job.checkpoint.set_replica_metadata(timeline, None),
+            }
         }
     }
 

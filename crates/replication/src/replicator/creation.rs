@@ -23,7 +23,7 @@ use crate::{
     context::Context,
     entry_log::{AppliedState, EntryRun},
     message::{NodeMessage, ProbeId},
-    record::{HardState, NODE_VALUE_TIMELINE, ReplicaImage},
+    record::{HardState, ReplicaImage, RowSlot, SECOND_SLOT_OFFSET},
     replica::Replica,
 };
 
@@ -185,7 +185,7 @@ impl Replicator {
         founding_disks: Option<Vec<Incarnation>>,
     ) {
         assert_distinct(nodes);
-        assert!(timeline != NODE_VALUE_TIMELINE, "timeline={timeline} is reserved");
+        assert!(timeline.0 < SECOND_SLOT_OFFSET - 1, "timeline={timeline} is reserved");
         let own_node = self.context.config.node;
         let Some(own_index) = nodes.iter().position(|node| *node == own_node) else { return };
         let is_founding_disk = founding_disks.as_ref().is_none_or(|disks| disks[own_index] == self.get_incarnation());
@@ -322,9 +322,10 @@ impl Replicator {
         let Some(&member) = membership.find_member(self.context.config.node) else { return };
         if !self.has_hosted(timeline) && self.can_host(timeline, &member, &membership) {
             // A founder that comes after a change of membership only votes, until it has received a snapshot.
-            let has_rows = membership.version == 0;
+            let is_empty = membership.version == 0 && !self.refuted_replicas.contains_key(&timeline);
+            let row_slot = if is_empty { RowSlot::First } else { RowSlot::None };
             let run = EntryRun::new(AppliedState::new(membership));
-            self.install_replica(timeline, ReplicaImage { member, hard_state: HardState::default(), has_rows, run });
+            self.install_replica(timeline, ReplicaImage { member, hard_state: HardState::default(), row_slot, run });
             let standby_delay = self.context.config.election_delay * STANDBY_ELECTION_DELAY_COUNT;
             self.with_replica(timeline, |replica, context| replica.schedule_ranked_campaign(context, standby_delay));
         }
@@ -342,10 +343,14 @@ impl Replicator {
     /// Logs and hosts `image`, instead of any earlier replica of `timeline`.
     pub(super) fn install_replica(&mut self, timeline: TimelineId, image: ReplicaImage) {
         let has_stored_replica = self.has_stored_replica();
+        if !image.has_rows() {
+            self.keep_for_salvage(timeline);
+        } else if self.refuted_replicas.remove(&timeline).is_some() || self.has_hosted(timeline) {
+            self.checkpoints.replaced_timelines.insert(timeline);
+        }
         self.retain_history(timeline);
         self.detach_replica(timeline);
         self.tombstones.remove(&timeline);
-        self.refuted_replicas.remove(&timeline);
         self.successors.remove(&timeline);
         self.creations.cancel(timeline);
         let mut replica = Replica::new(&mut self.context, timeline, image);

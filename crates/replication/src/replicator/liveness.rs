@@ -7,9 +7,8 @@ use std::{borrow::Cow, mem, time::Duration};
 use rustc_hash::FxHashSet;
 use vatline_model::{NodeId, Now, TimelineId};
 
-use super::{Replicator, disk_check::DiskCheck, refuted::RefutedReplica};
+use super::{Replicator, disk_check::DiskCheck};
 use crate::{
-    ReplicaId,
     cluster_clock::ClusterClock,
     identity::BootHistory,
     message::{Heartbeat, NodeMessage},
@@ -31,8 +30,6 @@ pub(super) struct Liveness {
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
     inquiry_backlog: Vec<TimelineId>,
-    /// If the node has run on another disk since this one's last boot: the replicas from before, while any may remain.
-    inherited_replicas: Option<Vec<(TimelineId, ReplicaId)>>,
 }
 
 impl Replicator {
@@ -88,15 +85,11 @@ impl Replicator {
     }
 
     pub(super) fn handle_heartbeat(&mut self, sender: NodeId, heartbeat: &Heartbeat) {
-        if let Some(witness) = heartbeat.witnesses.iter().find(|witness| self.boot_history.is_refuted_by(witness)) {
+        if let Some(witness) = heartbeat.witnesses.iter().find(|witness| self.is_refuted_by(witness)) {
             tracing::error!(peer = %sender, ?witness, "the disk has lost synced records; rejoining as a new incarnation");
             self.replace_incarnation();
-        } else if !self.context.is_ready
-            && self.liveness.inherited_replicas.is_none()
-            && heartbeat.witnesses.first().is_some_and(|latest| latest.boot.incarnation != self.get_incarnation())
-        {
-            let replicas = self.replicas.values().map(|replica| (replica.timeline, replica.member.id));
-            self.liveness.inherited_replicas = Some(replicas.collect());
+        } else if let Some(latest) = heartbeat.witnesses.first() {
+            self.detect_return(latest);
         }
         let context = &mut self.context;
         let was_heard = context.peers.get(sender).is_none_or(|peer| context.peers.is_heard(peer));
@@ -129,9 +122,8 @@ impl Replicator {
     pub(super) fn replace_incarnation(&mut self) {
         let timelines: Vec<_> = self.replicas.keys().chain(self.tombstones.keys()).copied().collect();
         for timeline in timelines {
-            if let Some(replica) = self.detach_replica(timeline).filter(|replica| replica.has_rows) {
-                self.refuted_replicas.insert(timeline, RefutedReplica::from_replica(&replica).into());
-            }
+            self.keep_for_salvage(timeline);
+            self.detach_replica(timeline);
             self.context.queues.dirty_replicas.push(timeline);
         }
         self.tombstones.clear();
@@ -143,20 +135,9 @@ impl Replicator {
         for node in self.context.peers.iter().map(|(node, _)| node).collect::<Vec<_>>() {
             self.context.peers.set_awaited(node, false);
         }
+        self.reset_returned_disk();
         self.log_boot();
         self.broadcast_heartbeat();
-    }
-
-    /// A disk that returns can be old although no peer remembers that. Once its replicas have all been removed, that no
-    /// longer matters, and a late objection would only discard those that it has received since.
-    fn review_inherited_replicas(&mut self) {
-        let is_hosted = |(timeline, id): &(TimelineId, ReplicaId)| {
-            self.replicas.get(timeline).is_some_and(|replica| replica.member.id == *id)
-        };
-        if self.liveness.inherited_replicas.take_if(|inherited| !inherited.iter().any(is_hosted)).is_some() {
-            self.boot_history.forget_earlier_boots();
-            self.log_boot();
-        }
     }
 
     pub(super) fn log_boot(&mut self) {
@@ -253,7 +234,11 @@ impl Replicator {
         self.liveness.clock.expire_samples(self.context.config.suspicion_tick_count);
         self.liveness.clock.count_votes(self.context.config.max_clock_error);
         self.update_own_health();
-        for node in self.get_heartbeat_peers() {
+        let heartbeat_peers = self.get_heartbeat_peers();
+        if heartbeat_peers.is_empty() {
+            self.liveness.clock.forget_agreement();
+        }
+        for node in heartbeat_peers {
             let peer = self.context.peers.get_mut(node).expect("a heartbeat peer exists");
             peer.silent_tick_count = peer.silent_tick_count.saturating_add(1);
             peer.watcher_tick_count = peer.watcher_tick_count.saturating_sub(1);
@@ -275,7 +260,7 @@ impl Replicator {
         if self.context.is_ready {
             self.send_inquiries();
             self.send_copy_probes();
-            self.review_inherited_replicas();
+            self.review_pending_return();
         }
         self.creations.handle_tick();
         self.tick_disk_check();

@@ -10,6 +10,7 @@ mod liveness;
 mod recovery;
 mod refuted;
 mod removal;
+mod returned_disk;
 mod rows;
 mod self_assessment;
 mod snapshot;
@@ -51,10 +52,11 @@ pub struct Replicator {
     tombstones: FxHashMap<TimelineId, Tombstone>,
     /// The removed replicas that are in `refuted_replicas`, each with the nodes that should have the timeline now.
     successors: BTreeMap<TimelineId, Vec<NodeId>>,
-    /// None of these timelines has a hosted replica.
+    /// None of these timelines has a hosted replica with rows.
     refuted_replicas: BTreeMap<TimelineId, Arc<refuted::RefutedReplica>>,
     inbox: Vec<(NodeId, Bundle)>,
     boot_history: BootHistory,
+    returned_disk: returned_disk::ReturnedDisk,
     /// The record of the current boot, which heartbeats wait for.
     boot_sequence: LogSequence,
     /// The record of the latest [`Self::put_node_value`].
@@ -114,8 +116,8 @@ impl Replicator {
             NodeMessage::InitialMembership { timeline, membership } => {
                 self.create_initial_replica(timeline, membership)
             }
-            NodeMessage::CopyProbe(timelines) => self.handle_copy_probe(sender, timelines),
-            NodeMessage::CopyReply(timelines) => self.handle_copy_reply(timelines),
+            NodeMessage::CopyProbe(positions) => self.handle_copy_probe(sender, positions),
+            NodeMessage::CopyReply(positions) => self.handle_copy_reply(positions),
             NodeMessage::SnapshotChunk(route, chunk) => self.handle_snapshot_chunk(sender, route, *chunk),
             NodeMessage::SnapshotReply { session_id, reply } => self.handle_snapshot_reply(session_id, reply),
         }

@@ -12,7 +12,8 @@ use vatline_model::{Key, NodeId, Now, Row, Scan, TimelineId};
 use vatline_storage::{LogHandle, LogSequence, StateStore, StorageError};
 
 use super::{
-    Replicator, checkpoint::Checkpoints, history::DetachedRuns, refuted::RefutedReplica, snapshot::get_full_range,
+    Replicator, checkpoint::Checkpoints, history::DetachedRuns, refuted::RefutedReplica, returned_disk::ReturnedDisk,
+    snapshot::get_full_range,
 };
 use crate::{
     Config,
@@ -63,6 +64,7 @@ struct Recovered {
     replicas: FxHashMap<TimelineId, (StoredReplica, bool)>,
     /// The tombstones and rowless replicas of earlier incarnations, whose metadata must be deleted.
     discarded: BTreeSet<TimelineId>,
+    replaced_timelines: BTreeSet<TimelineId>,
     detached_runs: DetachedRuns,
     node_values: BTreeMap<Key, Row>,
     is_disk_copied: bool,
@@ -112,14 +114,20 @@ impl Recovered {
             }
             Record::HardState { timeline, state } => self.modify_image(sequence, timeline)?.hard_state = state,
             Record::Replica { timeline, stored } => {
-                if let Some((StoredReplica::Hosted(image), _)) = self.replicas.insert(timeline, (stored, true)) {
-                    self.detached_runs.add_image(timeline, *image);
-                }
+                self.replaced_timelines.extend(self.replicas.contains_key(&timeline).then_some(timeline));
+                self.detach_replica(timeline);
+                self.replicas.insert(timeline, (stored, true));
+            }
+            Record::Receiving { timeline, image: hosted } => {
+                let stored = match self.detach_replica(timeline) {
+                    Some(previous) => StoredReplica::Receiving { hosted, previous },
+                    None => StoredReplica::Hosted(hosted),
+                };
+                self.replicas.insert(timeline, (stored, true));
             }
             Record::Superseded { timeline, tombstone } => {
-                let image = self.modify_image(sequence, timeline)?.clone();
-                self.detached_runs.add_image(timeline, image.clone());
-                self.replicas.insert(timeline, (StoredReplica::Superseded(tombstone, image.into()), true));
+                let image = self.detach_replica(timeline).ok_or(StartError::UnknownReplica { sequence, timeline })?;
+                self.replicas.insert(timeline, (StoredReplica::Superseded(tombstone, image), true));
             }
             Record::Peer { node, stored } => drop(self.peers.insert(node, stored.into_owned())),
             Record::DiskCopied(is_disk_copied) => self.is_disk_copied = is_disk_copied,
@@ -131,19 +139,26 @@ impl Recovered {
     /// Repeats the effect of [`Replicator::replace_incarnation`].
     fn refute_replicas(&mut self) {
         for (timeline, (stored, _)) in std::mem::take(&mut self.replicas) {
-            match stored {
-                StoredReplica::Hosted(image) | StoredReplica::Refuted(image) | StoredReplica::Superseded(_, image)
-                    if image.has_rows =>
-                {
-                    self.replicas.insert(timeline, (StoredReplica::Refuted(image), true));
-                }
-                _ => drop(self.discarded.insert(timeline)),
+            match stored.into_image_with_rows() {
+                Some(image) => drop(self.replicas.insert(timeline, (StoredReplica::Refuted(image), true))),
+                None => drop(self.discarded.insert(timeline)),
             }
         }
     }
 
+    /// Removes what is stored of `timeline`, and returns the image that has rows.
+    fn detach_replica(&mut self, timeline: TimelineId) -> Option<Box<ReplicaImage>> {
+        let (stored, _) = self.replicas.remove(&timeline)?;
+        if let StoredReplica::Hosted(image) = &stored {
+            self.detached_runs.add_image(timeline, (**image).clone());
+        }
+        stored.into_image_with_rows()
+    }
+
     fn modify_image(&mut self, sequence: LogSequence, timeline: TimelineId) -> Result<&mut ReplicaImage, StartError> {
-        let Some((StoredReplica::Hosted(image), is_changed)) = self.replicas.get_mut(&timeline) else {
+        let Some((StoredReplica::Hosted(image) | StoredReplica::Receiving { hosted: image, .. }, is_changed)) =
+            self.replicas.get_mut(&timeline)
+        else {
             return Err(StartError::UnknownReplica { sequence, timeline });
         };
         *is_changed = true;
@@ -163,6 +178,7 @@ impl Replicator {
             peers,
             replicas,
             discarded,
+            replaced_timelines,
             detached_runs,
             mut node_values,
             is_disk_copied,
@@ -173,7 +189,10 @@ impl Replicator {
         let mut all_values: BTreeMap<_, _> = stored_values.into_iter().chain(node_values.clone()).collect();
         let fence_ceiling = FenceCeiling::from_row(&all_values.remove(&FenceCeiling::get_key()).unwrap_or_default())?;
         node_values.remove(&FenceCeiling::get_key());
-        let checkpoints = Checkpoints::new(store.get_log_start()?, node_values, detached_runs);
+        let returned_disk = all_values.remove(&ReturnedDisk::get_key()).unwrap_or_default();
+        let returned_disk = returned_disk.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
+        let mut checkpoints = Checkpoints::new(store.get_log_start()?, node_values, detached_runs);
+        checkpoints.replaced_timelines = replaced_timelines;
 
         let outbox = Outbox::new(log.get_durable_sequence(), record_count, replayed_bytes);
         let peers = Peers::new(config.node, config.suspicion_tick_count, peers);
@@ -184,6 +203,7 @@ impl Replicator {
                 Some(history) => history.with_next_boot(&mut context.rng, record_count, now.wall),
                 None => BootHistory::new(&mut context.rng, record_count),
             },
+            returned_disk,
             context,
             replicas: FxHashMap::default(),
             tombstones: FxHashMap::default(),
@@ -207,21 +227,22 @@ impl Replicator {
         let context = &mut replicator.context;
         for (timeline, (stored, is_changed)) in replicas {
             context.queues.dirty_replicas.extend(is_changed.then_some(timeline));
-            match stored {
-                StoredReplica::Removed(tombstone) => drop(replicator.tombstones.insert(timeline, tombstone)),
-                StoredReplica::Refuted(image) => {
-                    replicator.refuted_replicas.insert(timeline, RefutedReplica::from_image(image).into());
-                }
+            let (hosted, kept, tombstone) = match stored {
+                StoredReplica::Hosted(image) => (Some(image), None, None),
+                StoredReplica::Receiving { hosted, previous } => (Some(hosted), Some(previous), None),
+                StoredReplica::Refuted(image) => (None, Some(image), None),
+                StoredReplica::Removed(tombstone) => (None, None, Some(tombstone)),
                 StoredReplica::Superseded(tombstone, image) => {
-                    replicator.refuted_replicas.insert(timeline, RefutedReplica::from_image(image).into());
                     replicator.successors.insert(timeline, tombstone.membership.nodes().collect());
-                    replicator.tombstones.insert(timeline, tombstone);
+                    (None, Some(image), Some(tombstone))
                 }
-                StoredReplica::Hosted(image) => {
-                    let mut replica = Replica::new(context, timeline, *image);
-                    replica.begin_survey();
-                    replicator.replicas.insert(timeline, replica);
-                }
+            };
+            replicator.tombstones.extend(tombstone.map(|tombstone| (timeline, tombstone)));
+            replicator.refuted_replicas.extend(kept.map(|image| (timeline, RefutedReplica::from_image(image).into())));
+            if let Some(image) = hosted {
+                let mut replica = Replica::new(context, timeline, *image);
+                replica.begin_survey();
+                replicator.replicas.insert(timeline, replica);
             }
         }
         context.is_disk_copied |= is_disk_copied;

@@ -1,15 +1,18 @@
-//! The replicas of a disk that has proved old, and removed ones that may be the last copy (see `removal`).
+//! The replicas of a disk that has proved old, removed ones that may be the last copy (see `removal`), and those that
+//! a snapshot is about to replace.
 //!
 //! They may lack commits and votes, so they never vote, lead or answer again. But the node cannot know that another copy
-//! exists. It keeps each for a salvage, until a new replica of the timeline replaces it.
+//! exists. It keeps each for a salvage, until a new replica of the timeline has complete rows.
 
 use std::sync::Arc;
 
-use vatline_model::{Timestamp, admin::backup::CutState};
+use vatline_model::{TimelineId, Timestamp, admin::backup::CutState};
 
+use super::Replicator;
 use crate::{
     entry_log::{AppliedState, EntryRun},
-    record::{ReplicaImage, StoredReplica, Tombstone},
+    message::LogPosition,
+    record::{ReplicaImage, RowSlot, StoredReplica, Tombstone},
     replica::Replica,
 };
 
@@ -28,7 +31,7 @@ impl RefutedReplica {
         Self { image, sealed_runs: Vec::new(), end }
     }
 
-    pub fn from_replica(replica: &Replica) -> Self {
+    fn from_replica(replica: &Replica) -> Self {
         let log = replica.log();
         let sealed_runs = log.sealed_runs().filter(|run| run.base.index >= log.checkpointed_index).cloned().collect();
         Self { sealed_runs, ..Self::from_image(replica.to_image()) }
@@ -39,6 +42,19 @@ impl RefutedReplica {
             Some(tombstone) => StoredReplica::Superseded(tombstone.clone(), self.image.clone()),
             None => StoredReplica::Refuted(self.image.clone()),
         }
+    }
+
+    /// `hosted` is a later replica without rows.
+    pub fn to_stored_with(&self, hosted: &Replica) -> StoredReplica {
+        StoredReplica::Receiving { hosted: hosted.to_image(), previous: self.image.clone() }
+    }
+
+    pub fn get_row_slot(&self) -> RowSlot {
+        self.image.row_slot
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        LogPosition { term: self.end.term, index: self.end.index }
     }
 
     pub fn get_highest_clock(&self) -> Timestamp {
@@ -52,5 +68,14 @@ impl RefutedReplica {
     /// Returns consecutive runs with every entry that the state store may lack.
     pub fn list_runs(&self) -> Vec<Arc<EntryRun>> {
         self.sealed_runs.iter().cloned().chain([Arc::new(self.image.run.clone())]).collect()
+    }
+}
+
+impl Replicator {
+    /// Precedes the detachment of the replica of `timeline`, unless a complete replica is known to succeed it.
+    pub(super) fn keep_for_salvage(&mut self, timeline: TimelineId) {
+        if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.has_rows()) {
+            self.refuted_replicas.insert(timeline, RefutedReplica::from_replica(replica).into());
+        }
     }
 }

@@ -1,16 +1,16 @@
 //! Deletes removed replicas.
 //!
 //! A node can learn of a removal after the replicas that superseded its own are lost. So unless one of them is its live
-//! leader, it keeps the data for a salvage until one has confirmed that it has a copy.
+//! leader, it keeps the data for a salvage until one has confirmed that its own copy is at least as recent.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use vatline_model::{NodeId, TimelineId};
 
-use super::{Replicator, refuted::RefutedReplica};
+use super::Replicator;
 use crate::{
     Membership,
-    message::NodeMessage,
+    message::{LogPosition, NodeMessage},
     record::{Record, StoredReplica, Tombstone},
 };
 
@@ -20,10 +20,14 @@ impl Replicator {
         let tombstone = Tombstone { serial: replica.member.id.serial, membership };
         let has_copy = replica.get_live_leader(&self.context).is_some_and(|leader| successors.contains(&leader.node));
         self.tombstones.insert(timeline, tombstone.clone());
-        let record = if has_copy || !replica.has_rows {
+        if has_copy {
+            self.refuted_replicas.remove(&timeline);
+        } else {
+            self.keep_for_salvage(timeline);
+        }
+        let record = if !self.refuted_replicas.contains_key(&timeline) {
             Record::Replica { timeline, stored: StoredReplica::Removed(tombstone) }
         } else {
-            self.refuted_replicas.insert(timeline, RefutedReplica::from_replica(replica).into());
             self.successors.insert(timeline, successors.to_vec());
             Record::Superseded { timeline, tombstone }
         };
@@ -34,28 +38,40 @@ impl Replicator {
     }
 
     pub(super) fn send_copy_probes(&mut self) {
-        let mut probes = BTreeMap::<NodeId, Vec<TimelineId>>::new();
+        let mut probes = BTreeMap::<NodeId, Vec<_>>::new();
         for (&timeline, nodes) in &self.successors {
-            nodes.iter().for_each(|&node| probes.entry(node).or_default().push(timeline));
+            let position = self.refuted_replicas[&timeline].get_last_position();
+            nodes.iter().for_each(|&node| probes.entry(node).or_default().push((timeline, position)));
         }
         probes.remove(&self.context.config.node);
         self.context.peers.watch_nodes(probes.keys().copied());
-        for (node, timelines) in probes {
+        for (node, positions) in probes {
             if !self.context.peers.is_suspected(node) {
-                self.context.outbox.send_message(node, NodeMessage::CopyProbe(timelines));
+                self.context.outbox.send_message(node, NodeMessage::CopyProbe(positions));
             }
         }
     }
 
-    pub(super) fn handle_copy_probe(&mut self, sender: NodeId, mut timelines: Vec<TimelineId>) {
-        timelines.retain(|timeline| self.replicas.get(timeline).is_some_and(|replica| replica.has_rows));
-        if !timelines.is_empty() {
-            self.context.outbox.send_message(sender, NodeMessage::CopyReply(timelines));
+    pub(super) fn handle_copy_probe(&mut self, sender: NodeId, mut positions: Vec<(TimelineId, LogPosition)>) {
+        positions.retain(|(timeline, position)| {
+            let replica = self.replicas.get(timeline).filter(|replica| replica.has_rows());
+            let applied = replica.map(|replica| &replica.log().applied);
+            applied.is_some_and(|applied| LogPosition { term: applied.term, index: applied.index } >= *position)
+        });
+        if !positions.is_empty() {
+            let outbox = &mut self.context.outbox;
+            outbox.send_message_after(outbox.last_sequence(), sender, NodeMessage::CopyReply(positions));
         }
     }
 
-    pub(super) fn handle_copy_reply(&mut self, timelines: Vec<TimelineId>) {
-        for timeline in timelines.into_iter().filter(|timeline| self.successors.remove(timeline).is_some()) {
+    pub(super) fn handle_copy_reply(&mut self, positions: Vec<(TimelineId, LogPosition)>) {
+        for (timeline, position) in positions {
+            // A late reply can be about an earlier replica.
+            let is_covered =
+                self.refuted_replicas.get(&timeline).is_some_and(|kept| kept.get_last_position() <= position);
+            if !is_covered || self.successors.remove(&timeline).is_none() {
+                continue;
+            }
             self.refuted_replicas.remove(&timeline);
             let stored = StoredReplica::Removed(self.tombstones[&timeline].clone());
             self.context.outbox.append_record(&Record::Replica { timeline, stored });

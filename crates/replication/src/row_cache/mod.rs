@@ -69,7 +69,8 @@ struct Slot {
 
 pub(crate) struct RowCache {
     pub checkpointed_index: u64,
-    timeline: TimelineId,
+    /// See [`crate::record::RowSlot::get_store_id`].
+    pub store_id: TimelineId,
     slots: slots::SlotTable<Slot>,
     /// The indexes of a shard and of a slot in it.
     clock_hand: (usize, usize),
@@ -93,10 +94,10 @@ pub(crate) fn expect_readable<T>(result: Result<T, StorageError>) -> T {
 }
 
 impl RowCache {
-    pub fn new(timeline: TimelineId, checkpointed_index: u64, hash_seed: u64) -> Self {
+    pub fn new(store_id: TimelineId, checkpointed_index: u64, hash_seed: u64) -> Self {
         Self {
             checkpointed_index,
-            timeline,
+            store_id,
             slots: slots::SlotTable::new(hash_seed),
             clock_hand: (0, 0),
             insertion_count: 0,
@@ -143,14 +144,14 @@ impl RowCache {
                 RowUpdate::Put(row) => return row.clone(),
                 patch => patch.get_byte_count(),
             };
-            let row = expect_readable(slot.content.clone().into_row(|| store.get_row(self.timeline, key)));
+            let row = expect_readable(slot.content.clone().into_row(|| store.get_row(self.store_id, key)));
             slot.content = RowUpdate::Put(row.clone());
             account.pinned_bytes += row.get_byte_count();
             self.adjust_byte_count(account, old_bytes, row.get_byte_count());
             return row;
         }
         account.miss_count += 1;
-        let row = expect_readable(store.get_row(self.timeline, key));
+        let row = expect_readable(store.get_row(self.store_id, key));
         if row.get_byte_count() > MAX_SMALL_ROW_BYTES && account.byte_count > account.max_bytes {
             return row;
         }
@@ -326,7 +327,7 @@ impl RowCache {
             let mut keys = self.ordered_keys.range::<Key, _>(&range.start..&range.end);
             let keys = std::iter::from_fn(|| if scan.is_reverse { keys.next_back() } else { keys.next() });
             let updates = keys.map(|key| (key, &self.slots.get_shard(key)[key].content));
-            visit_overlaid_rows((store, self.timeline), range, scan.is_reverse, updates, |key, row| {
+            visit_overlaid_rows((store, self.store_id), range, scan.is_reverse, updates, |key, row| {
                 max_row_count = max_row_count.saturating_sub(1);
                 if max_row_count == 0 { ControlFlow::Break(()) } else { visit(key, row) }
             })

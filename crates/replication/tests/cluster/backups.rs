@@ -169,3 +169,60 @@ fn removed_replica_is_kept_until_a_successor_confirms_its_copy() {
     let now = cluster.get_now();
     assert!(cluster.get_replicator(NODE_2).handle_backup_request(now, CUT, request, |_, _| None).is_err());
 }
+
+#[test]
+fn successor_with_an_older_copy_does_not_release_a_removed_replica() {
+    let mut cluster = start_cluster(6, 2, |_| {});
+    cluster.get_replicator(NODE_1).reconfigure(TimelineId(1), 1, &get_nodes(&[1, 2, 3, 4, 5]));
+    cluster.run_for(ms(2_000));
+    cluster.crash_node(NODE_3);
+    cluster.run_for(ms(1_500));
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(1_000));
+    let expected = salvage_rows(&mut cluster, NODE_2);
+    cluster.crash_node(NODE_2);
+    let successors = get_nodes(&[1, 3, 4, 5, 6]);
+    cluster.get_replicator(NODE_1).reconfigure(TimelineId(1), 2, &successors);
+    cluster.run_for(ms(3_000));
+    get_nodes(&[1, 4, 5, 6]).into_iter().for_each(|node| cluster.crash_node(node));
+
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.get_replicator(NODE_2).remove_replica(TimelineId(1), 2, &successors);
+    cluster.run_for(ms(4_000));
+    assert_eq!(salvage_rows(&mut cluster, NODE_2), expected);
+}
+
+#[test]
+fn replica_is_kept_until_the_snapshot_that_replaces_it_is_complete() {
+    let mut cluster = start_cluster(3, 2, |config| {
+        use_small_limits(config);
+        (config.snapshot_bytes_per_second, config.snapshot_chunk_bytes, config.snapshot_buffer_bytes) =
+            (2_000, 200, 400);
+    });
+    // Each snapshot goes to the other slot.
+    for is_disk_old in [false, false, true] {
+        cluster.run_for(ms(4_000));
+        cluster.step_probability = 0.0;
+        cluster.run_for(ms(1_000));
+        let (expected, old_disk) = (salvage_rows(&mut cluster, NODE_2), cluster.get_machine(NODE_2).disk.duplicate());
+        cluster.step_probability = 0.05;
+        cluster.run_for(ms(if is_disk_old { 1_000 } else { 0 }));
+        cluster.crash_node(NODE_2);
+        cluster.get_machine(NODE_2).disk = old_disk;
+        cluster.run_for(ms(5_000));
+        cluster.start_node(NODE_2);
+        cluster.run_for(ms(1_500));
+        assert_eq!(cluster.get_replicator(NODE_2).get_report().snapshots_installed_total, 0);
+        assert!(cluster.describe_replica(NODE_2, TimelineId(1)).turn_count > expected.0, "no snapshot has begun");
+
+        [NODE_1, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
+        for duration in [ms(10), ms(2_000), ms(10)] {
+            assert_eq!(salvage_rows(&mut cluster, NODE_2), expected);
+            cluster.crash_node(NODE_2);
+            cluster.start_node(NODE_2);
+            cluster.run_for(duration);
+        }
+        cluster.heal_faults();
+        cluster.verify_replicas();
+    }
+}

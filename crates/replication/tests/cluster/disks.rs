@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use vatline_model::{LeaderStatus, Timelines, Urgency};
 
 use crate::{harness::Disk, *};
@@ -196,8 +198,8 @@ fn copied_disk_stops_waiting_for_a_voter_that_was_removed() {
     cluster.wait_for_commits(ms(3_000));
 }
 
-#[test]
-fn old_disk_does_not_refute_a_node_whose_replicas_are_all_newer() {
+/// `handle_return` follows the start of node 1 on its old disk.
+fn check_return_of_two_old_disks(clock_lag: Duration, handle_return: fn(&mut Cluster)) {
     let mut cluster = start_cluster(3, 3, |_| {});
     let old_disks = [NODE_1, NODE_2].map(|node| {
         let disk = cluster.get_machine(node).disk.duplicate();
@@ -208,13 +210,39 @@ fn old_disk_does_not_refute_a_node_whose_replicas_are_all_newer() {
     });
     // After the empty disks, only the old disk of node 2 can object to that of node 1.
     let empty_disks = [NODE_1, NODE_2, NODE_3].map(|node| (node, Disk::new(9)));
-    for (node, disk) in empty_disks.into_iter().chain(old_disks) {
+    for (index, (node, disk)) in empty_disks.into_iter().chain(old_disks).enumerate() {
+        let is_return = index == 3;
         cluster.crash_node(node);
         cluster.get_machine(node).disk = disk;
+        cluster.get_machine(node).start_clock_lag = if is_return { clock_lag } else { Duration::ZERO };
         cluster.start_node(node);
+        if is_return {
+            handle_return(&mut cluster);
+        }
         cluster.run_for(ms(3_000));
         cluster.verify_replicas();
     }
+}
+
+#[test]
+fn old_disk_does_not_refute_a_node_whose_replicas_are_all_newer() {
+    check_return_of_two_old_disks(Duration::ZERO, |_| {});
+}
+
+#[test]
+fn old_disk_does_not_refute_a_node_whose_clock_is_behind() {
+    check_return_of_two_old_disks(ms(600_000), |_| {});
+}
+
+#[test]
+fn old_disk_does_not_refute_a_node_that_restarted_before_it_had_caught_up() {
+    check_return_of_two_old_disks(Duration::ZERO, |cluster| {
+        cluster.run_until(ms(100), |cluster| cluster.get_replicator(NODE_1).is_ready());
+        cluster.run_for(ms(5));
+        cluster.crash_node(NODE_1);
+        cluster.run_for(ms(10));
+        cluster.start_node(NODE_1);
+    });
 }
 
 #[test]

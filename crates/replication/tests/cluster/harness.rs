@@ -62,6 +62,8 @@ pub struct Machine {
     pub is_disk_stalled: bool,
     pub is_checkpoint_stalled: bool,
     pub is_paused: bool,
+    /// How far the wall clock is behind when the node starts.
+    pub start_clock_lag: Duration,
     /// What the checkpoint jobs have passed to the record and the archive.
     pub recorded_runs: Vec<(TimelineId, HistoryRun)>,
     process: Option<Process>,
@@ -134,6 +136,7 @@ impl Cluster {
                 is_disk_stalled: false,
                 is_checkpoint_stalled: false,
                 is_paused: false,
+                start_clock_lag: Duration::ZERO,
                 recorded_runs: Vec::new(),
                 process: None,
             };
@@ -177,6 +180,7 @@ impl Cluster {
     pub fn start_node(&mut self, node: NodeId) {
         let (now, seed) = (self.get_now(), self.rng.random());
         let machine = self.machines.get_mut(&node).unwrap();
+        let now = Now { wall: now.wall.saturating_sub(machine.start_clock_lag), ..now };
         let log_start = machine.disk.store.get_log_start().unwrap();
         let writer = open_log(machine.disk.log.share(), LogOptions::for_simulation(seed), log_start).unwrap();
         let config = Config { node, seed, is_disk_copied: machine.is_disk_copied, ..self.config.clone() };
@@ -504,7 +508,10 @@ impl Cluster {
     pub fn verify_stored_rows(&self, node: NodeId, timeline: TimelineId) {
         let model = Model::from_step_count(self.describe_replica(node, timeline).turn_count);
         let range = KeyRange { start: Key::default(), end: Key::from(&[0xf0][..]) };
-        let rows = self.machines[&node].disk.store.scan_rows(timeline, &Scan::forward(range, u32::MAX)).unwrap();
-        assert!(rows.into_iter().eq(model.rows), "wrong stored rows: node={node}, timeline={timeline}");
+        // One of the two slots has the rows, and the other must be empty.
+        let (store, scan) = (&self.machines[&node].disk.store, Scan::forward(range, u32::MAX));
+        let slots = [0, 1 << 31].map(|offset| store.scan_rows(TimelineId(timeline.0 + offset), &scan).unwrap());
+        assert!(slots.iter().any(Vec::is_empty), "obsolete rows remain: node={node}, timeline={timeline}");
+        assert!(slots.into_iter().flatten().eq(model.rows), "wrong stored rows: node={node}, timeline={timeline}");
     }
 }

@@ -3,10 +3,14 @@
 use std::{mem, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::{
+    NodeId, TimelineId,
+    admin::{AdminRequest, directory::DirectoryRequest},
+};
 use vatline_simulator::{
     Simulation,
-    cluster::{ClusterOptions, Crash, DataDirectory},
+    clients::Route,
+    cluster::{ClusterOptions, Crash, DataDirectory, WALL_CLOCK_ORIGIN, get_member},
 };
 
 use crate::support::*;
@@ -97,4 +101,30 @@ fn founding_completes_after_a_power_loss_of_all_nodes_at_any_time() -> TestResul
         simulation.verify()?;
     }
     Ok(())
+}
+
+/// Two nodes share no timeline, so they compare their clocks only when they connect.
+#[test]
+fn timer_fires_after_growth_from_one_node_and_a_correction_of_the_clock() -> TestResult {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(1));
+    simulation.deploy(1)?;
+    let handler = simulation.generator.create_program(vec![append(A, 1)]);
+    let send = vatline_simulator::workload::Step::Send {
+        sender: get_field(A, 10).object,
+        destination: A,
+        delay_ms: 2_000,
+        handler,
+    };
+    let (_, task) = simulation.submit_call(A, vec![send]);
+    expect_commit(&mut simulation, task)?;
+    simulation.set_wall_clock_origin(NodeId(1), WALL_CLOCK_ORIGIN - Duration::from_secs(3600));
+    let node = simulation.cluster.add_machine();
+    simulation.cluster.start_node(node);
+    let request = AdminRequest::Directory(DirectoryRequest::AddNode(get_member(node)));
+    let _: serde_json::Value = simulation.request_admin(Route::AnyNode, &request)?;
+    simulation.run_for(Duration::from_secs(10))?;
+    simulation.set_wall_clock_origin(NodeId(1), WALL_CLOCK_ORIGIN);
+    simulation.run_for(Duration::from_secs(12))?;
+    assert_eq!(get_length(&mut simulation, A, 1)?, 1);
+    simulation.verify()
 }

@@ -58,7 +58,12 @@ impl TestReplica {
         let (store, ceiling) = (Arc::new(MemoryStore::new()), FenceCeiling::from_row(&Row::default()).unwrap());
         let mut context = Context::new(Duration::ZERO, Config::new(node, 1), store, outbox, peers, ceiling);
         let run = EntryRun::new(AppliedState::new(Arc::new(membership)));
-        let image = ReplicaImage { member: create_member(&node), hard_state: Default::default(), has_rows: true, run };
+        let image = ReplicaImage {
+            member: create_member(&node),
+            hard_state: Default::default(),
+            row_slot: crate::record::RowSlot::First,
+            run,
+        };
         Self { replica: Replica::new(&mut context, TimelineId(1), image), context, is_reference }
     }
 

@@ -1,10 +1,10 @@
 //! The recipient's side of a snapshot transfer.
 //!
-//! It first logs the index at which the snapshot begins, with `has_rows` unset. It then replaces its rows, many chunks
-//! to a checkpoint job, and finally logs the index at which the snapshot ends, with `has_rows`. After a crash in between
+//! It first logs the index at which the snapshot begins, as a replica without rows. It then fills a slot, many chunks
+//! to a checkpoint job, and finally logs the index at which the snapshot ends, with that slot. After a crash in between
 //! it still has its term, its vote and a log position, so it can vote, and it asks for another snapshot. Discarding its
 //! log is safe, because it does so only if the log lacks the first of these entries, which is committed; such a replica
-//! cannot be elected anyway.
+//! cannot be elected anyway. Until the end, the previous replica stays in the other slot for a salvage.
 
 use std::{collections::BTreeMap, mem};
 
@@ -15,7 +15,7 @@ use crate::{
     CheckpointJob, ReplicaId, Replicator,
     entry_log::{AppliedState, EntryRun},
     message::{LogPosition, NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotReply},
-    record::{HardState, ReplicaImage},
+    record::{HardState, ReplicaImage, RowSlot},
 };
 
 const MAX_SESSION_COUNT: usize = 256;
@@ -39,7 +39,8 @@ struct Session {
     final_state: Option<AppliedState>,
     /// The writes that no job has taken. A crash loses them together with the session.
     buffered_writes: Vec<Bytes>,
-    /// Whether a job has deleted the rows of the earlier replica.
+    row_slot: RowSlot,
+    /// Whether a job has emptied `row_slot`.
     has_wiped_rows: bool,
     silent_tick_count: u32,
 }
@@ -59,10 +60,11 @@ impl IncomingSessions {
     /// Empties all buffers, so that a slow session cannot hold the space of a fast one.
     pub fn take_buffered_writes(&mut self, job: &mut CheckpointJob) {
         for (&timeline, session) in &mut self.0 {
+            let store_id = session.row_slot.get_store_id(timeline);
             if !mem::replace(&mut session.has_wiped_rows, true) {
-                job.checkpoint.wipe_rows(timeline);
+                job.checkpoint.wipe_rows(store_id);
             }
-            job.snapshot_writes.push((timeline, mem::take(&mut session.buffered_writes)));
+            job.snapshot_writes.push((store_id, mem::take(&mut session.buffered_writes)));
             if session.state == ChunkState::Queued {
                 session.state = ChunkState::Writing;
             }
@@ -128,7 +130,7 @@ impl Replicator {
         if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
             let (old, applied) = (replica.get_hard_state(), &replica.log().applied);
             let has_entry = state.index <= applied.index || replica.log().get_term(state.index) == Some(state.term);
-            if replica.has_rows && has_entry {
+            if replica.has_rows() && has_entry {
                 return Err(SnapshotReply::Complete);
             } else if leader_term < old.term {
                 return Err(SnapshotReply::Refused);
@@ -138,7 +140,7 @@ impl Replicator {
                 hard_state.vote = old.vote;
             }
         }
-        let image = ReplicaImage { member, hard_state, has_rows: false, run: EntryRun::new(state) };
+        let image = ReplicaImage { member, hard_state, row_slot: RowSlot::None, run: EntryRun::new(state) };
         self.install_follower(timeline, image, sender.to_raft_id());
         let session = Session {
             sender: sender.node,
@@ -147,6 +149,10 @@ impl Replicator {
             state: ChunkState::Acknowledged,
             final_state: None,
             buffered_writes: Vec::new(),
+            row_slot: self
+                .refuted_replicas
+                .get(&timeline)
+                .map_or(RowSlot::First, |kept| kept.get_row_slot().get_other_slot()),
             has_wiped_rows: false,
             silent_tick_count: 0,
         };
@@ -156,9 +162,9 @@ impl Replicator {
 
     /// The replica can have voted since the snapshot began, but has taken no entry.
     fn finish_installation(&mut self, timeline: TimelineId, state: AppliedState) {
-        let replica = &self.replicas[&timeline];
+        let (replica, row_slot) = (&self.replicas[&timeline], self.snapshots.incoming.0[&timeline].row_slot);
         let hard_state = HardState { commit_index: state.index, ..replica.get_hard_state() };
-        let image = ReplicaImage { member: replica.member, hard_state, has_rows: true, run: EntryRun::new(state) };
+        let image = ReplicaImage { member: replica.member, hard_state, row_slot, run: EntryRun::new(state) };
         self.install_follower(timeline, image, replica.raft.leader_id);
         self.context.counters.snapshots_installed_total += 1;
     }

@@ -147,7 +147,8 @@ impl Replicator {
             let due = outgoing.sessions.values_mut().filter(|session| session.is_chunk_due);
             let Some(session) = due.min_by_key(|session| session.rows_sent_at) else { break };
             let replica = session.find_source(&mut self.replicas).expect("obsolete sessions have ended");
-            let (store, max_bytes) = ((&*context.store as _, replica.timeline), context.config.snapshot_chunk_bytes);
+            let (store, max_bytes) =
+                ((&*context.store as _, replica.get_store_id()), context.config.snapshot_chunk_bytes);
             let mut writes = Vec::new();
             let byte_count = session.source.read_rows(store, replica.log(), max_bytes, &mut writes);
             session.rows_sent_at = Some(context.now);
