@@ -289,3 +289,12 @@ fn an_execution_whose_heap_and_rows_can_never_fit_together_exceeds_a_limit() {
     node.assert_limit_exceeded("/v1/call", "loadEntries", json!([180]), "heap_and_fetched_bytes");
     assert_eq!(node.call(&node.root, "loadEntries", json!([80])), 80);
 }
+
+#[test]
+fn a_reverse_scan_past_a_full_page_of_unequal_entries_is_validated() {
+    let node = LimitedNode::start();
+    for (key, length) in [1000].into_iter().chain([3_600_000; 6]).chain([1000]).enumerate() {
+        node.call(&node.root, "setEntries", json!([key, 1, length]));
+    }
+    assert_eq!(node.call(&node.root, "deleteEntriesAndFindLast", json!([[1, 2, 3, 4, 5, 6, 7]])), 0);
+}

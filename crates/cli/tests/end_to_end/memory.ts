@@ -119,6 +119,12 @@ export default class Root extends Persistent {
     return texts.length;
   }
 
+  async deleteEntriesAndFindLast(keys: number[]) {
+    this.allocateBuffers(8);
+    keys.forEach((key) => this.entries.delete(key));
+    return (await this.entries.scan({ limit: 1, reverse: true }))[0]?.[0];
+  }
+
   getEntryCount() {
     return this.entries.getSize();
   }

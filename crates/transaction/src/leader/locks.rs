@@ -9,6 +9,7 @@
 //! The branches, pending batches and reservations of one stream share their locks on application rows. A streamed
 //! request may wait for a prepared grant, if that one is older or waits for no lock itself.
 
+mod range_set;
 mod row_locks;
 
 use std::{
@@ -23,11 +24,17 @@ use vatline_commit::{
 };
 use vatline_model::{Key, KeyRange, KeySpace, NodeId, Scan, TimelineId, Timestamp};
 
-use self::row_locks::{GroupView, RowLock, RowLockView, RowLocks};
+use self::{
+    range_set::RangeSet,
+    row_locks::{GroupView, RowLock, RowLockView, RowLocks},
+};
 use crate::{
     cells::{Footprint, RowFootprint},
     wire::{Priority, Request},
 };
+
+/// Each written row is compared with all of `range_owners`, so a grant with more scans keeps them in a [`RangeSet`].
+const MAX_LISTED_SCAN_COUNT: usize = 8;
 
 /// A transaction is blocked by the owners that are less than its own reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,13 +80,17 @@ impl LockGrant {
         self.stream.as_ref().map_or(&[], |lock| &lock.ranges)
     }
 
+    fn has_many_scans(&self) -> bool {
+        self.footprint.scans.len() > MAX_LISTED_SCAN_COUNT
+    }
+
+    /// Iterates over its keys in [`Locks::range_owners`].
     fn iter_range_locks(&self) -> impl Iterator<Item = RangeLock> {
         let stream = self.stream.as_ref().map(|lock| lock.stream.id);
-        iter_ranges(&self.footprint, self.get_written_ranges()).map(move |(range, is_written)| RangeLock {
-            range: range.clone(),
-            is_written,
-            stream,
-        })
+        let unlisted_count = if self.has_many_scans() { self.footprint.scans.len() } else { 0 };
+        iter_ranges(&self.footprint, self.get_written_ranges())
+            .skip(unlisted_count)
+            .map(move |(range, is_written)| RangeLock { range: range.clone(), is_written, stream })
     }
 }
 
@@ -129,6 +140,8 @@ pub(super) struct Locks {
     /// The grants that are too large for `rows`. Their own sorted rows are searched instead. None has a stream.
     unindexed_grants: Vec<(Owner, Arc<Footprint>)>,
     range_owners: BTreeMap<RangeLock, BTreeSet<Owner>>,
+    /// The scanned ranges of the grants that have many, each with its stream.
+    scan_sets: BTreeMap<Owner, (RangeSet, Option<StreamId>)>,
 }
 
 impl RowLockView<'_> {
@@ -196,6 +209,10 @@ impl Locks {
         for lock in grant.iter_range_locks() {
             self.range_owners.entry(lock).or_default().insert(owner);
         }
+        if grant.has_many_scans() {
+            let ranges = grant.footprint.scans.iter().map(|scan| scan.range.clone()).collect();
+            self.scan_sets.insert(owner, (RangeSet::new(ranges), stream));
+        }
         assert!(self.grants.insert(owner, grant).is_none(), "owner={owner:?} already holds locks");
     }
 
@@ -205,6 +222,7 @@ impl Locks {
             *self = Self::new(self.max_indexed_row_count);
             return Some(grant);
         }
+        self.scan_sets.remove(&owner);
         let is_indexed = self.unindexed_grants.extract_if(.., |(other, _)| *other == owner).count() == 0;
         for (key, _) in grant.footprint.rows.iter().take_while(|_| is_indexed) {
             let locks = self.rows.get_mut(key).expect("each row of a grant is indexed");
@@ -336,12 +354,18 @@ impl Locks {
         let LockRequest { footprint, ranges, priority, stream } = request;
         let is_shared = |other: Option<StreamId>| stream.is_some() && other == stream;
         let (end, is_blocker) = (Owner::Reserved(priority), |owner: &Owner| is_relevant(&self.grants[owner]));
-        let find_range_grant = |is_written: bool, is_affected: &dyn Fn(&KeyRange) -> bool| {
+        // `is_affected` selects the ranges that overlap the requested key or range, which begins at `start`.
+        let find_range_grant = |is_written: bool, start: &Key, is_affected: &dyn Fn(&KeyRange) -> bool| {
             let is_conflict = |lock: &RangeLock| {
                 (is_written || lock.is_written) && !is_shared(lock.stream) && is_affected(&lock.range)
             };
             let conflicts = self.range_owners.iter().filter(|(lock, _)| is_conflict(lock));
-            conflicts.filter_map(|(_, owners)| owners.range(..end).copied().find(is_blocker)).min()
+            let scan_sets = self.scan_sets.range(..end).take_while(|_| is_written);
+            let readers = scan_sets.filter(|(_, (ranges, stream))| {
+                !is_shared(*stream) && ranges.find_range_from(start).is_some_and(is_affected)
+            });
+            let reader = readers.map(|(owner, _)| *owner).find(is_blocker);
+            conflicts.filter_map(|(_, owners)| owners.range(..end).copied().find(is_blocker)).chain(reader).min()
         };
         let row_conflicts = footprint.rows.iter().filter_map(|(key, row)| {
             let conflicts = self.iter_groups(key).filter_map(|group| {
@@ -350,9 +374,9 @@ impl Locks {
                 Some((group.iter_owners_before(end).rfind(is_blocker)?, columns))
             });
             // The youngest blocker is chosen, so that waiters form a chain and a release wakes few of them.
-            let (owner, columns) = conflicts
-                .max_by_key(|(owner, _)| *owner)
-                .or_else(|| Some((find_range_grant(row.is_written(), &|range| range.contains(key))?, Vec::new())))?;
+            let (owner, columns) = conflicts.max_by_key(|(owner, _)| *owner).or_else(|| {
+                Some((find_range_grant(row.is_written(), key, &|range| range.contains(key))?, Vec::new()))
+            })?;
             Some(Conflict { owner, row: Some((key, columns)) })
         });
         let range_conflicts = iter_ranges(footprint, ranges).filter_map(|(range, is_written)| {
@@ -361,7 +385,7 @@ impl Locks {
             let owner = groups
                 .flat_map(|group| group.iter_owners_before(end))
                 .find(is_blocker)
-                .or_else(|| find_range_grant(is_written, &|other| overlaps(range, other)))?;
+                .or_else(|| find_range_grant(is_written, &range.start, &|other| overlaps(range, other)))?;
             Some(Conflict { owner, row: None })
         });
         row_conflicts.chain(range_conflicts).collect()
@@ -375,4 +399,61 @@ fn iter_ranges<'a>(footprint: &'a Footprint, written: &'a [KeyRange]) -> impl It
 
 fn overlaps(first: &KeyRange, second: &KeyRange) -> bool {
     first.start < second.end && second.start < first.end
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cells::{Digest, RowBase, ScanRead};
+
+    /// The square of this number of comparisons would not end.
+    const SCAN_COUNT: u32 = 300_000;
+
+    fn get_key(number: u32) -> Key {
+        Key::new(KeySpace::Object).with_suffix(&number.to_be_bytes())
+    }
+
+    fn get_priority(start: u64) -> Priority {
+        Priority { start: Timestamp(start), executor: NodeId(1), incarnation: 0 }
+    }
+
+    #[test]
+    fn many_scanned_ranges_block_exactly_their_writers_without_a_pass_over_all_of_them() {
+        let create_scan = |start, end| ScanRead {
+            range: KeyRange { start: get_key(start), end: get_key(end) },
+            row_count: 0,
+            version: Digest([0; 16]),
+        };
+        // Of every 4 keys, the first 3 are read. The second range lies within the first.
+        let starts = (0..SCAN_COUNT / 2).rev().map(|index| 4 * index);
+        let scans =
+            starts.flat_map(|start| [create_scan(start, start + 3), create_scan(start + 1, start + 2)]).collect();
+        let reader = Arc::new(Footprint { scans, ..Footprint::default() });
+        let mut locks = Locks::new(1024);
+        for (start, footprint) in [(1, reader.clone()), (2, Arc::default())] {
+            locks.insert(Owner::Reserved(get_priority(start)), LockGrant::new(footprint, Timestamp(0), Duration::ZERO));
+        }
+        assert!(locks.list_conflicts(LockRequest::new(&reader, get_priority(3))).is_empty());
+
+        let create_write =
+            |number| (get_key(number), RowFootprint { base: RowBase::Cleared, ..RowFootprint::default() });
+        let writer = Footprint { rows: (0..2 * SCAN_COUNT).map(create_write).collect(), ..Footprint::default() };
+        let list_blocked_keys = |locks: &Locks, start| -> Vec<Key> {
+            let conflicts = locks.list_conflicts(LockRequest::new(&writer, get_priority(start)));
+            conflicts.into_iter().map(|conflict| conflict.row.unwrap().0.clone()).collect()
+        };
+        assert!(
+            list_blocked_keys(&locks, 3)
+                .into_iter()
+                .eq((0..2 * SCAN_COUNT).filter(|number| number % 4 != 3).map(get_key))
+        );
+        assert!(list_blocked_keys(&locks, 1).is_empty());
+        for (start, end, expected_count) in [(3, 4, 0), (3, 5, 1), (2, 3, 1)] {
+            let (footprint, ranges) = (&Footprint::default(), &[create_scan(start, end).range]);
+            let request = LockRequest { ranges, ..LockRequest::new(footprint, get_priority(3)) };
+            assert_eq!(locks.list_conflicts(request).len(), expected_count);
+        }
+        locks.remove(Owner::Reserved(get_priority(1)));
+        assert!(list_blocked_keys(&locks, 3).is_empty());
+    }
 }

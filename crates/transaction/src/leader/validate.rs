@@ -196,7 +196,8 @@ impl Leader {
             }
             is_range_refused |= footprint.scans.iter().any(|read| {
                 let scan = Scan::forward(read.range.clone(), read.row_count + 1);
-                Digest::from_rows(&host.timelines.scan_page(self.timeline, &scan, super::MAX_SCAN_BYTES).rows)
+                // A page exceeds `MAX_SCAN_BYTES` by its last row, which in a reverse scan is the first of the range.
+                Digest::from_rows(&host.timelines.scan_page(self.timeline, &scan, 2 * super::MAX_SCAN_BYTES).rows)
                     != read.version
             });
         }
